@@ -1,0 +1,34 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.rubicell</groupId>
+    <artifactId>rubicell</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>rubicell-dispatch</artifactId>
+  <description>Deterministic dispatch, delivery and seals</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-consensus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-settlement</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-metering</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

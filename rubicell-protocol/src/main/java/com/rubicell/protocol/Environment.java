@@ -1,0 +1,50 @@
+package com.rubicell.protocol;
+
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that protocol logic may observe or affect. Handlers and tasks run one at a time on the node
+ * thread, and an exception from one stops the node. Production and simulation supply different
+ * implementations to the same classes.
+ */
+public interface Environment {
+  /** The largest encoded message. */
+  int MAX_MESSAGE_BYTES = 64 << 20;
+
+  NodeId getNodeId();
+
+  /**
+   * Returns a clock with an arbitrary origin that never decreases. Only differences have meaning.
+   */
+  long getMonotonicNanos();
+
+  /** Returns Unix time, which may be wrong and may jump. */
+  long getWallClockMillis();
+
+  RandomGenerator getRandom();
+
+  /** Sends without blocking. The message may be lost, duplicated, delayed or reordered. */
+  void send(NodeId destination, Message message);
+
+  /**
+   * Registers the only handler for {@code type}. Messages from other roles than {@code
+   * allowedSources} are dropped.
+   */
+  <M extends Message> void registerHandler(
+      Class<M> type, Set<NodeRole> allowedSources, MessageHandler<M> handler);
+
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs {@code task} with a fixed delay between runs, first after one interval. Missed runs are
+   * not made up.
+   */
+  Cancellable scheduleRepeating(long intervalNanos, Runnable task);
+
+  /**
+   * Runs {@code task} on the node thread after the current input. The only method that other
+   * threads may call.
+   */
+  void execute(Runnable task);
+}

@@ -1,0 +1,10 @@
+package com.rubicell.protocol;
+
+/**
+ * Selects one of two connections between a pair of nodes, so small messages never queue behind
+ * payloads.
+ */
+public enum Lane {
+  CONTROL,
+  BULK
+}

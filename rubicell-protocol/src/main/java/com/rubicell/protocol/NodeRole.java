@@ -1,0 +1,17 @@
+package com.rubicell.protocol;
+
+import java.util.Locale;
+
+/** The job of one server process. */
+public enum NodeRole {
+  API,
+  DISPATCH,
+  METERING,
+  GATEWAY,
+  SETTLER;
+
+  /** Returns the lower-case name used in node ids and configuration. */
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,39 @@
+package com.rubicell.protocol;
+
+import java.nio.ByteBuffer;
+
+/** The encoding of one Java type within {@link RecordCodec}'s format. */
+interface ValueCodec {
+  long computeSize(Object value);
+
+  void write(Object value, ByteBuffer output);
+
+  Object read(ByteBuffer input);
+
+  /**
+   * Reads a count and checks it against the remaining input, so that no input allocates much more
+   * than its own size.
+   */
+  static int readCount(ByteBuffer input, int elementBytes) {
+    int count = input.getInt();
+    if (count < 0 || (long) count * elementBytes > input.remaining()) {
+      throw new FormatException(
+          "count "
+              + Integer.toUnsignedString(count)
+              + " exceeds the remaining "
+              + input.remaining()
+              + " bytes");
+    }
+    return count;
+  }
+
+  /** Reads one byte that selects one of {@code choiceCount} alternatives. */
+  static int readChoice(ByteBuffer input, int choiceCount, String typeName) {
+    int choice = Byte.toUnsignedInt(input.get());
+    if (choice >= choiceCount) {
+      throw new FormatException(
+          typeName + " tag must be below " + choiceCount + ", but was " + choice);
+    }
+    return choice;
+  }
+}

@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.rubicell</groupId>
+    <artifactId>rubicell</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>rubicell-settler</artifactId>
+  <description>Statement publication and the archive</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-verifier</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-dispatch</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

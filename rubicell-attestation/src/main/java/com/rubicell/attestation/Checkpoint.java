@@ -1,0 +1,53 @@
+package com.rubicell.attestation;
+
+import com.rubicell.protocol.Digest;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The body of a C2SP checkpoint: the Merkle root of the dispatch journal up to and including a
+ * seal.
+ *
+ * @param treeSize the index of the seal's entry
+ */
+public record Checkpoint(String clusterId, long treeSize, Digest rootHash, long sealNumber) {
+  private static final Pattern BODY =
+      Pattern.compile("rubicell/([^\n]+)/dispatch\n([^\n]+)\n([^\n]+)\nseal ([^\n]+)\n");
+
+  static Checkpoint parseBody(String body) {
+    Matcher matcher = BODY.matcher(body);
+    if (!matcher.matches()) {
+      throw new AttestationException(
+          "expected four checkpoint lines (origin, tree size, root hash, seal), but found "
+              + TextEncodings.quoteText(body));
+    }
+    var checkpoint =
+        new Checkpoint(
+            matcher.group(1),
+            TextEncodings.parseDecimal("tree size", matcher.group(2)),
+            TextEncodings.decodeDigest("root hash", matcher.group(3)),
+            TextEncodings.parseDecimal("seal", matcher.group(4)));
+    if (!checkpoint.formatBody().equals(body)) {
+      throw new AttestationException("root hash is not canonical base64");
+    }
+    return checkpoint;
+  }
+
+  String formatBody() {
+    return "rubicell/"
+        + clusterId
+        + "/dispatch\n"
+        + treeSize
+        + "\n"
+        + TextEncodings.encodeBase64(rootHash.toBytes())
+        + "\nseal "
+        + sealNumber
+        + "\n";
+  }
+
+  /** Returns the bytes that a settler signs. */
+  public byte[] encodeSignedMessage() {
+    return formatBody().getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,93 @@
+package com.rubicell.attestation;
+
+import com.rubicell.protocol.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Parses one trust file: {@code name: value} lines, each group followed by its PEM block. */
+final class TrustFileParser {
+  private static final List<String> FILE_FIELDS = List.of("cluster", "threshold");
+  private static final List<String> KEY_FIELDS = List.of("signer", "first-seal", "last-seal");
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private final Map<String, String> fileFields = new TreeMap<>();
+  private final Map<String, String> keyFields = new TreeMap<>();
+  private final List<TrustedKey> keys = new ArrayList<>();
+  private final StringBuilder pemBlock = new StringBuilder();
+
+  TrustFile parseText(String text) {
+    List<String> lines = text.replace(BYTE_ORDER_MARK, "").lines().toList();
+    for (int index = 0; index < lines.size(); index++) {
+      try {
+        parseLine(lines.get(index).strip());
+      } catch (AttestationException | IllegalArgumentException e) {
+        throw new AttestationException("line " + (index + 1) + ": " + e.getMessage(), e);
+      }
+    }
+    if (!pemBlock.isEmpty() || !keyFields.isEmpty()) {
+      throw new AttestationException("the last signer has no complete PUBLIC KEY block");
+    }
+    String clusterId = requireField(fileFields, "cluster");
+    long threshold = TextEncodings.parseDecimal("threshold", requireField(fileFields, "threshold"));
+    if (threshold > keys.size()) {
+      throw new AttestationException(
+          "threshold " + threshold + " exceeds the number of keys, " + keys.size());
+    }
+    return new TrustFile(clusterId, (int) threshold, keys);
+  }
+
+  private void parseLine(String line) {
+    if (!pemBlock.isEmpty() || line.startsWith("-----BEGIN ")) {
+      pemBlock.append(line).append('\n');
+      if (line.startsWith("-----END ")) {
+        addKey();
+      }
+    } else if (!line.isEmpty() && !line.startsWith("#")) {
+      parseField(line);
+    }
+  }
+
+  private void parseField(String line) {
+    int colonIndex = line.indexOf(':');
+    String name = colonIndex < 0 ? "" : line.substring(0, colonIndex).strip();
+    if (!FILE_FIELDS.contains(name) && !KEY_FIELDS.contains(name)) {
+      throw new AttestationException(
+          "expected one of the fields "
+              + FILE_FIELDS
+              + " or "
+              + KEY_FIELDS
+              + ", but found "
+              + TextEncodings.quoteText(line));
+    }
+    Map<String, String> fields = FILE_FIELDS.contains(name) ? fileFields : keyFields;
+    if (fields.put(name, line.substring(colonIndex + 1).strip()) != null) {
+      throw new AttestationException("field " + name + " appears twice");
+    }
+  }
+
+  private void addKey() {
+    keys.add(
+        new TrustedKey(
+            NodeId.parse(requireField(keyFields, "signer")),
+            VerificationKey.parsePem(pemBlock.toString()),
+            parseSealField("first-seal", 0),
+            parseSealField("last-seal", TrustedKey.UNBOUNDED)));
+    keyFields.clear();
+    pemBlock.setLength(0);
+  }
+
+  private long parseSealField(String name, long defaultValue) {
+    String value = keyFields.get(name);
+    return value == null ? defaultValue : TextEncodings.parseDecimal(name, value);
+  }
+
+  private static String requireField(Map<String, String> fields, String name) {
+    String value = fields.get(name);
+    if (value == null) {
+      throw new AttestationException("field " + name + " is missing");
+    }
+    return value;
+  }
+}

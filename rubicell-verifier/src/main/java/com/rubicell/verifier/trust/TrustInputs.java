@@ -1,0 +1,77 @@
+package com.rubicell.verifier.trust;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.rubicell.attestation.AttestationException;
+import com.rubicell.attestation.Receipt;
+import com.rubicell.attestation.TrustFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Reads trust files, checkpoints, proofs and receipts. Every error names the file. */
+public final class TrustInputs {
+  private static final int MAX_FILE_BYTES = 1 << 20;
+
+  private TrustInputs() {}
+
+  public static TrustFile readTrustFile(Path file) {
+    return parseFile(file, TrustFile::parse);
+  }
+
+  /** Applies {@code parser} to the content of a UTF-8 file of at most 1 MiB. */
+  public static <T> T parseFile(Path file, Function<String, T> parser) {
+    return prefixErrors(file.toString(), () -> parser.apply(readText(file)));
+  }
+
+  /**
+   * Reads a JSON array, or a sequence of JSON objects. Each is a receipt or an outcome as the API
+   * returns it; outcomes other than {@code accepted} have no receipt and are skipped.
+   */
+  public static List<Receipt> readReceipts(Path file) {
+    var receipts = new ArrayList<Receipt>();
+    try (MappingIterator<JsonNode> values =
+        new ObjectMapper().readerFor(JsonNode.class).readValues(file.toFile())) {
+      while (values.hasNextValue()) {
+        JsonNode value = values.nextValue();
+        if (value.path("outcome").asText("accepted").equals("accepted")) {
+          JsonNode receipt = value.has("receipt") ? value.path("receipt") : value;
+          String location = file + ", line " + values.getCurrentLocation().getLineNr();
+          receipts.add(prefixErrors(location, () -> Receipt.fromJson(receipt)));
+        }
+      }
+    } catch (IOException e) {
+      throw new AttestationException(file + ": " + e.getMessage(), e);
+    }
+    return receipts;
+  }
+
+  static <T> T prefixErrors(String prefix, Supplier<T> operation) {
+    try {
+      return operation.get();
+    } catch (AttestationException e) {
+      throw new AttestationException(prefix + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static String readText(Path file) {
+    if (!Files.isRegularFile(file)) {
+      throw new AttestationException("the file is missing or is not a regular file");
+    }
+    try {
+      long sizeBytes = Files.size(file);
+      if (sizeBytes > MAX_FILE_BYTES) {
+        throw new AttestationException(
+            "expected at most " + MAX_FILE_BYTES + " bytes, but found " + sizeBytes);
+      }
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new AttestationException("cannot be read as UTF-8 text: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package com.rubicell.verifier.trust;
+
+import com.rubicell.attestation.Attestation;
+import com.rubicell.attestation.AttestationException;
+import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.ConsistencyProof;
+import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.attestation.Receipt;
+import com.rubicell.attestation.SignedCheckpoint;
+import com.rubicell.attestation.StatementClaim;
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.protocol.Digest;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Checks replayed bundles against what the auditor holds independently of them: the trust file, a
+ * stored checkpoint and the operator's receipts. Call {@link #verifyBundle} for each bundle, in any
+ * order, then {@link #finish}. Every failure is an {@link AttestationException}. Thread-safe.
+ */
+public final class TrustVerifier {
+  private final TrustFile trustFile;
+  private final Optional<Checkpoint> storedCheckpoint;
+  private final NavigableMap<Long, List<Receipt>> uncoveredReceipts = new TreeMap<>();
+  private final Map<Long, Digest> rootHashByTreeSize = new TreeMap<>();
+  private final int receiptCount;
+  private boolean isStoredCheckpointVerified;
+
+  /** Verifies the signatures of {@code storedCheckpointText} and of each receipt. */
+  public TrustVerifier(
+      TrustFile trustFile, Optional<String> storedCheckpointText, List<Receipt> receipts) {
+    this.trustFile = trustFile;
+    this.storedCheckpoint =
+        storedCheckpointText.map(
+            text ->
+                TrustInputs.prefixErrors(
+                    "stored checkpoint", () -> verifyCheckpoint(text, trustFile)));
+    this.receiptCount = receipts.size();
+    Optional<Receipt> untrustedReceipt =
+        receipts.parallelStream().filter(receipt -> !receipt.isSignedBy(trustFile)).findFirst();
+    if (untrustedReceipt.isPresent()) {
+      throw new AttestationException(
+          "the receipt for instruction "
+              + untrustedReceipt.get().instructionId()
+              + " is not signed by an api node in the trust file");
+    }
+    for (Receipt receipt : receipts) {
+      uncoveredReceipts.computeIfAbsent(receipt.index(), _ -> new ArrayList<>()).add(receipt);
+    }
+  }
+
+  /**
+   * How many receipts were found in a verified range, and how many name an index outside all of
+   * them.
+   */
+  public record ReceiptCounts(int verifiedCount, int uncoveredCount) {}
+
+  /**
+   * Verifies that a quorum signed {@code expectedClaim} and the history that it was computed from.
+   *
+   * @param expectedClaim the result of the verifier's own replay
+   * @param dispatchHeaders the chain-checked dispatch range of the claim's seal, ending in the seal
+   */
+  public synchronized void verifyBundle(
+      Path bundleDirectory, StatementClaim expectedClaim, List<EntryHeader> dispatchHeaders) {
+    StatementClaim signedClaim =
+        TrustInputs.parseFile(
+            bundleDirectory.resolve(Attestation.FILE_NAME), this::verifyAttestation);
+    compareClaims(expectedClaim, signedClaim);
+
+    List<Digest> entryHashes = dispatchHeaders.stream().map(EntryHeader::computeHash).toList();
+    MerkleFrontier frontier =
+        TrustInputs.parseFile(
+            bundleDirectory.resolve(MerkleFrontier.FILE_NAME), MerkleFrontier::parse);
+    long precedingEntryCount = dispatchHeaders.getFirst().index() - 1;
+    requireEqual(MerkleFrontier.FILE_NAME, "tree size", precedingEntryCount, frontier.treeSize());
+    MerkleFrontier tree = frontier.appendLeaves(entryHashes);
+
+    String fileName = SignedCheckpoint.FILE_NAME;
+    Checkpoint checkpoint =
+        TrustInputs.parseFile(
+            bundleDirectory.resolve(fileName), text -> verifyCheckpoint(text, trustFile));
+    requireEqual(fileName, "seal", expectedClaim.sealNumber(), checkpoint.sealNumber());
+    requireEqual(fileName, "tree size", tree.treeSize(), checkpoint.treeSize());
+    requireEqual(fileName, "root hash", tree.computeRootHash(), checkpoint.rootHash());
+
+    recordRootHash(frontier);
+    recordRootHash(tree);
+    storedCheckpoint.ifPresent(
+        stored ->
+            verifyStoredCheckpoint(stored, bundleDirectory, checkpoint, frontier, entryHashes));
+    verifyReceipts(precedingEntryCount, entryHashes);
+  }
+
+  /** Throws if no verified bundle was shown to share its history with the stored checkpoint. */
+  public synchronized ReceiptCounts finish() {
+    if (storedCheckpoint.isPresent() && !isStoredCheckpointVerified) {
+      throw new AttestationException(
+          "no bundle covers the stored checkpoint of tree size "
+              + storedCheckpoint.get().treeSize()
+              + " or has a "
+              + ConsistencyProof.FILE_NAME
+              + "; export with --checkpoint");
+    }
+    int uncoveredCount = uncoveredReceipts.values().stream().mapToInt(List::size).sum();
+    return new ReceiptCounts(receiptCount - uncoveredCount, uncoveredCount);
+  }
+
+  private StatementClaim verifyAttestation(String text) {
+    Attestation attestation = Attestation.decodeEnvelope(text.getBytes(StandardCharsets.UTF_8));
+    attestation.verifyQuorum(trustFile);
+    return attestation.claim();
+  }
+
+  private static Checkpoint verifyCheckpoint(String text, TrustFile trustFile) {
+    SignedCheckpoint signedCheckpoint = SignedCheckpoint.parse(text);
+    signedCheckpoint.verifyQuorum(trustFile);
+    return signedCheckpoint.checkpoint();
+  }
+
+  private static void compareClaims(StatementClaim expected, StatementClaim signed) {
+    String fileName = Attestation.FILE_NAME;
+    requireEqual(fileName, "cluster_id", expected.clusterId(), signed.clusterId());
+    requireEqual(fileName, "period", expected.period(), signed.period());
+    requireEqual(fileName, "revision", expected.revision(), signed.revision());
+    requireEqual(fileName, "seal_number", expected.sealNumber(), signed.sealNumber());
+    requireEqual(fileName, "seal_hash", expected.sealHash(), signed.sealHash());
+    requireEqual(fileName, "ruleset_digest", expected.rulesetDigest(), signed.rulesetDigest());
+    requireEqual(fileName, "range_hash", expected.rangeHash(), signed.rangeHash());
+    requireEqual(fileName, "subject digest", expected.statementDigest(), signed.statementDigest());
+  }
+
+  private static <T> void requireEqual(String fileName, String fieldName, T expected, T actual) {
+    if (!expected.equals(actual)) {
+      throw new AttestationException(
+          fileName + ": " + fieldName + " is " + actual + ", but the bundle gives " + expected);
+    }
+  }
+
+  private void recordRootHash(MerkleFrontier tree) {
+    Digest rootHash = tree.computeRootHash();
+    Digest otherRootHash = rootHashByTreeSize.putIfAbsent(tree.treeSize(), rootHash);
+    if (otherRootHash != null && !otherRootHash.equals(rootHash)) {
+      throw new AttestationException(
+          "forked history: two bundles have different root hashes at tree size " + tree.treeSize());
+    }
+  }
+
+  private void verifyStoredCheckpoint(
+      Checkpoint stored,
+      Path bundleDirectory,
+      Checkpoint checkpoint,
+      MerkleFrontier frontier,
+      List<Digest> entryHashes) {
+    long offset = stored.treeSize() - frontier.treeSize();
+    Path proofFile = bundleDirectory.resolve(ConsistencyProof.FILE_NAME);
+    boolean isConsistent;
+    if (offset >= 0 && offset <= entryHashes.size()) {
+      MerkleFrontier tree = frontier.appendLeaves(entryHashes.subList(0, (int) offset));
+      isConsistent = tree.computeRootHash().equals(stored.rootHash());
+    } else if (Files.exists(proofFile)) {
+      ConsistencyProof proof = TrustInputs.parseFile(proofFile, ConsistencyProof::parse);
+      isConsistent =
+          offset < 0
+              ? proof.verifyConsistency(stored, checkpoint)
+              : proof.verifyConsistency(checkpoint, stored);
+    } else {
+      return;
+    }
+    if (!isConsistent) {
+      throw new AttestationException(
+          "forked history: the checkpoint of tree size "
+              + checkpoint.treeSize()
+              + " is not consistent with the stored checkpoint of tree size "
+              + stored.treeSize());
+    }
+    isStoredCheckpointVerified = true;
+  }
+
+  private void verifyReceipts(long precedingEntryCount, List<Digest> entryHashes) {
+    NavigableMap<Long, List<Receipt>> coveredReceipts =
+        uncoveredReceipts.subMap(
+            precedingEntryCount, false, precedingEntryCount + entryHashes.size(), true);
+    for (List<Receipt> receipts : coveredReceipts.values()) {
+      for (Receipt receipt : receipts) {
+        Digest entryHash = entryHashes.get((int) (receipt.index() - precedingEntryCount - 1));
+        if (!entryHash.equals(receipt.entryHash())) {
+          throw new AttestationException(
+              "acknowledged instruction "
+                  + receipt.instructionId()
+                  + " is omitted: its receipt has entry hash "
+                  + receipt.entryHash()
+                  + " at index "
+                  + receipt.index()
+                  + ", but the journal has "
+                  + entryHash);
+        }
+      }
+    }
+    coveredReceipts.clear();
+  }
+}

@@ -1,0 +1,119 @@
+package com.rubicell.model.battery;
+
+/**
+ * The rules that a battery applies to setpoints and lease renewals during one boot.
+ *
+ * <p>Nothing here is persistent. After a reboot, the new random boot id makes the battery discard
+ * every command that was sent earlier.
+ */
+public final class BatteryState {
+  private final long bootId;
+  private final MutableSetpoint setpoint = new MutableSetpoint();
+  private long appliedUptimeMillis;
+  private long stopUptimeMillis = Long.MIN_VALUE;
+
+  public BatteryState(long bootId) {
+    this.bootId = bootId;
+  }
+
+  public long getBootId() {
+    return bootId;
+  }
+
+  /**
+   * Follows {@code candidate} from {@code uptimeMillis} onward, unless it is expired or stale. A
+   * repeat of the held setpoint is applied again, which resumes it if its lease has expired.
+   */
+  public ConfirmationResult applySetpoint(SetpointView candidate, long uptimeMillis) {
+    long candidateStopMillis =
+        Math.min(candidate.holdUntilUptimeMillis(), computeEndUptimeMillis(candidate));
+    if (candidate.bootId() != bootId
+        || uptimeMillis > candidate.applyByUptimeMillis()
+        || uptimeMillis >= candidateStopMillis) {
+      return ConfirmationResult.EXPIRED;
+    }
+    if (candidate.epoch() < setpoint.epoch()
+        || (candidate.epoch() == setpoint.epoch()
+            && candidate.setpointIndex() < setpoint.setpointIndex())) {
+      return ConfirmationResult.STALE;
+    }
+    setpoint.copyFrom(candidate);
+    appliedUptimeMillis = uptimeMillis;
+    stopUptimeMillis = candidateStopMillis;
+    return ConfirmationResult.APPLIED;
+  }
+
+  /**
+   * Extends the lease if {@code renewal} names the active setpoint. A renewal has no deadline, so
+   * it must never resume a setpoint: a newer instruction may have been acknowledged since.
+   *
+   * @return false if the battery must answer {@link ConfirmationResult#EXPIRED}
+   */
+  public boolean renewLease(LeaseRenewal renewal, long uptimeMillis) {
+    if (renewal.bootId() != bootId
+        || renewal.epoch() != setpoint.epoch()
+        || renewal.setpointIndex() != setpoint.setpointIndex()
+        || !isActive(uptimeMillis)) {
+      return false;
+    }
+    stopUptimeMillis =
+        Math.clamp(
+            renewal.holdUntilUptimeMillis(), stopUptimeMillis, computeEndUptimeMillis(setpoint));
+    return true;
+  }
+
+  /** Returns whether the battery follows a setpoint at {@code uptimeMillis}. */
+  public boolean isActive(long uptimeMillis) {
+    return uptimeMillis < stopUptimeMillis;
+  }
+
+  /** Returns the uptime at which the held setpoint ends or its lease expires. */
+  public long getStopUptimeMillis() {
+    return stopUptimeMillis;
+  }
+
+  /** Returns the index of the last applied setpoint, active or not; 0 before the first. */
+  public long getSetpointIndex() {
+    return setpoint.setpointIndex();
+  }
+
+  /** Returns the instruction that the battery follows at {@code uptimeMillis}; 0 when idle. */
+  public long getInstructionIndex(long uptimeMillis) {
+    return isActive(uptimeMillis) ? setpoint.instructionIndex() : 0;
+  }
+
+  /** Returns the power to deliver at {@code uptimeMillis}; positive is export. */
+  public int getPowerWatts(long uptimeMillis) {
+    return isActive(uptimeMillis)
+        ? setpoint.interpolateWatts(uptimeMillis - setpoint.startUptimeMillis())
+        : 0;
+  }
+
+  /**
+   * Integrates the held setpoint over the part of an interval in which it was active. Earlier
+   * setpoints are not kept, so integrate up to the present before each {@link #applySetpoint}.
+   */
+  public long computeEnergyMillijoules(long fromUptimeMillis, long toUptimeMillis) {
+    if (!isActive(fromUptimeMillis)) {
+      return 0;
+    }
+    long startMillis = setpoint.startUptimeMillis();
+    long fromOffsetMillis = Math.max(fromUptimeMillis, appliedUptimeMillis) - startMillis;
+    long toOffsetMillis = Math.min(toUptimeMillis, stopUptimeMillis) - startMillis;
+    long doubledEnergy = 0;
+    for (int point = 1; point < setpoint.pointCount(); point++) {
+      long lowerMillis = Math.max(fromOffsetMillis, setpoint.pointOffsetMillis(point - 1));
+      long upperMillis = Math.min(toOffsetMillis, setpoint.pointOffsetMillis(point));
+      if (lowerMillis < upperMillis) {
+        long sumWatts =
+            (long) setpoint.interpolateWatts(lowerMillis) + setpoint.interpolateWatts(upperMillis);
+        doubledEnergy += sumWatts * (upperMillis - lowerMillis);
+      }
+    }
+    return doubledEnergy / 2;
+  }
+
+  private static long computeEndUptimeMillis(SetpointView setpoint) {
+    return setpoint.startUptimeMillis() + setpoint.pointOffsetMillis(setpoint.pointCount() - 1);
+  }
+}

@@ -1,0 +1,144 @@
+package com.rubicell.transport;
+
+import com.rubicell.protocol.Cancellable;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageHandler;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** The production {@link Environment}: one Netty event loop, the system clocks and TCP links. */
+final class NettyEnvironment implements Environment {
+  private final NodeId nodeId;
+  private final EventLoop eventLoop;
+  private final Consumer<Throwable> failureHandler;
+  private final MessageRouter router = new MessageRouter();
+  private final RandomGenerator random = new SecureRandom();
+  private final PeerLinks links;
+  private volatile boolean isPartitioned;
+  private volatile long wallClockOffsetMillis;
+  private boolean hasFailed;
+
+  NettyEnvironment(
+      NodeId nodeId,
+      EventLoop eventLoop,
+      Function<BiConsumer<NodeId, ByteBuf>, PeerLinks> linksFactory,
+      Consumer<Throwable> failureHandler) {
+    this.nodeId = nodeId;
+    this.eventLoop = eventLoop;
+    this.failureHandler = failureHandler;
+    this.links = linksFactory.apply(this::receiveFrame);
+  }
+
+  void acceptChannel(Channel channel) {
+    links.acceptChannel(channel);
+  }
+
+  /** Drops all messages to and from other nodes while {@code isPartitioned} is true. */
+  void setPartitioned(boolean isPartitioned) {
+    this.isPartitioned = isPartitioned;
+  }
+
+  /** Makes the wall clock wrong by {@code offsetMillis}. */
+  void setWallClockOffset(long offsetMillis) {
+    wallClockOffsetMillis = offsetMillis;
+  }
+
+  @Override
+  public NodeId getNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis() + wallClockOffsetMillis;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void send(NodeId destination, Message message) {
+    checkNodeThread();
+    if (destination.equals(nodeId)) {
+      ByteBuf frame = MessageRouter.encodeFrame(message);
+      execute(router.decodeDelivery(nodeId, frame.skipBytes(Integer.BYTES)));
+      frame.release();
+    } else if (!isPartitioned) {
+      links.send(destination, message);
+    }
+  }
+
+  @Override
+  public <M extends Message> void registerHandler(
+      Class<M> type, Set<NodeRole> allowedSources, MessageHandler<M> handler) {
+    checkNodeThread();
+    router.registerHandler(type, allowedSources, handler);
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    return createCancellable(
+        eventLoop.schedule(() -> runTask(task), Math.max(0, delayNanos), TimeUnit.NANOSECONDS));
+  }
+
+  @Override
+  public Cancellable scheduleRepeating(long intervalNanos, Runnable task) {
+    return createCancellable(
+        eventLoop.scheduleWithFixedDelay(
+            () -> runTask(task), intervalNanos, intervalNanos, TimeUnit.NANOSECONDS));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    eventLoop.execute(() -> runTask(task));
+  }
+
+  private void receiveFrame(NodeId source, ByteBuf frame) {
+    // A malformed frame throws before runTask, and closes its link instead of stopping the node.
+    if (!isPartitioned) {
+      runTask(router.decodeDelivery(source, frame));
+    }
+  }
+
+  private void runTask(Runnable task) {
+    if (hasFailed) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      hasFailed = true;
+      failureHandler.accept(e);
+    }
+  }
+
+  private void checkNodeThread() {
+    if (!eventLoop.inEventLoop()) {
+      throw new IllegalStateException(
+          "expected the node thread, but was called on " + Thread.currentThread().getName());
+    }
+  }
+
+  private static Cancellable createCancellable(Future<?> future) {
+    return () -> future.cancel(false);
+  }
+}

@@ -1,0 +1,262 @@
+package com.rubicell.transport;
+
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What every role needs to run as a process: configuration, the node thread, links, TLS and
+ * metrics.
+ *
+ * <p>A node directory is named after its node and holds its credentials and {@code data}. Its
+ * parent holds {@code cluster.toml}.
+ */
+public final class NodeContext implements AutoCloseable {
+  public static final String DATA_DIRECTORY = "data";
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeContext.class);
+
+  /**
+   * Assembles a role. It runs on the node thread before any message is delivered, so it must not
+   * wait for that thread.
+   */
+  @FunctionalInterface
+  public interface RoleStarter {
+    void start(NodeContext context) throws Exception;
+  }
+
+  private final NodeId nodeId;
+  private final Path nodeDirectory;
+  private final FileChannel lockFile;
+  private final Optional<TlsProvider> tlsProvider;
+  private final Revocations revocations = new Revocations();
+  private final PrometheusMeterRegistry meterRegistry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final EventLoopGroup nodeGroup = NettyTransport.createEventLoopGroup("node", 1);
+  private final EventLoopGroup adminGroup = NettyTransport.createEventLoopGroup("admin", 1);
+  private final ScheduledExecutorService backgroundExecutor =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("background-", 0).daemon().factory());
+  private final NettyEnvironment environment;
+  private final List<Runnable> shutdownTasks = new CopyOnWriteArrayList<>();
+  private volatile ClusterConfiguration configuration;
+  private FileTime configurationTime;
+  private Supplier<NodeStatus> statusSource = () -> new NodeStatus(false, Map.of());
+
+  /**
+   * {@code failureHandler} receives the first exception on the node thread, after which no task
+   * runs.
+   */
+  public NodeContext(Path directory, Consumer<Throwable> failureHandler) throws IOException {
+    nodeDirectory = directory.toAbsolutePath().normalize();
+    nodeId = NodeId.parse(String.valueOf(nodeDirectory.getFileName()));
+    Path configurationFile = nodeDirectory.resolveSibling(ClusterConfiguration.FILE_NAME);
+    configurationTime = Files.getLastModifiedTime(configurationFile);
+    configuration = ClusterConfiguration.read(configurationFile);
+    tlsProvider =
+        configuration.isPlaintext()
+            ? Optional.empty()
+            : Optional.of(new TlsProvider(nodeDirectory));
+    lockFile =
+        FileChannel.open(
+            nodeDirectory.resolve("node.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      throw new IOException("another process is running the node in " + nodeDirectory);
+    }
+    environment =
+        new NettyEnvironment(
+            nodeId,
+            nodeGroup.next(),
+            frameConsumer ->
+                new PeerLinks(
+                    nodeId,
+                    this::getConfiguration,
+                    tlsProvider,
+                    revocations,
+                    nodeGroup.next(),
+                    backgroundExecutor,
+                    meterRegistry,
+                    frameConsumer),
+            failureHandler);
+  }
+
+  /** Starts the role, then listens for other nodes and for monitoring. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The periodic task handles its own failures.
+  public void start(RoleStarter starter)
+      throws IOException, InterruptedException, ExecutionException {
+    Files.createDirectories(getDataDirectory());
+    getEventLoop()
+        .submit(
+            () -> {
+              starter.start(this);
+              return this;
+            })
+        .get();
+    Topology topology = configuration.getTopology();
+    NettyTransport.listen(
+        nodeGroup, getListenAddress(topology.getPeerAddress(nodeId)), environment::acceptChannel);
+    registerProcessMetrics();
+    var adminServer =
+        new AdminServer(
+            environment,
+            tlsProvider,
+            revocations,
+            meterRegistry,
+            () -> statusSource.get(),
+            configuration.allowsFaultInjection());
+    NettyTransport.listen(
+        adminGroup, getListenAddress(topology.getAdminAddress(nodeId)), adminServer::acceptChannel);
+    backgroundExecutor.scheduleWithFixedDelay(this::reloadFiles, 1, 1, TimeUnit.SECONDS);
+  }
+
+  public NodeId getNodeId() {
+    return nodeId;
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  /**
+   * Returns the node thread. Unlike {@link Environment#execute}, it does not stop the node when a
+   * task throws.
+   */
+  public EventLoop getEventLoop() {
+    return nodeGroup.next();
+  }
+
+  public ClusterConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  public ClusterSettings getSettings() {
+    return configuration.getSettings();
+  }
+
+  public <T> T getSection(String name, Class<T> type) {
+    return configuration.getSection(name, type);
+  }
+
+  public Path getNodeDirectory() {
+    return nodeDirectory;
+  }
+
+  public Path getDataDirectory() {
+    return nodeDirectory.resolve(DATA_DIRECTORY);
+  }
+
+  /** Returns the address on which to listen for MQTT or HTTP clients. */
+  public InetSocketAddress getServiceAddress() {
+    return getListenAddress(configuration.getTopology().getServiceAddress(nodeId));
+  }
+
+  /** Returns the node's TLS material, which only a plaintext loopback cluster lacks. */
+  public Optional<TlsProvider> getTlsProvider() {
+    return tlsProvider;
+  }
+
+  public Revocations getRevocations() {
+    return revocations;
+  }
+
+  /** Returns the registry. Gauges are read on another thread than the node thread. */
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  /** Sets the source of readiness and status, which is called on the node thread. */
+  public void setStatusSource(Supplier<NodeStatus> statusSource) {
+    this.statusSource = statusSource;
+  }
+
+  /**
+   * Adds a task for an orderly stop. Tasks run last first, off the node thread while it still runs,
+   * and may block briefly.
+   */
+  public void addShutdownTask(Runnable task) {
+    shutdownTasks.add(task);
+  }
+
+  @Override
+  public void close() throws IOException {
+    shutdownTasks.reversed().forEach(Runnable::run);
+    adminGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    nodeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    backgroundExecutor.shutdownNow();
+    lockFile.close();
+  }
+
+  /** A loopback host listens only on loopback; any other listens on all interfaces. */
+  private static InetSocketAddress getListenAddress(InetSocketAddress address) {
+    return Topology.isLoopback(address.getHostString())
+        ? new InetSocketAddress(address.getHostString(), address.getPort())
+        : new InetSocketAddress(address.getPort());
+  }
+
+  private void registerProcessMetrics() {
+    new JvmMemoryMetrics().bindTo(meterRegistry);
+    new ProcessorMetrics().bindTo(meterRegistry);
+    new FileDescriptorMetrics().bindTo(meterRegistry);
+    new UptimeMetrics().bindTo(meterRegistry);
+    new DiskSpaceMetrics(getDataDirectory().toFile()).bindTo(meterRegistry);
+    tlsProvider.ifPresent(
+        tls ->
+            Gauge.builder(
+                    "rubicell.certificate.expiry.timestamp.seconds",
+                    () ->
+                        tls.getCredentials()
+                            .certificate()
+                            .getNotAfter()
+                            .toInstant()
+                            .getEpochSecond())
+                .register(meterRegistry));
+  }
+
+  /** Picks up renewed certificates and changed hosts. Every other setting needs a restart. */
+  private void reloadFiles() {
+    tlsProvider.ifPresent(TlsProvider::reloadIfModified);
+    Path configurationFile = nodeDirectory.resolveSibling(ClusterConfiguration.FILE_NAME);
+    try {
+      FileTime modificationTime = Files.getLastModifiedTime(configurationFile);
+      if (!modificationTime.equals(configurationTime)) {
+        configurationTime = modificationTime;
+        ClusterConfiguration previous = configuration;
+        configuration = previous.withHostsOf(ClusterConfiguration.read(configurationFile));
+        LOGGER.info("loaded [hosts] from {}", configurationFile);
+      }
+    } catch (IOException | ConfigurationException e) {
+      LOGGER.error("keeping the previous [hosts]: {}", e.toString());
+    }
+  }
+}

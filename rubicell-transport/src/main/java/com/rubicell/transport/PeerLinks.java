@@ -1,0 +1,306 @@
+package com.rubicell.transport;
+
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.NodeId;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections of one node to the others, used only on the node thread.
+ *
+ * <p>A node connects when it first sends, and either end sends on the newest connection of a lane.
+ * A reply therefore needs no address, so new gateways and api nodes join without a change on the
+ * replicas. A frame is dropped when its connection is down or its queue is full.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class PeerLinks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
+  private static final long RECONNECT_DELAY_MILLIS = 50;
+  private static final int MAX_FRAMES_WHILE_CONNECTING = 64;
+  private static final WriteBufferWaterMark QUEUE_LIMIT =
+      new WriteBufferWaterMark(16 << 20, 32 << 20);
+
+  private record LinkKey(NodeId peer, Lane lane) {}
+
+  private final NodeId localNode;
+  private final Supplier<ClusterConfiguration> configuration;
+  private final Optional<TlsProvider> tlsProvider;
+  private final Revocations revocations;
+  private final EventLoop eventLoop;
+  private final Executor blockingExecutor;
+  private final BiConsumer<NodeId, ByteBuf> frameConsumer;
+  private final Counter droppedFrames;
+  private final Map<LinkKey, Link> sendingLinks = new HashMap<>();
+  private final Set<Link> openLinks = new HashSet<>();
+  private long lastWarningNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
+
+  /** {@code blockingExecutor} runs name look-ups and the expensive steps of TLS handshakes. */
+  PeerLinks(
+      NodeId localNode,
+      Supplier<ClusterConfiguration> configuration,
+      Optional<TlsProvider> tlsProvider,
+      Revocations revocations,
+      EventLoop eventLoop,
+      Executor blockingExecutor,
+      MeterRegistry meterRegistry,
+      BiConsumer<NodeId, ByteBuf> frameConsumer) {
+    this.localNode = localNode;
+    this.configuration = configuration;
+    this.tlsProvider = tlsProvider;
+    this.revocations = revocations;
+    this.eventLoop = eventLoop;
+    this.blockingExecutor = blockingExecutor;
+    this.frameConsumer = frameConsumer;
+    this.droppedFrames = meterRegistry.counter("rubicell.link.dropped.messages");
+    revocations.addListener(
+        () -> eventLoop.execute(() -> List.copyOf(openLinks).forEach(Link::closeIfRevoked)));
+  }
+
+  void acceptChannel(Channel channel) {
+    tlsProvider.ifPresent(
+        tls ->
+            channel
+                .pipeline()
+                .addLast(tls.getServerContext().newHandler(channel.alloc(), blockingExecutor)));
+    new Link(null).attachChannel(channel);
+  }
+
+  void send(NodeId destination, Message message) {
+    LinkKey key = new LinkKey(destination, message.getLane());
+    Link link = sendingLinks.get(key);
+    if (link == null) {
+      if (!configuration.get().getTopology().contains(destination)) {
+        droppedFrames.increment();
+        return;
+      }
+      // Both lanes connect together, so that the first payload after a failover waits for no
+      // handshake.
+      for (Lane lane : Lane.values()) {
+        sendingLinks.computeIfAbsent(new LinkKey(destination, lane), this::connectLink);
+      }
+      link = Objects.requireNonNull(sendingLinks.get(key));
+    }
+    link.send(message);
+  }
+
+  private Link connectLink(LinkKey key) {
+    Link link = new Link(key);
+    InetSocketAddress address = configuration.get().getTopology().getPeerAddress(key.peer());
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NettyTransport.getSocketChannelClass())
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 1000)
+            .handler(
+                NettyTransport.createInitializer(
+                    channel -> {
+                      tlsProvider.ifPresent(
+                          tls ->
+                              channel
+                                  .pipeline()
+                                  .addLast(
+                                      tls.getClientContext()
+                                          .newHandler(
+                                              channel.alloc(),
+                                              address.getHostString(),
+                                              address.getPort(),
+                                              blockingExecutor)));
+                      link.attachChannel(channel);
+                    }));
+    blockingExecutor.execute(
+        () ->
+            bootstrap
+                .connect(new InetSocketAddress(address.getHostString(), address.getPort()))
+                .addListener(
+                    result -> {
+                      if (!result.isSuccess() && !eventLoop.isShuttingDown()) {
+                        eventLoop.execute(link::discardLink);
+                      }
+                    }));
+    return link;
+  }
+
+  /** One connection. {@code key} is null on an accepted connection until its hello arrives. */
+  private final class Link extends SimpleChannelInboundHandler<ByteBuf> {
+    private final ArrayDeque<Message> waitingMessages = new ArrayDeque<>();
+    private @Nullable LinkKey key;
+    private @Nullable Channel readyChannel;
+    private @Nullable X509Certificate peerCertificate;
+    private boolean isClosed;
+
+    Link(@Nullable LinkKey key) {
+      this.key = key;
+    }
+
+    void attachChannel(Channel channel) {
+      NettyTransport.enableDeadPeerDetection(channel);
+      channel.config().setWriteBufferWaterMark(QUEUE_LIMIT);
+      channel
+          .pipeline()
+          .addLast(
+              new LengthFieldBasedFrameDecoder(
+                  Environment.MAX_MESSAGE_BYTES + 2 * Integer.BYTES,
+                  0,
+                  Integer.BYTES,
+                  0,
+                  Integer.BYTES),
+              this);
+    }
+
+    void send(Message message) {
+      if (readyChannel != null && readyChannel.isWritable()) {
+        readyChannel.writeAndFlush(MessageRouter.encodeFrame(message), readyChannel.voidPromise());
+      } else if (readyChannel == null
+          && !isClosed
+          && waitingMessages.size() < MAX_FRAMES_WHILE_CONNECTING) {
+        waitingMessages.add(message);
+      } else {
+        droppedFrames.increment();
+      }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      if (tlsProvider.isEmpty()) {
+        sendHello(context.channel());
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+        sendHello(context.channel());
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      if (isClosed) {
+        return;
+      }
+      if (key == null) {
+        LinkHello hello = LinkHello.decode(frame, configuration.get().getSettings(), localNode);
+        authenticatePeer(context.channel(), hello.source());
+        key = new LinkKey(hello.source(), hello.lane());
+        sendingLinks.put(key, this);
+      } else if (readyChannel != null) {
+        frameConsumer.accept(key.peer(), frame);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      // A reset is how a stopped peer looks. Other causes repeat on every reconnection, so they are
+      // rate-limited.
+      if (!(cause instanceof IOException)
+          && System.nanoTime() - lastWarningNanos >= TimeUnit.SECONDS.toNanos(1)) {
+        lastWarningNanos = System.nanoTime();
+        LOGGER.warn(
+            "closing the link with {}: {}",
+            key == null ? context.channel().remoteAddress() : key.peer(),
+            cause.toString());
+      }
+      discardLink();
+      context.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      discardLink();
+    }
+
+    void closeIfRevoked() {
+      if (readyChannel != null
+          && peerCertificate != null
+          && revocations.isRevoked(peerCertificate)) {
+        readyChannel.close();
+        discardLink();
+      }
+    }
+
+    void discardLink() {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      droppedFrames.increment(waitingMessages.size());
+      waitingMessages.clear();
+      openLinks.remove(this);
+      LinkKey closedKey = key;
+      if (closedKey != null && !eventLoop.isShuttingDown()) {
+        eventLoop.schedule(
+            () -> sendingLinks.remove(closedKey, this),
+            RECONNECT_DELAY_MILLIS,
+            TimeUnit.MILLISECONDS);
+      }
+    }
+
+    private void sendHello(Channel channel) {
+      LinkKey outboundKey = key;
+      if (outboundKey == null || readyChannel != null) {
+        return;
+      }
+      authenticatePeer(channel, outboundKey.peer());
+      send(
+          LinkHello.create(
+              configuration.get().getSettings(),
+              localNode,
+              outboundKey.peer(),
+              outboundKey.lane()));
+      while (!waitingMessages.isEmpty()) {
+        send(waitingMessages.remove());
+      }
+    }
+
+    private void authenticatePeer(Channel channel, NodeId peer) {
+      if (tlsProvider.isPresent()) {
+        peerCertificate =
+            Identity.getPeerCertificate(
+                channel.pipeline().get(SslHandler.class).engine().getSession());
+        Identity identity = Identity.fromCertificate(peerCertificate);
+        if (!identity.equals(Identity.forNode(peer))) {
+          throw new FormatException(
+              "expected the certificate of " + Identity.forNode(peer) + ", but got " + identity);
+        }
+        if (revocations.isRevoked(peerCertificate)) {
+          throw new FormatException("the certificate of " + identity + " is revoked");
+        }
+      }
+      readyChannel = channel;
+      openLinks.add(this);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package com.rubicell.transport;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads and writes certificates and PKCS #8 keys in the RFC 7468 text encoding. */
+public final class Pem {
+  private Pem() {}
+
+  public static String format(String label, byte[] der) {
+    return "-----BEGIN "
+        + label
+        + "-----\n"
+        + Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der)
+        + "\n-----END "
+        + label
+        + "-----\n";
+  }
+
+  public static String formatCertificate(X509Certificate certificate) {
+    try {
+      return format("CERTIFICATE", certificate.getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException(
+          "cannot encode the certificate of " + certificate.getSubjectX500Principal(), e);
+    }
+  }
+
+  public static String formatPrivateKey(PrivateKey key) {
+    return format("PRIVATE KEY", key.getEncoded());
+  }
+
+  /** Returns the content of the first block with {@code label}. */
+  public static byte[] readBlock(Path file, String label) throws IOException {
+    Matcher matcher =
+        Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END ")
+            .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+    if (!matcher.find()) {
+      throw new IOException(file + " has no PEM block labelled " + label);
+    }
+    return Base64.getMimeDecoder().decode(matcher.group(1));
+  }
+
+  public static X509Certificate readCertificate(Path file) throws IOException {
+    try {
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(readBlock(file, "CERTIFICATE")));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " is not an X.509 certificate: " + e.getMessage(), e);
+    }
+  }
+
+  public static PrivateKey readPrivateKey(Path file) throws IOException {
+    try {
+      return KeyFactory.getInstance("EC")
+          .generatePrivate(new PKCS8EncodedKeySpec(readBlock(file, "PRIVATE KEY")));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " is not a PKCS #8 elliptic-curve private key", e);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package com.rubicell.model.csv;
+
+import java.math.BigDecimal;
+import java.text.Normalizer;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * One data row. Each getter throws an {@link IllegalArgumentException} that names the column and
+ * value if the value is invalid or ambiguous.
+ */
+public final class CsvRow {
+  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+  private static final int MAX_QUOTED_LENGTH = 80;
+
+  private final CsvTable table;
+  private final CSVRecord record;
+
+  CsvRow(CsvTable table, CSVRecord record) {
+    this.table = table;
+    this.record = record;
+  }
+
+  /** Returns whether {@code column} exists and is not blank in this row. */
+  public boolean hasValue(String column) {
+    return !getText(column).isEmpty();
+  }
+
+  /** Returns the value in Unicode NFKC without surrounding spaces; empty if it is absent. */
+  public String getText(String column) {
+    int index = table.findColumn(column);
+    return index < 0 || index >= record.size()
+        ? ""
+        : CsvWriter.unescapeText(
+            Normalizer.normalize(record.get(index), Normalizer.Form.NFKC).strip());
+  }
+
+  /** Returns a value that matches {@code [A-Za-z0-9_-]{1,64}}. */
+  public String getIdentifier(String column) {
+    String value = getText(column);
+    if (!IDENTIFIER.matcher(value).matches()) {
+      throw createError(column, "must match " + IDENTIFIER);
+    }
+    return value;
+  }
+
+  /** Returns a 32-bit integer. */
+  public int getInt(String column) {
+    return getInt(column, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** Returns an integer from {@code minimum} to {@code maximum}, inclusive. */
+  public int getInt(String column, int minimum, int maximum) {
+    long value = getLong(column);
+    if (value < minimum || value > maximum) {
+      throw createError(column, "must be from " + minimum + " to " + maximum);
+    }
+    return (int) value;
+  }
+
+  /** Returns a 64-bit integer. */
+  public long getLong(String column) {
+    return getScaledDecimal(column, 0);
+  }
+
+  /** Returns the value times ten to the power {@code scale}. Never rounds. */
+  public long getScaledDecimal(String column, int scale) {
+    try {
+      return getDecimal(column).scaleByPowerOfTen(scale).longValueExact();
+    } catch (ArithmeticException e) {
+      throw createError(
+          column,
+          scale == 0
+              ? "must be a 64-bit integer"
+              : "must have at most " + scale + " decimals and fit 64 bits");
+    }
+  }
+
+  /** Returns the exact value of a number. */
+  public BigDecimal getDecimal(String column) {
+    try {
+      return NumberParser.parseNumber(
+          getText(column), table.isCommaSeparated(), createColumnSearch(column));
+    } catch (IllegalArgumentException e) {
+      throw createError(column, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns a calendar date. */
+  public LocalDate getDate(String column) {
+    try {
+      return DateParser.parseDate(getText(column), createColumnSearch(column));
+    } catch (DateTimeException e) {
+      throw createError(column, "must be a date with an unambiguous day and month (2024-01-31)");
+    }
+  }
+
+  /** Returns a date and time, which is in UTC unless it has an offset. */
+  public Instant getInstant(String column) {
+    try {
+      return DateParser.parseInstant(getText(column), createColumnSearch(column));
+    } catch (DateTimeException e) {
+      throw createError(
+          column, "must be a time with an unambiguous day and month (2024-01-31 17:30:00)");
+    }
+  }
+
+  /** Creates the error "{@code column} {@code requirement}, but was {@code value}". */
+  public IllegalArgumentException createError(String column, String requirement) {
+    String value = getText(column);
+    if (value.length() > MAX_QUOTED_LENGTH) {
+      value = value.substring(0, MAX_QUOTED_LENGTH) + "...";
+    }
+    return new IllegalArgumentException(
+        column + " " + requirement + ", but was \"" + value.replaceAll("\\p{Cc}", "?") + "\"");
+  }
+
+  long computeLineNumber() {
+    return table.computeLineNumber(record);
+  }
+
+  /** Rejects surplus fields, because an unquoted separator shifts values into other columns. */
+  void checkFieldCount() {
+    for (int index = table.getColumnCount(); index < record.size(); index++) {
+      if (!record.get(index).isBlank()) {
+        throw new IllegalArgumentException(
+            "the row has "
+                + record.size()
+                + " fields, but the header has "
+                + table.getColumnCount()
+                + "; quote values that contain the separator");
+      }
+    }
+  }
+
+  private Predicate<Pattern> createColumnSearch(String column) {
+    return pattern -> table.hasMatchingValue(column, pattern);
+  }
+}

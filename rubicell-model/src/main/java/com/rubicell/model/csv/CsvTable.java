@@ -1,0 +1,138 @@
+package com.rubicell.model.csv;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/** The text of a CSV file, with its separator and header row located. */
+final class CsvTable {
+  private static final char[] SEPARATORS = {',', ';', '\t'};
+  private static final int MAX_HEADER_ROW = 50;
+  private static final Pattern IGNORED_IN_NAMES = Pattern.compile("[^a-z0-9]");
+
+  private record ColumnQuery(String column, Pattern pattern) {}
+
+  private final String text;
+  private final char separator;
+  private final long headerRecordNumber;
+  private final List<String> columnNames;
+  private final Map<String, Integer> columnIndexes = new HashMap<>();
+  private final Map<ColumnQuery, Boolean> queryResults = new HashMap<>();
+
+  private CsvTable(String text, char separator, CSVRecord header) {
+    this.text = text;
+    this.separator = separator;
+    headerRecordNumber = header.getRecordNumber();
+    columnNames = header.stream().map(CsvTable::normalizeName).toList();
+  }
+
+  /** Finds the first row that names all {@code requiredColumns} under any separator. */
+  static CsvTable findTable(String sourceName, String text, List<String> requiredColumns) {
+    if (text.indexOf('\0') >= 0) {
+      throw new CsvException(
+          sourceName
+              + " line "
+              + countLines(text, text.indexOf('\0'))
+              + ": contains a NUL character; save the file as CSV in UTF-8");
+    }
+    List<String> missingColumns = requiredColumns;
+    String quoteError = "";
+    for (char separator : SEPARATORS) {
+      try {
+        Iterator<CSVRecord> records =
+            streamRecords(text, separator).limit(MAX_HEADER_ROW).iterator();
+        while (records.hasNext()) {
+          CsvTable table = new CsvTable(text, separator, records.next());
+          List<String> missing =
+              requiredColumns.stream()
+                  .filter(column -> !table.columnNames.contains(normalizeName(column)))
+                  .toList();
+          if (missing.isEmpty()) {
+            return table;
+          }
+          if (missing.size() < missingColumns.size()) {
+            missingColumns = missing;
+          }
+        }
+      } catch (UncheckedIOException e) {
+        quoteError = "; the file also has unbalanced quotes";
+      }
+    }
+    throw new CsvException(
+        sourceName
+            + (text.isBlank() ? ": the file is empty; expected columns " : ": the header lacks ")
+            + String.join(", ", missingColumns)
+            + quoteError);
+  }
+
+  Stream<CsvRow> streamRows() {
+    return streamRecords(text, separator)
+        .filter(record -> record.getRecordNumber() > headerRecordNumber)
+        .filter(record -> !record.stream().allMatch(String::isBlank))
+        .map(record -> new CsvRow(this, record));
+  }
+
+  boolean isCommaSeparated() {
+    return separator == ',';
+  }
+
+  int getColumnCount() {
+    return columnNames.size();
+  }
+
+  /** Returns the index of {@code column}, or -1 if the header lacks it. */
+  int findColumn(String column) {
+    return columnIndexes.computeIfAbsent(
+        column,
+        _ -> {
+          String name = normalizeName(column);
+          if (columnNames.indexOf(name) != columnNames.lastIndexOf(name)) {
+            throw new IllegalArgumentException("the header names " + column + " more than once");
+          }
+          return columnNames.indexOf(name);
+        });
+  }
+
+  /** Returns whether any value in {@code column} matches; such a value resolves ambiguous ones. */
+  boolean hasMatchingValue(String column, Pattern pattern) {
+    return queryResults.computeIfAbsent(
+        new ColumnQuery(column, pattern),
+        _ -> streamRows().anyMatch(row -> pattern.matcher(row.getText(column)).matches()));
+  }
+
+  long computeLineNumber(CSVRecord record) {
+    return countLines(text, (int) record.getCharacterPosition());
+  }
+
+  private static long countLines(String text, int lastCharacterIndex) {
+    return text.substring(0, lastCharacterIndex + 1).lines().count();
+  }
+
+  private static Stream<CSVRecord> streamRecords(String text, char separator) {
+    CSVFormat format =
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(separator)
+            .setIgnoreSurroundingSpaces(true)
+            .setTrailingData(true)
+            .get();
+    try {
+      return CSVParser.parse(text, format).stream();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String normalizeName(String name) {
+    return IGNORED_IN_NAMES.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
+  }
+}

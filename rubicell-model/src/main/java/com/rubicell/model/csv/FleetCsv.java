@@ -1,0 +1,85 @@
+package com.rubicell.model.csv;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The fleet file format. {@code initial_soc_wh} (default: half the capacity), {@code link_rtt_ms}
+ * (default: 0) and {@code hub_id} are optional.
+ */
+public final class FleetCsv {
+  private static final List<String> COLUMNS =
+      List.of(
+          "battery_id",
+          "region_id",
+          "max_charge_w",
+          "max_discharge_w",
+          "capacity_wh",
+          "initial_soc_wh",
+          "link_rtt_ms",
+          "hub_id");
+  private static final List<String> REQUIRED_COLUMNS = COLUMNS.subList(0, 5);
+  private static final int MAX_ROUND_TRIP_MILLIS = 60_000;
+
+  private final Set<String> batteryIds = new HashSet<>();
+  private final Map<String, String> regionIdsByLowerCase = new HashMap<>();
+
+  private FleetCsv() {}
+
+  /** Reads a fleet file, or throws a {@link CsvException} that lists its invalid rows. */
+  public static List<FleetRow> read(Path file) throws IOException {
+    return CsvReader.read(file, REQUIRED_COLUMNS, new FleetCsv()::parseRow);
+  }
+
+  /** Parses a fleet file, or throws a {@link CsvException} that lists its invalid rows. */
+  public static List<FleetRow> parse(String sourceName, byte[] content) {
+    return CsvReader.parse(sourceName, content, REQUIRED_COLUMNS, new FleetCsv()::parseRow);
+  }
+
+  /** Writes {@code rows} in normalized form, with all columns. */
+  public static void write(List<FleetRow> rows, Appendable output) {
+    CsvWriter writer = new CsvWriter(output, COLUMNS);
+    for (FleetRow row : rows) {
+      writer.writeRow(
+          row.batteryId(),
+          row.regionId(),
+          row.maxChargeWatts(),
+          row.maxDischargeWatts(),
+          row.capacityWattHours(),
+          row.initialChargeWattHours(),
+          row.linkRoundTripMillis(),
+          row.hubId().orElse(""));
+    }
+  }
+
+  private FleetRow parseRow(CsvRow row) {
+    String batteryId = row.getIdentifier("battery_id");
+    if (!batteryIds.add(batteryId)) {
+      throw row.createError("battery_id", "must be unique");
+    }
+    String spelling = row.getIdentifier("region_id");
+    String regionId =
+        regionIdsByLowerCase.computeIfAbsent(spelling.toLowerCase(Locale.ROOT), _ -> spelling);
+    if (!regionId.equals(spelling)) {
+      throw row.createError(
+          "region_id", "must have the same letter case as \"" + regionId + "\" above");
+    }
+    int capacity = row.getInt("capacity_wh", 1, Integer.MAX_VALUE);
+    return new FleetRow(
+        batteryId,
+        regionId,
+        row.getInt("max_charge_w", 0, Integer.MAX_VALUE),
+        row.getInt("max_discharge_w", 0, Integer.MAX_VALUE),
+        capacity,
+        row.hasValue("initial_soc_wh") ? row.getInt("initial_soc_wh", 0, capacity) : capacity / 2,
+        row.hasValue("link_rtt_ms") ? row.getInt("link_rtt_ms", 0, MAX_ROUND_TRIP_MILLIS) : 0,
+        row.hasValue("hub_id") ? Optional.of(row.getIdentifier("hub_id")) : Optional.empty());
+  }
+}

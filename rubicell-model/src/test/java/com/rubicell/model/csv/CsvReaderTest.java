@@ -1,0 +1,126 @@
+package com.rubicell.model.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class CsvReaderTest {
+  private static final String HEADER =
+      "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh\n";
+  private static final String ROW = "b-1,north,5000,3600,13500\n";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        HEADER + ROW,
+        "\uFEFF" + HEADER + "\n  \n" + ROW + ",,,,\n",
+        "Fleet \"A\", January\n\n" + HEADER + " b-1 , north ,\"5,000\",3600.0,1.35E+04",
+        "sep=;\r\nRegion ID;Battery ID;Max charge (W);MAX_DISCHARGE_W;capacity_wh;note\r\nnorth;b-1;5 000;3600,0;13.500,0;x\r\n",
+        "battery_id\tregion_id\tmax_charge_w\tmax_discharge_w\thub_id\tcapacity_wh\r\"b-1\"\tnorth\t5000\t3600\t\t13500\t\r"
+      })
+  void readsSpreadsheetVariants(String text) {
+    assertEquals(
+        List.of(new FleetRow("b-1", "north", 5000, 3600, 13500, 6750, 0, Optional.empty())),
+        parseFleet(text));
+  }
+
+  @Test
+  void reportsEveryInvalidRowByLine() {
+    String text =
+        HEADER
+            + ROW
+            + "\n"
+            + ROW
+            + "b-2,North,1,1,1\nb-3,north,5 kW,1,1\nb-4,north,1.5,1,1\nb-5,north,5,000,1,1\n";
+    assertError(
+        () -> parseFleet(text),
+        "line 4: battery_id must be unique",
+        "line 5: region_id must have the same letter case",
+        "line 6: max_charge_w must be a number without a unit",
+        "line 7: max_charge_w must be a 64-bit integer, but was \"1.5\"",
+        "line 8: the row has 6 fields");
+  }
+
+  @Test
+  void namesTheCauseOfAnUnreadableFile() {
+    assertError(() -> parseFleet(""), "empty");
+    assertError(
+        () -> parseFleet(HEADER.replace("capacity_wh", "capacity_kwh")), "lacks capacity_wh");
+    assertError(() -> parseFleet(HEADER + "\"" + ROW), "unbalanced quotes");
+    assertError(() -> FleetCsv.parse("fleet.csv", (HEADER + ROW).getBytes(UTF_16)), "UTF-8");
+  }
+
+  @Test
+  void resolvesDecimalMarkFromColumn() {
+    Function<CsvRow, Long> parser = row -> row.getScaledDecimal("value", 3);
+    assertEquals(List.of(1234L, 2500L), parseColumn("1.234\n2.5", parser));
+    assertEquals(List.of(1_234_000L, -2500L), parseColumn("1.234\n−2,5", parser));
+    assertError(() -> parseColumn("1.234\n2", parser), "line 2", "ambiguous");
+  }
+
+  @Test
+  void resolvesDayAndMonthFromColumn() {
+    Function<CsvRow, LocalDate> parser = row -> row.getDate("value");
+    LocalDate expected = LocalDate.of(2019, 4, 8);
+    for (String values :
+        List.of(
+            "08/04/2019\n13/04/2019",
+            "4/8/2019\n4/13/2019",
+            "2019-04-08",
+            "8 APR 2019",
+            "8 April 2019")) {
+      assertEquals(expected, parseColumn(values, parser).getFirst(), values);
+    }
+    assertError(() -> parseColumn("08/04/2019", parser), "unambiguous");
+    assertError(() -> parseColumn("2019-02-30", parser), "2019-02-30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"2022-01-21 08:19:00", "21/01/2022 8:19", "2022-01-21T09:19:00.000+01:00"})
+  void readsTimesAsUtc(String value) {
+    assertEquals(
+        List.of(Instant.parse("2022-01-21T08:19:00Z")),
+        parseColumn(value, row -> row.getInstant("value")));
+  }
+
+  @Test
+  void escapesFormulasAndReadsThemBack() {
+    StringBuilder output = new StringBuilder();
+    new CsvWriter(output, List.of("text", "number")).writeRow("=1+1", -2);
+    assertEquals("text,number\n'=1+1,-2\n", output.toString());
+
+    List<FleetRow> fleet = List.of(new FleetRow("-A1", "north", 1, 2, 4, 3, 5, Optional.of("hub")));
+    StringBuilder fleetOutput = new StringBuilder();
+    FleetCsv.write(fleet, fleetOutput);
+    assertEquals(fleet, parseFleet(fleetOutput.toString()));
+  }
+
+  private static List<FleetRow> parseFleet(String text) {
+    return FleetCsv.parse("fleet.csv", text.getBytes(UTF_8));
+  }
+
+  private static <T> List<T> parseColumn(String values, Function<CsvRow, T> parser) {
+    return CsvReader.parse(
+        "values.csv", ("value;note\n" + values).getBytes(UTF_8), List.of("value", "note"), parser);
+  }
+
+  private static void assertError(Executable action, String... expectedParts) {
+    String message = String.valueOf(assertThrows(CsvException.class, action).getMessage());
+    for (String expected : expectedParts) {
+      assertTrue(message.contains(expected), message);
+    }
+  }
+}

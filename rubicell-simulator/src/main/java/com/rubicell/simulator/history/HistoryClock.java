@@ -1,0 +1,51 @@
+package com.rubicell.simulator.history;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The time base of histories: the monotonic clock, anchored once per process to the wall clock.
+ * Processes on one host agree within microseconds; hosts agree as well as their wall clocks do.
+ */
+public final class HistoryClock {
+  private static final int CALIBRATION_SAMPLE_COUNT = 1_000;
+  private static final long EPOCH_OFFSET_NANOS = measureOffset();
+
+  private HistoryClock() {}
+
+  /** Returns the current time in nanoseconds since the Unix epoch. */
+  public static long getEpochNanos() {
+    return toEpochNanos(System.nanoTime());
+  }
+
+  /** Blocks until {@code epochNanos}. */
+  public static void sleepUntil(long epochNanos) throws InterruptedException {
+    for (long remaining; (remaining = epochNanos - getEpochNanos()) > 0; ) {
+      LockSupport.parkNanos(remaining);
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+    }
+  }
+
+  static long toEpochNanos(long monotonicNanos) {
+    return monotonicNanos + EPOCH_OFFSET_NANOS;
+  }
+
+  /** Uses the fastest sample, because the thread can be preempted between two clock reads. */
+  private static long measureOffset() {
+    long shortestNanos = Long.MAX_VALUE;
+    long offsetNanos = 0;
+    for (int sample = 0; sample < CALIBRATION_SAMPLE_COUNT; sample++) {
+      long before = System.nanoTime();
+      Instant now = Instant.now();
+      long elapsed = System.nanoTime() - before;
+      if (elapsed < shortestNanos) {
+        shortestNanos = elapsed;
+        offsetNanos = ChronoUnit.NANOS.between(Instant.EPOCH, now) - before - elapsed / 2;
+      }
+    }
+    return offsetNanos;
+  }
+}

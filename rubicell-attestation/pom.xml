@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-model</artifactId>
+      <artifactId>rubicell-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -20,6 +20,7 @@
     <dependency>
       <groupId>io.github.erdtman</groupId>
       <artifactId>java-json-canonicalization</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>

@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
       <artifactId>rubicell-api</artifactId>
     </dependency>
     <dependency>

@@ -6,9 +6,14 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * A certificate, its private key and the authority to trust, stored as three PEM files in one
@@ -64,6 +69,25 @@ public record Credentials(
 
   public SslContext createClientContext() throws SSLException {
     return createClientBuilder().build();
+  }
+
+  /** Returns a context for the JDK's HTTP client. */
+  public SSLContext createJdkContext() {
+    try {
+      KeyStore keyStore = KeyStore.getInstance("JKS");
+      keyStore.load(null, null);
+      keyStore.setCertificateEntry("authority", authorityCertificate);
+      var trustManagers = TrustManagerFactory.getInstance("PKIX");
+      trustManagers.init(keyStore);
+      keyStore.setKeyEntry("client", privateKey, new char[0], new X509Certificate[] {certificate});
+      var keyManagers = KeyManagerFactory.getInstance("SunX509");
+      keyManagers.init(keyStore, new char[0]);
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create a TLS context for " + getIdentity(), e);
+    }
   }
 
   /** Names the identity only, so that logging an instance discloses no key. */

@@ -1,0 +1,70 @@
+package com.rubicell.cli;
+
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Credentials;
+import com.rubicell.transport.Topology;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which a command reaches a cluster's api nodes. */
+public final class ConnectionOptions {
+  static final String DEFAULT_CLUSTER = "${env:RUBICELL_CLUSTER:-rubicell-data}";
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      defaultValue = DEFAULT_CLUSTER,
+      description = "Cluster directory (default: $$RUBICELL_CLUSTER or rubicell-data).")
+  private Path clusterDirectory = Path.of("");
+
+  @Option(
+      names = "--api",
+      paramLabel = "URL",
+      split = ",",
+      description = "URLs of api nodes, in place of --cluster.")
+  private List<URI> endpoints = new ArrayList<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "Directory with ca.pem, certificate.pem and key.pem.")
+  private @Nullable Path credentialsDirectory;
+
+  /**
+   * Creates a client. Without {@code --credentials} it uses the cluster directory's credentials for
+   * {@code role}.
+   */
+  public ApiClient createApiClient(AccessRole role) throws IOException {
+    for (URI endpoint : endpoints) {
+      boolean isLocalPlaintext =
+          "http".equals(endpoint.getScheme())
+              && endpoint.getHost() != null
+              && Topology.isLoopback(endpoint.getHost());
+      if (!isLocalPlaintext
+          && (!"https".equals(endpoint.getScheme()) || credentialsDirectory == null)) {
+        throw new IllegalArgumentException(
+            "--api needs an https:// URL and --credentials, but was " + endpoint);
+      }
+    }
+    if (credentialsDirectory == null) {
+      return endpoints.isEmpty()
+          ? openClusterDirectory().createApiClient(role)
+          : new ApiClient(endpoints, Optional.empty());
+    }
+    return new ApiClient(
+        endpoints.isEmpty() ? openClusterDirectory().getApiEndpoints() : endpoints,
+        Optional.of(Credentials.load(credentialsDirectory)));
+  }
+
+  public ClusterDirectory openClusterDirectory() throws IOException {
+    return ClusterDirectory.open(clusterDirectory);
+  }
+}

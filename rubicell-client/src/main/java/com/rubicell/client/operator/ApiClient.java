@@ -1,0 +1,118 @@
+package com.rubicell.client.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.transport.Credentials;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** HTTP access to a cluster's api nodes under one identity. Thread-safe. */
+public final class ApiClient implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+  private final List<URI> endpoints;
+  private final HttpClient httpClient;
+  private volatile int preferredIndex;
+
+  /** {@code credentials} is empty only for a plaintext loopback cluster. */
+  public ApiClient(List<URI> endpoints, Optional<Credentials> credentials) {
+    if (endpoints.isEmpty()) {
+      throw new IllegalArgumentException("endpoints must name at least one api node");
+    }
+    this.endpoints = List.copyOf(endpoints);
+    HttpClient.Builder builder = HttpClient.newBuilder().connectTimeout(Duration.ofSeconds(5));
+    credentials.ifPresent(present -> builder.sslContext(present.createJdkContext()));
+    this.httpClient = builder.build();
+  }
+
+  public List<URI> getEndpoints() {
+    return endpoints;
+  }
+
+  public ApiResponse get(String path) throws IOException {
+    return send("GET", path, "", new byte[0]);
+  }
+
+  /** Returns the body of a successful GET. */
+  public JsonNode getJson(String path) throws IOException {
+    return get(path).requireSuccess().parseJson();
+  }
+
+  /** Returns the body of a successful POST. */
+  public JsonNode postJson(String path, JsonNode body) throws IOException {
+    return send("POST", path, "application/json", body.toString().getBytes(StandardCharsets.UTF_8))
+        .requireSuccess()
+        .parseJson();
+  }
+
+  /**
+   * Sends an idempotent request to each api node in turn, until one is reachable and does not
+   * answer 503.
+   */
+  public ApiResponse send(String method, String path, String contentType, byte[] body)
+      throws IOException {
+    List<String> failures = new ArrayList<>();
+    ApiResponse response = null;
+    int firstIndex = preferredIndex;
+    for (int i = 0; i < endpoints.size(); i++) {
+      int index = (firstIndex + i) % endpoints.size();
+      try {
+        response =
+            sendAsync(
+                    endpoints.get(index).resolve(path), method, contentType, body, REQUEST_TIMEOUT)
+                .get();
+        if (response.status() != 503) {
+          preferredIndex = index;
+          break;
+        }
+      } catch (ExecutionException e) {
+        failures.add(endpoints.get(index) + ": " + e.getCause());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted during " + method + " " + path);
+      }
+    }
+    if (response == null) {
+      throw new IOException(
+          "no api node answered " + method + " " + path + ": " + String.join("; ", failures));
+    }
+    return response;
+  }
+
+  /** Sends one request to one node. */
+  public CompletableFuture<ApiResponse> sendAsync(
+      URI uri, String method, String contentType, byte[] body, Duration timeout) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(uri)
+            .timeout(timeout)
+            .method(
+                method,
+                body.length == 0
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofByteArray(body));
+    if (!contentType.isEmpty()) {
+      request.header("Content-Type", contentType);
+    }
+    return httpClient
+        .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+        .thenApply(response -> new ApiResponse(response.statusCode(), response.body()))
+        // The request's own timeout ends when the response headers arrive.
+        .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+}

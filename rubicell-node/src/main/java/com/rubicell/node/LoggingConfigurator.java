@@ -1,0 +1,59 @@
+package com.rubicell.node;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.JsonEncoder;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.encoder.Encoder;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import org.slf4j.Logger;
+
+/**
+ * Logs to standard error: one JSON object per line in a server, and plain warnings in a command.
+ */
+public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
+  private static volatile boolean isServer;
+
+  /** Must be called before the first logger is created. */
+  static void selectServerFormat() {
+    isServer = true;
+  }
+
+  @Override
+  public ExecutionStatus configure(LoggerContext loggerContext) {
+    Encoder<ILoggingEvent> encoder = isServer ? createJsonEncoder() : createTextEncoder();
+    encoder.setContext(loggerContext);
+    encoder.start();
+    var appender = new ConsoleAppender<ILoggingEvent>();
+    appender.setContext(loggerContext);
+    appender.setTarget("System.err");
+    appender.setEncoder(encoder);
+    appender.start();
+    var rootLogger = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
+    rootLogger.setLevel(
+        Level.toLevel(System.getenv("RUBICELL_LOG_LEVEL"), isServer ? Level.INFO : Level.WARN));
+    rootLogger.addAppender(appender);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  private static JsonEncoder createJsonEncoder() {
+    var encoder = new JsonEncoder();
+    encoder.setWithSequenceNumber(false);
+    encoder.setWithNanoseconds(false);
+    encoder.setWithContext(false);
+    encoder.setWithMDC(false);
+    encoder.setWithMessage(false);
+    encoder.setWithArguments(false);
+    encoder.setWithFormattedMessage(true);
+    return encoder;
+  }
+
+  private static PatternLayoutEncoder createTextEncoder() {
+    var encoder = new PatternLayoutEncoder();
+    encoder.setPattern("%d{HH:mm:ss.SSS} %level %logger{0}: %message%n");
+    return encoder;
+  }
+}

@@ -1,0 +1,77 @@
+package com.rubicell.node;
+
+import com.rubicell.transport.NodeContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the node of one node directory until the process is stopped. */
+public final class NodeMain {
+  private static final int EXIT_SOFTWARE_ERROR = 70;
+
+  private NodeMain() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    runNode(Path.of(arguments[0]));
+  }
+
+  public static void runNode(Path nodeDirectory) throws InterruptedException {
+    LoggingConfigurator.selectServerFormat();
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltNode(failure));
+    try {
+      NodeContext context = new NodeContext(nodeDirectory, NodeMain::haltNode);
+      context.start(NodeMain::startRole);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(context), "shutdown"));
+      getLogger().info("{} started", context.getNodeId());
+    } catch (ExecutionException e) {
+      haltNode(Objects.requireNonNullElse(e.getCause(), e));
+    } catch (IOException | IllegalArgumentException e) {
+      getLogger().error("cannot start the node in {}: {}", nodeDirectory, e.toString());
+      Runtime.getRuntime().halt(2);
+    }
+    new CountDownLatch(1).await();
+  }
+
+  private static void startRole(NodeContext context) throws Exception {
+    String label = context.getNodeId().role().getLabel();
+    var method =
+        Class.forName(
+                "com.rubicell.node."
+                    + Character.toUpperCase(label.charAt(0))
+                    + label.substring(1)
+                    + "Node")
+            .getDeclaredMethod("start", NodeContext.class);
+    try {
+      method.invoke(null, context);
+    } catch (InvocationTargetException e) {
+      haltNode(e.getTargetException());
+    }
+  }
+
+  private static void stopNode(NodeContext context) {
+    try {
+      context.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stops without shutdown tasks, because state in memory may violate an invariant. */
+  private static void haltNode(Throwable failure) {
+    try {
+      getLogger().error("stopping the node: {}", failure.toString(), failure);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_SOFTWARE_ERROR);
+    }
+  }
+
+  private static Logger getLogger() {
+    return LoggerFactory.getLogger(NodeMain.class);
+  }
+}

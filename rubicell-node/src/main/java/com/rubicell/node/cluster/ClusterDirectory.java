@@ -1,0 +1,98 @@
+package com.rubicell.node.cluster;
+
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.ClusterConfiguration;
+import com.rubicell.transport.Credentials;
+import com.rubicell.transport.NodeContext;
+import com.rubicell.transport.Topology;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The directory that {@code cluster init} writes: the configuration, the certificate authority, one
+ * set of credentials per client role, and under {@code hosts} everything that each host needs.
+ */
+public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
+  public static final String TRUST_FILE = "trusted-keys.pem";
+
+  public static ClusterDirectory open(Path root) throws IOException {
+    Path file = root.resolve(ClusterConfiguration.FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new IOException(
+          root
+              + " has no "
+              + ClusterConfiguration.FILE_NAME
+              + "; create a cluster with 'rubicell cluster init'");
+    }
+    return new ClusterDirectory(root.toAbsolutePath().normalize(), ClusterConfiguration.read(file));
+  }
+
+  public Topology getTopology() {
+    return configuration.getTopology();
+  }
+
+  public Path getAuthorityDirectory() {
+    return root.resolve("authority");
+  }
+
+  public Path getTrustFile() {
+    return root.resolve(TRUST_FILE);
+  }
+
+  public Path getCredentialsDirectory(AccessRole role) {
+    return root.resolve("credentials").resolve(role.getLabel());
+  }
+
+  public Path getHostDirectory(NodeId node) {
+    return root.resolve("hosts").resolve(getTopology().getHost(node));
+  }
+
+  public Path getNodeDirectory(NodeId node) {
+    return getHostDirectory(node).resolve(node.toString());
+  }
+
+  public Path getDataDirectory(NodeId node) {
+    return getNodeDirectory(node).resolve(NodeContext.DATA_DIRECTORY);
+  }
+
+  public Path getLogFile(NodeId node) {
+    return getNodeDirectory(node).resolve("node.log");
+  }
+
+  public List<URI> getApiEndpoints() {
+    return getTopology().getNodes(NodeRole.API).stream()
+        .map(node -> createUri(getTopology().getServiceAddress(node)))
+        .toList();
+  }
+
+  public List<InetSocketAddress> getGatewayAddresses() {
+    return getTopology().getNodes(NodeRole.GATEWAY).stream()
+        .map(getTopology()::getServiceAddress)
+        .toList();
+  }
+
+  public URI getAdminEndpoint(NodeId node) {
+    return createUri(getTopology().getAdminAddress(node));
+  }
+
+  /** Creates a client of all api nodes with the stored credentials of {@code role}. */
+  public ApiClient createApiClient(AccessRole role) throws IOException {
+    return new ApiClient(
+        getApiEndpoints(), Optional.of(Credentials.load(getCredentialsDirectory(role))));
+  }
+
+  private URI createUri(InetSocketAddress address) {
+    return URI.create(
+        (configuration.isPlaintext() ? "http://" : "https://")
+            + NetUtil.toSocketAddressString(address.getHostString(), address.getPort()));
+  }
+}

@@ -1,0 +1,91 @@
+package com.rubicell.node.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.protocol.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The status that each node of a cluster reported. A node that did not answer has a missing JSON
+ * node.
+ */
+public record ClusterStatus(Map<NodeId, JsonNode> reports) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Asks {@code nodes} in parallel. */
+  public static ClusterStatus fetch(
+      ClusterDirectory directory, ApiClient client, List<NodeId> nodes) {
+    Map<NodeId, CompletableFuture<JsonNode>> requests = new TreeMap<>();
+    nodes.forEach(node -> requests.put(node, fetchReport(directory, client, node)));
+    Map<NodeId, JsonNode> reports = new TreeMap<>();
+    requests.forEach((node, request) -> reports.put(node, request.join()));
+    return new ClusterStatus(reports);
+  }
+
+  public JsonNode getReport(NodeId node) {
+    return reports.getOrDefault(node, MissingNode.getInstance());
+  }
+
+  public boolean isReady(NodeId node) {
+    return getReport(node).path("ready").asBoolean();
+  }
+
+  /** Returns the replica that leads in the highest term that any of {@code replicas} reports. */
+  public Optional<NodeId> findLeader(List<NodeId> replicas) {
+    long highestTerm = replicas.stream().mapToLong(this::getTerm).max().orElse(0);
+    return replicas.stream()
+        .filter(
+            node ->
+                getTerm(node) == highestTerm
+                    && getReport(node).path("role").asText().equals("leader"))
+        .findFirst();
+  }
+
+  public long getTerm(NodeId node) {
+    return getReport(node).path("term").asLong();
+  }
+
+  /**
+   * Explains why stopping {@code node} now would interrupt service, or returns empty if it is safe.
+   */
+  public Optional<String> findStopRisk(NodeId node) {
+    List<NodeId> group =
+        reports.keySet().stream()
+            .filter(other -> other.role() == node.role() && other.shard() == node.shard())
+            .toList();
+    long readyPeerCount =
+        group.stream().filter(other -> !other.equals(node) && isReady(other)).count();
+    int requiredCount =
+        switch (node.role()) {
+          case API, GATEWAY -> 1;
+          case DISPATCH, METERING, SETTLER -> group.size() / 2 + 1;
+        };
+    return readyPeerCount >= requiredCount
+        ? Optional.empty()
+        : Optional.of(readyPeerCount + " of the " + requiredCount + " required peers are ready");
+  }
+
+  private static CompletableFuture<JsonNode> fetchReport(
+      ClusterDirectory directory, ApiClient client, NodeId node) {
+    return client
+        .sendAsync(
+            directory.getAdminEndpoint(node).resolve("/status"), "GET", "", new byte[0], TIMEOUT)
+        .thenApply(
+            response -> {
+              try {
+                return response.requireSuccess().parseJson();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            })
+        .exceptionally(_ -> MissingNode.getInstance());
+  }
+}

@@ -1,0 +1,51 @@
+package com.rubicell.node.cluster;
+
+import com.rubicell.protocol.NodeRole;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The default JVM options of a node. They are written to {@code jvm.options} in its directory,
+ * where they can be edited.
+ */
+public final class JvmOptions {
+  static final String FILE_NAME = "jvm.options";
+
+  /** Netty's native transport and buffers need these in every process. */
+  static final List<String> NATIVE_ACCESS =
+      List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow");
+
+  private JvmOptions() {}
+
+  /**
+   * Returns whether this machine has too few cores to give each node of a local cluster its own
+   * compiler and collector threads.
+   */
+  public static boolean isSmallMachine() {
+    return Runtime.getRuntime().availableProcessors() < 8;
+  }
+
+  static List<String> createOptions(NodeRole role, boolean sharesFewCores) {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-UsePerfData",
+                "-Dio.netty.leakDetection.level=disabled"));
+    if (sharesFewCores) {
+      options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx2g"));
+    } else if (role == NodeRole.SETTLER) {
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=4", "-Xms256m", "-Xmx12g"));
+    } else {
+      options.addAll(
+          List.of(
+              "-XX:+UseZGC",
+              "-XX:ConcGCThreads=2",
+              "-XX:CICompilerCount=3",
+              "-Xms256m",
+              "-XX:SoftMaxHeapSize=512m",
+              "-Xmx6g"));
+    }
+    return options;
+  }
+}

@@ -25,6 +25,11 @@ public final class CsvRow {
     this.record = record;
   }
 
+  /** Returns whether {@code text} is a valid battery, hub, region or instruction id. */
+  public static boolean isIdentifier(String text) {
+    return IDENTIFIER.matcher(text).matches();
+  }
+
   /** Returns whether {@code column} exists and is not blank in this row. */
   public boolean hasValue(String column) {
     return !getText(column).isEmpty();
@@ -42,7 +47,7 @@ public final class CsvRow {
   /** Returns a value that matches {@code [A-Za-z0-9_-]{1,64}}. */
   public String getIdentifier(String column) {
     String value = getText(column);
-    if (!IDENTIFIER.matcher(value).matches()) {
+    if (!isIdentifier(value)) {
       throw createError(column, "must match " + IDENTIFIER);
     }
     return value;

@@ -1,0 +1,21 @@
+package com.rubicell.simulator.workload;
+
+/** The size and seed of a named workload. */
+public record GeneratorOptions(
+    int batteryCount, int instructionsPerMinute, int durationSeconds, long seed) {
+  /** The fleet size at scale 1. */
+  public static final int FULL_BATTERY_COUNT = 180_000;
+
+  public GeneratorOptions {
+    checkRange("battery count", batteryCount, 1, 8_000_000);
+    checkRange("instructions per minute", instructionsPerMinute, 1, 20_000);
+    checkRange("duration in seconds", durationSeconds, 5, 86_400);
+  }
+
+  private static void checkRange(String name, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          name + " must be from " + minimum + " to " + maximum + ", but was " + value);
+    }
+  }
+}

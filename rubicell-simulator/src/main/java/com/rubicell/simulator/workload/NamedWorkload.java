@@ -1,0 +1,117 @@
+package com.rubicell.simulator.workload;
+
+import com.rubicell.simulator.workload.WorkloadEvent.Fault;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultKind;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultTarget;
+import com.rubicell.simulator.workload.WorkloadEvent.Outage;
+import com.rubicell.simulator.workload.WorkloadEvent.RulesetChange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/** The built-in workloads. Each is {@code stress} with different events. */
+public enum NamedWorkload {
+  STRESS,
+  /** F1: the dispatch leader pauses for 2 s in the middle of a burst. */
+  LEADER_PAUSE,
+  /** F2: 50,000 of 180,000 batteries reconnect with 20 minutes of readings. */
+  RECONNECT_STORM,
+  /** F3: the ruleset changes while the fleet is dispatched. */
+  RULESET_CHANGE,
+  /** Ramped instructions and future starts. */
+  PROFILES,
+  /** Every kind of fault on every single-node target, one at a time and in random order. */
+  RANDOM_FAULTS;
+
+  private static final int FAULT_DURATION_MILLIS = 2_000;
+  private static final int FAULT_INTERVAL_MILLIS = 10_000;
+
+  public static Optional<NamedWorkload> findByLabel(String label) {
+    return Arrays.stream(values()).filter(value -> value.getLabel().equals(label)).findAny();
+  }
+
+  /** Returns the name used on the command line. */
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public Workload generateWorkload(GeneratorOptions options) {
+    Workload workload = StressGenerator.generateWorkload(options, this == PROFILES);
+    long durationMillis = options.durationSeconds() * 1_000L;
+    return workload.addEvents(
+        switch (this) {
+          case STRESS, PROFILES -> List.of();
+          case LEADER_PAUSE ->
+              List.of(
+                  new Fault(
+                      findBurstMiddle(workload, durationMillis / 2),
+                      FaultKind.PAUSE,
+                      FaultTarget.DISPATCH_LEADER,
+                      FAULT_DURATION_MILLIS,
+                      0));
+          case RECONNECT_STORM ->
+              List.of(
+                  new Outage(
+                      durationMillis / 6,
+                      List.of(),
+                      durationMillis / 6,
+                      Math.ceilDiv(options.batteryCount() * 5, 18),
+                      1_200,
+                      10,
+                      true));
+          case RULESET_CHANGE -> List.of(new RulesetChange(durationMillis / 6, Map.of()));
+          case RANDOM_FAULTS -> generateFaults(workload, durationMillis, options.seed());
+        });
+  }
+
+  private static List<WorkloadEvent> generateFaults(
+      Workload workload, long durationMillis, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Map.Entry<FaultKind, FaultTarget>> combinations = new ArrayList<>();
+    for (FaultKind kind : FaultKind.values()) {
+      for (FaultTarget target : FaultTarget.values()) {
+        if (target != FaultTarget.ALL && target.supportsFault(kind)) {
+          combinations.add(Map.entry(kind, target));
+        }
+      }
+    }
+    Collections.shuffle(combinations, random);
+    List<WorkloadEvent> faults = new ArrayList<>();
+    for (long offset = FAULT_INTERVAL_MILLIS / 2;
+        offset < durationMillis;
+        offset += FAULT_INTERVAL_MILLIS) {
+      Map.Entry<FaultKind, FaultTarget> next =
+          combinations.get(faults.size() % combinations.size());
+      long clockOffsetMillis =
+          next.getKey() == FaultKind.CLOCK_OFFSET ? random.nextLong(-3_600_000, 3_600_000) : 0;
+      faults.add(
+          new Fault(
+              findBurstMiddle(workload, offset),
+              next.getKey(),
+              next.getValue(),
+              FAULT_DURATION_MILLIS,
+              clockOffsetMillis));
+    }
+    return faults;
+  }
+
+  /**
+   * Returns the offset of the first burst's middle instruction that is at least {@code fromMillis}.
+   */
+  private static long findBurstMiddle(Workload workload, long fromMillis) {
+    List<ScheduledInstruction> instructions = workload.instructions();
+    for (int index = StressGenerator.BURST_SIZE / 2;
+        index < instructions.size();
+        index += StressGenerator.BURST_SIZE) {
+      if (instructions.get(index).offsetMillis() >= fromMillis) {
+        return instructions.get(index).offsetMillis();
+      }
+    }
+    return fromMillis;
+  }
+}

@@ -1,0 +1,73 @@
+package com.rubicell.simulator.workload;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** One row of {@code events.csv}. */
+public sealed interface WorkloadEvent {
+  long offsetMillis();
+
+  /** What happens to a server process. */
+  enum FaultKind {
+    PAUSE,
+    KILL,
+    PARTITION,
+    WIPE_DISK,
+    /** The node restarts with a copy of its disk that was taken before the first instruction. */
+    ROLLBACK_DISK,
+    /** The node restarts with inverted bytes in a journal segment. */
+    CORRUPT_DISK,
+    /** The node's wall clock is wrong by {@link Fault#clockOffsetMillis}. */
+    CLOCK_OFFSET
+  }
+
+  /** Which server processes a fault affects. */
+  enum FaultTarget {
+    DISPATCH_LEADER,
+    DISPATCH_FOLLOWER,
+    METERING_LEADER,
+    METERING_FOLLOWER,
+    GATEWAY,
+    API,
+    SETTLER,
+    ALL;
+
+    /** Returns whether {@code kind} can be applied to this target. */
+    public boolean supportsFault(FaultKind kind) {
+      return switch (kind) {
+        case PAUSE, KILL, PARTITION -> true;
+        case WIPE_DISK, ROLLBACK_DISK, CLOCK_OFFSET -> this != ALL;
+        case CORRUPT_DISK -> compareTo(METERING_FOLLOWER) <= 0;
+      };
+    }
+  }
+
+  /** A fault that ends after {@code durationMillis}. */
+  record Fault(
+      long offsetMillis,
+      FaultKind kind,
+      FaultTarget target,
+      long durationMillis,
+      long clockOffsetMillis)
+      implements WorkloadEvent {
+    /** Returns the kind and target as {@code events.csv} spells them. */
+    public String getLabel() {
+      return (kind + " " + target).toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Batteries of {@code regionIds} (empty: all) go offline, then reconnect with a backlog. */
+  record Outage(
+      long offsetMillis,
+      List<String> regionIds,
+      long durationMillis,
+      int batteryCount,
+      int backlogSeconds,
+      int duplicatePercent,
+      boolean isShuffled)
+      implements WorkloadEvent {}
+
+  /** Publishes a ruleset in which {@code parameters} replace the current values. */
+  record RulesetChange(long offsetMillis, Map<String, Long> parameters) implements WorkloadEvent {}
+}

@@ -1,0 +1,67 @@
+package com.rubicell.metering;
+
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+
+/**
+ * Validated readings of one shard, from a gateway to the shard's leader. Sending it again is
+ * harmless, because the leader drops duplicate readings.
+ *
+ * @param uploadId unique across the gateway's restarts, so that a delayed answer to an earlier
+ *     process acknowledges nothing
+ */
+public record ReadingUpload(
+    long uploadId,
+    boolean backlog,
+    int[] batteryIndexes,
+    long[] seconds,
+    int[] energyJoules,
+    long[] instructionIndexes)
+    implements Message {
+  static final int MAX_READING_COUNT = 16_384;
+
+  private static final long MAX_SECOND = 1L << 40;
+
+  public ReadingUpload {
+    int readingCount = batteryIndexes.length;
+    if (readingCount > MAX_READING_COUNT
+        || seconds.length != readingCount
+        || energyJoules.length != readingCount
+        || instructionIndexes.length != readingCount) {
+      throw new IllegalArgumentException(
+          "columns must have one length of at most "
+              + MAX_READING_COUNT
+              + ", but have "
+              + readingCount
+              + ", "
+              + seconds.length
+              + ", "
+              + energyJoules.length
+              + " and "
+              + instructionIndexes.length);
+    }
+    for (int row = 0; row < readingCount; row++) {
+      if ((batteryIndexes[row] | seconds[row] | instructionIndexes[row]) < 0
+          || seconds[row] > MAX_SECOND) {
+        throw new IllegalArgumentException(
+            "row "
+                + row
+                + " is out of range: batteryIndex="
+                + batteryIndexes[row]
+                + ", second="
+                + seconds[row]
+                + ", instructionIndex="
+                + instructionIndexes[row]);
+      }
+    }
+  }
+
+  int getReadingCount() {
+    return batteryIndexes.length;
+  }
+
+  @Override
+  public Lane getLane() {
+    return backlog ? Lane.BULK : Lane.CONTROL;
+  }
+}

@@ -1,0 +1,111 @@
+package com.rubicell.metering;
+
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's uncommitted readings of one shard and one kind, live or backlog, oldest first. */
+final class UploadQueue {
+  /** Only the oldest readings are sent, so that the end of an outage does not overflow the link. */
+  private static final int SEND_WINDOW_READINGS = 1 << 17;
+
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+  private static final long REJECTION_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** An upload, and for each of its rows the slot in {@link PendingSubmissions}. */
+  static final class PendingUpload {
+    final ReadingUpload message;
+    final int[] slotByRow;
+    private long nextSendNanos;
+
+    private PendingUpload(ReadingUpload message, int[] slotByRow, long nextSendNanos) {
+      this.message = message;
+      this.slotByRow = slotByRow;
+      this.nextSendNanos = nextSendNanos;
+    }
+  }
+
+  private final Environment environment;
+  private final boolean backlog;
+  private final ReadingColumns openReadings = new ReadingColumns();
+  private final IntArrayList openSlots = new IntArrayList();
+  private final Map<Long, PendingUpload> uploadById = new LinkedHashMap<>();
+  private long nextUploadId;
+  private int readingCount;
+
+  UploadQueue(Environment environment, boolean backlog) {
+    this.environment = environment;
+    this.backlog = backlog;
+    this.nextUploadId = environment.getRandom().nextLong();
+  }
+
+  int getReadingCount() {
+    return readingCount;
+  }
+
+  void addReading(ReadingColumns readings, int row, int slot) {
+    openReadings.addReading(
+        readings.getBatteryIndex(row),
+        readings.getSecond(row),
+        readings.getEnergyJoules(row),
+        readings.getInstructionIndex(row));
+    openSlots.add(slot);
+    readingCount++;
+    if (openSlots.size() == ReadingUpload.MAX_READING_COUNT) {
+      closeUpload();
+    }
+  }
+
+  /** Sends the new and the timed-out uploads that are inside the send window. */
+  void sendDueUploads(NodeId leader) {
+    if (!openSlots.isEmpty()) {
+      closeUpload();
+    }
+    long nowNanos = environment.getMonotonicNanos();
+    int windowReadingCount = 0;
+    for (PendingUpload upload : uploadById.values()) {
+      if (nowNanos - upload.nextSendNanos >= 0) {
+        upload.nextSendNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
+        environment.send(leader, upload.message);
+      }
+      windowReadingCount += upload.slotByRow.length;
+      if (windowReadingCount >= SEND_WINDOW_READINGS) {
+        return;
+      }
+    }
+  }
+
+  void markAllUploadsDue() {
+    long nowNanos = environment.getMonotonicNanos();
+    uploadById.values().forEach(upload -> upload.nextSendNanos = nowNanos);
+  }
+
+  void scheduleRetry(long uploadId) {
+    PendingUpload upload = uploadById.get(uploadId);
+    if (upload != null) {
+      upload.nextSendNanos = environment.getMonotonicNanos() + REJECTION_BACKOFF_NANOS;
+    }
+  }
+
+  /** Removes and returns an upload, or returns null if this queue does not hold it. */
+  @Nullable PendingUpload removeUpload(long uploadId) {
+    PendingUpload upload = uploadById.remove(uploadId);
+    if (upload != null) {
+      readingCount -= upload.slotByRow.length;
+    }
+    return upload;
+  }
+
+  private void closeUpload() {
+    ReadingUpload message = openReadings.createUpload(nextUploadId++, backlog);
+    uploadById.put(
+        message.uploadId(),
+        new PendingUpload(message, openSlots.toIntArray(), environment.getMonotonicNanos()));
+    openReadings.clear();
+    openSlots.clear();
+  }
+}

@@ -1,0 +1,148 @@
+package com.rubicell.model.reading;
+
+import com.rubicell.model.column.PackedBlocks;
+import com.rubicell.model.column.Varints;
+import com.rubicell.protocol.FormatException;
+import java.nio.ByteBuffer;
+
+/**
+ * A reusable decoder of a metering entry's payload: readings of the period in the entry's header.
+ *
+ * <p>A reading's offset in the entry is its index in the column arrays. Readings are stored in
+ * groups that name the same instruction. The arrays are valid up to {@link #getReadingCount} and
+ * until the next {@link #decode}. The format is specified in docs/spec/readings.md.
+ */
+public final class ReadingBatch {
+  public static final int ENTRY_TYPE = 64;
+  public static final int MAX_READING_COUNT = 1 << 18;
+
+  /** The instruction index of a reading that follows no instruction. */
+  public static final long NO_INSTRUCTION = 0;
+
+  private int readingCount;
+  private int groupCount;
+  private int[] batteryIndexes = new int[0];
+  private int[] secondOffsets = new int[0];
+  private int[] energyJoules = new int[0];
+  private int[] groupStarts = new int[1];
+  private long[] instructionIndexes = new long[0];
+
+  public void decode(byte[] payload, int periodSeconds) {
+    decode(payload, 0, payload.length, periodSeconds);
+  }
+
+  /**
+   * Replaces the content. Afterwards no battery index is negative, and every second offset is in
+   * {@code [0, periodSeconds)}.
+   *
+   * @throws FormatException if the payload is malformed
+   */
+  public void decode(byte[] buffer, int offset, int length, int periodSeconds) {
+    ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
+    readingCount = (int) Varints.readVarint(input, "reading count", MAX_READING_COUNT);
+    groupCount = (int) Varints.readVarint(input, "group count", readingCount);
+    ensureCapacity();
+    long instructionIndex = 0;
+    int start = 0;
+    for (int group = 0; group < groupCount; group++) {
+      instructionIndex +=
+          Varints.readVarint(input, "instruction index delta", Long.MAX_VALUE - instructionIndex);
+      int end = start + (int) Varints.readVarint(input, "group size", readingCount - start);
+      if (end == start) {
+        throw new FormatException("group " + group + " has no readings");
+      }
+      PackedBlocks.readValues(input, batteryIndexes, start, end);
+      PackedBlocks.readValues(input, secondOffsets, start, end);
+      PackedBlocks.readValues(input, energyJoules, start, end);
+      resolveDeltas(start, end, periodSeconds);
+      instructionIndexes[group] = instructionIndex;
+      groupStarts[group + 1] = end;
+      start = end;
+    }
+    if (start != readingCount) {
+      throw new FormatException(
+          "reading count is " + readingCount + ", but the groups hold " + start + " readings");
+    }
+    if (input.hasRemaining()) {
+      throw new FormatException(
+          "a reading batch is followed by " + input.remaining() + " unexpected bytes");
+    }
+  }
+
+  public int getReadingCount() {
+    return readingCount;
+  }
+
+  public int[] getBatteryIndexes() {
+    return batteryIndexes;
+  }
+
+  /** Returns each reading's second, counted from the start of the period. */
+  public int[] getSecondOffsets() {
+    return secondOffsets;
+  }
+
+  public int[] getEnergyJoules() {
+    return energyJoules;
+  }
+
+  public int getGroupCount() {
+    return groupCount;
+  }
+
+  /** Returns the offset of the first reading of {@code group}. */
+  public int getGroupStart(int group) {
+    return groupStarts[group];
+  }
+
+  /** Returns the offset after the last reading of {@code group}. */
+  public int getGroupEnd(int group) {
+    return groupStarts[group + 1];
+  }
+
+  /**
+   * Returns the entry index that the readings of {@code group} name, or {@link #NO_INSTRUCTION}.
+   */
+  public long getInstructionIndex(int group) {
+    return instructionIndexes[group];
+  }
+
+  private void resolveDeltas(int start, int end, int periodSeconds) {
+    int[] batteries = batteryIndexes;
+    int[] seconds = secondOffsets;
+    int batteryIndex = 0;
+    int secondOffset = -1;
+    for (int i = start; i < end; i++) {
+      int batteryDelta = batteries[i];
+      batteryIndex += batteryDelta;
+      secondOffset = seconds[i] + (batteryDelta == 0 ? secondOffset + 1 : 0);
+      // Both sums start from a value that is not negative, so an overflow is negative.
+      if ((batteryIndex | secondOffset) < 0 || secondOffset >= periodSeconds) {
+        throw new FormatException(
+            "reading "
+                + i
+                + " must have a battery index of at least 0 and a second offset in [0, "
+                + periodSeconds
+                + "), but has "
+                + batteryIndex
+                + " and "
+                + secondOffset);
+      }
+      batteries[i] = batteryIndex;
+      seconds[i] = secondOffset;
+    }
+  }
+
+  private void ensureCapacity() {
+    if (batteryIndexes.length < readingCount) {
+      int capacity = Math.min(MAX_READING_COUNT, 2 * readingCount);
+      batteryIndexes = new int[capacity];
+      secondOffsets = new int[capacity];
+      energyJoules = new int[capacity];
+    }
+    if (instructionIndexes.length < groupCount) {
+      instructionIndexes = new long[2 * groupCount];
+      groupStarts = new int[2 * groupCount + 1];
+    }
+  }
+}

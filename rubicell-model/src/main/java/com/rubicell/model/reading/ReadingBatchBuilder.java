@@ -1,0 +1,158 @@
+package com.rubicell.model.reading;
+
+import com.rubicell.model.column.PackedBlocks;
+import com.rubicell.model.column.Varints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Collects readings of one period in any order, and encodes the payload that {@link ReadingBatch}
+ * decodes.
+ *
+ * <p>The payload is sorted by instruction, battery and second, and then by order of addition.
+ * Batteries that follow one instruction have nearby indexes and similar energies, so this order
+ * removes the instruction column and narrows the others.
+ */
+public final class ReadingBatchBuilder {
+  private static final int MAX_RADIX_BITS = 11;
+
+  private final IntArrayList batteryIndexes = new IntArrayList();
+  private final IntArrayList secondOffsets = new IntArrayList();
+  private final IntArrayList energies = new IntArrayList();
+  private final IntArrayList instructionCodes = new IntArrayList();
+  private final LongArrayList instructionByCode = new LongArrayList();
+  private final Long2IntOpenHashMap codeByInstruction = new Long2IntOpenHashMap();
+
+  /** Adds one of at most {@link ReadingBatch#MAX_READING_COUNT} readings. Duplicates are kept. */
+  public void addReading(
+      int batteryIndex, int secondOffset, int energyJoules, long instructionIndex) {
+    if (batteryIndex < 0 || secondOffset < 0 || instructionIndex < 0) {
+      throw new IllegalArgumentException(
+          "batteryIndex, secondOffset and instructionIndex must not be negative, but were "
+              + batteryIndex
+              + ", "
+              + secondOffset
+              + " and "
+              + instructionIndex);
+    }
+    if (getReadingCount() == ReadingBatch.MAX_READING_COUNT) {
+      throw new IllegalStateException(
+          "a batch holds at most " + ReadingBatch.MAX_READING_COUNT + " readings");
+    }
+    int code = codeByInstruction.getOrDefault(instructionIndex, -1);
+    if (code < 0) {
+      code = instructionByCode.size();
+      codeByInstruction.put(instructionIndex, code);
+      instructionByCode.add(instructionIndex);
+    }
+    batteryIndexes.add(batteryIndex);
+    secondOffsets.add(secondOffset);
+    energies.add(energyJoules);
+    instructionCodes.add(code);
+  }
+
+  public int getReadingCount() {
+    return batteryIndexes.size();
+  }
+
+  public byte[] encode() {
+    int readingCount = getReadingCount();
+    long[] instructions = instructionByCode.toLongArray();
+    Arrays.sort(instructions);
+    int[] groupByCode = new int[instructions.length];
+    for (int group = 0; group < instructions.length; group++) {
+      groupByCode[codeByInstruction.get(instructions[group])] = group;
+    }
+    int[] groups = new int[readingCount];
+    int[] groupSizes = new int[instructions.length];
+    int[] rows = new int[readingCount];
+    for (int row = 0; row < readingCount; row++) {
+      groups[row] = groupByCode[instructionCodes.getInt(row)];
+      groupSizes[groups[row]]++;
+      rows[row] = row;
+    }
+    rows = sortRows(rows, secondOffsets.elements());
+    rows = sortRows(rows, batteryIndexes.elements());
+    rows = sortRows(rows, groups);
+
+    int maxSize = 2 * Varints.MAX_BYTES;
+    for (int groupSize : groupSizes) {
+      maxSize += 2 * Varints.MAX_BYTES + 3 * PackedBlocks.computeMaxSize(groupSize);
+    }
+    ByteBuffer output = ByteBuffer.allocate(maxSize);
+    Varints.writeVarint(output, readingCount);
+    Varints.writeVarint(output, instructions.length);
+    int start = 0;
+    for (int group = 0; group < instructions.length; group++) {
+      Varints.writeVarint(output, instructions[group] - (group == 0 ? 0 : instructions[group - 1]));
+      Varints.writeVarint(output, groupSizes[group]);
+      writeColumns(output, rows, start, groupSizes[group]);
+      start += groupSizes[group];
+    }
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  private void writeColumns(ByteBuffer output, int[] rows, int start, int groupSize) {
+    int[] batteryColumn = new int[groupSize];
+    int[] secondColumn = new int[groupSize];
+    int[] energyColumn = new int[groupSize];
+    int previousBattery = 0;
+    int previousSecond = -1;
+    for (int i = 0; i < groupSize; i++) {
+      int row = rows[start + i];
+      int battery = batteryIndexes.getInt(row);
+      int second = secondOffsets.getInt(row);
+      batteryColumn[i] = battery - previousBattery;
+      secondColumn[i] = battery == previousBattery ? second - previousSecond - 1 : second;
+      energyColumn[i] = energies.getInt(row);
+      previousBattery = battery;
+      previousSecond = second;
+    }
+    PackedBlocks.writeValues(output, batteryColumn, 0, groupSize);
+    PackedBlocks.writeValues(output, secondColumn, 0, groupSize);
+    PackedBlocks.writeValues(output, energyColumn, 0, groupSize);
+  }
+
+  /**
+   * Sorts {@code rows} by {@code keys[row]} with a stable radix sort over only the bits in which
+   * the keys differ, and returns the array that holds the result.
+   */
+  private static int[] sortRows(int[] rows, int[] keys) {
+    int differingBits = 0;
+    for (int row = 0; row < rows.length; row++) {
+      differingBits |= keys[row] ^ keys[0];
+    }
+    if (differingBits == 0) {
+      return rows;
+    }
+    int keyBits = countBits(differingBits);
+    int passCount = Math.ceilDiv(keyBits, Math.min(MAX_RADIX_BITS, countBits(rows.length)));
+    int radixBits = Math.ceilDiv(keyBits, passCount);
+    int mask = (1 << radixBits) - 1;
+    int[] source = rows;
+    int[] target = new int[rows.length];
+    for (int shift = 0; shift < keyBits; shift += radixBits) {
+      int[] positions = new int[mask + 2];
+      for (int row = 0; row < rows.length; row++) {
+        positions[((keys[row] >>> shift) & mask) + 1]++;
+      }
+      for (int digit = 0; digit < mask; digit++) {
+        positions[digit + 1] += positions[digit];
+      }
+      for (int row : source) {
+        target[positions[(keys[row] >>> shift) & mask]++] = row;
+      }
+      int[] sorted = target;
+      target = source;
+      source = sorted;
+    }
+    return source;
+  }
+
+  private static int countBits(int value) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(value);
+  }
+}

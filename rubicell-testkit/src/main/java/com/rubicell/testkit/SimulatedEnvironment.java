@@ -1,0 +1,228 @@
+package com.rubicell.testkit;
+
+import com.rubicell.protocol.Cancellable;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageHandler;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One process of one node in a {@link Simulation}, from its start to its crash. Each process has
+ * its own monotonic origin and random sequence.
+ */
+public final class SimulatedEnvironment implements Environment {
+  private static final long MILLION = 1_000_000;
+
+  private final Simulation simulation;
+  private final NodeId nodeId;
+  private final RandomGenerator random;
+  private final Map<Class<?>, MessageHandler<Message>> handlers = new HashMap<>();
+  private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Queue<Runnable> deferredMessages = new ArrayDeque<>();
+  private Consumer<RuntimeException> exceptionHandler =
+      exception -> {
+        throw exception;
+      };
+  private long monotonicBaseNanos;
+  private long driftStartNanos;
+  private int driftPpm;
+  private long wallClockOffsetMillis;
+  private boolean paused;
+  private boolean crashed;
+
+  SimulatedEnvironment(Simulation simulation, NodeId nodeId, RandomGenerator random) {
+    this.simulation = simulation;
+    this.nodeId = nodeId;
+    this.random = random;
+    // System.nanoTime may be negative, so code must not treat 0 as a time in the past.
+    this.monotonicBaseNanos = random.nextLong(-(1L << 50), 1L << 50);
+  }
+
+  /** Stops the process as SIGSTOP does: clocks advance, and inputs wait until {@link #resume}. */
+  public void pause() {
+    paused = true;
+  }
+
+  /** Continues the process. Overdue tasks and waiting messages interleave at random. */
+  public void resume() {
+    paused = false;
+    simulation.schedule(0, this::runDeferredInputs);
+  }
+
+  /** Ends the process at once: it sends nothing more, even from the current input. */
+  public void crash() {
+    crashed = true;
+    deferredTasks.clear();
+    deferredMessages.clear();
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  public boolean isCrashed() {
+    return crashed;
+  }
+
+  /** Sets the error of the wall clock. */
+  public void setWallClockOffsetMillis(long offsetMillis) {
+    wallClockOffsetMillis = offsetMillis;
+  }
+
+  /** Makes the monotonic clock fast (positive) or slow by {@code partsPerMillion} from now on. */
+  public void setClockDriftPpm(int partsPerMillion) {
+    monotonicBaseNanos = getMonotonicNanos();
+    driftStartNanos = simulation.getElapsedNanos();
+    driftPpm = partsPerMillion;
+  }
+
+  /**
+   * Sets the receiver of an uncaught exception, which has already crashed the process. By default
+   * the exception propagates to the caller of the simulation.
+   */
+  public void setExceptionHandler(Consumer<RuntimeException> handler) {
+    exceptionHandler = handler;
+  }
+
+  @Override
+  public NodeId getNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    long trueNanos = simulation.getElapsedNanos() - driftStartNanos;
+    return monotonicBaseNanos + trueNanos + Math.floorDiv(trueNanos * driftPpm, MILLION);
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return simulation.getTimeMillis() + wallClockOffsetMillis;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void send(NodeId destination, Message message) {
+    if (!crashed) {
+      simulation.getNetwork().sendMessage(nodeId, destination, message);
+    }
+  }
+
+  @Override
+  public <M extends Message> void registerHandler(
+      Class<M> type, Set<NodeRole> allowedSources, MessageHandler<M> handler) {
+    MessageHandler<Message> filteredHandler =
+        (source, message) -> {
+          if (allowedSources.contains(source.role())) {
+            handler.handleMessage(source, type.cast(message));
+          }
+        };
+    if (handlers.putIfAbsent(type, filteredHandler) != null) {
+      throw new IllegalStateException(
+          nodeId + " already has a handler for " + type.getSimpleName());
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    var timer = new Timer(task, 0);
+    timer.start(delayNanos);
+    return timer;
+  }
+
+  @Override
+  public Cancellable scheduleRepeating(long intervalNanos, Runnable task) {
+    if (intervalNanos <= 0) {
+      throw new IllegalArgumentException(
+          "intervalNanos must be positive, but was " + intervalNanos);
+    }
+    var timer = new Timer(task, intervalNanos);
+    timer.start(intervalNanos);
+    return timer;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    simulation.schedule(0, () -> handleInput(task, deferredTasks));
+  }
+
+  void receiveMessage(NodeId source, Message message) {
+    MessageHandler<Message> handler = handlers.get(message.getClass());
+    if (handler != null) {
+      handleInput(() -> handler.handleMessage(source, message), deferredMessages);
+    }
+  }
+
+  private void handleInput(Runnable input, Queue<Runnable> deferredInputs) {
+    if (crashed) {
+      return;
+    }
+    if (paused || !deferredInputs.isEmpty()) {
+      deferredInputs.add(input);
+    } else {
+      runInput(input);
+    }
+  }
+
+  private void runDeferredInputs() {
+    double taskProbability = random.nextDouble();
+    while (!paused && !(deferredTasks.isEmpty() && deferredMessages.isEmpty())) {
+      boolean takesTask =
+          deferredMessages.isEmpty()
+              || (!deferredTasks.isEmpty() && random.nextDouble() < taskProbability);
+      runInput(takesTask ? deferredTasks.remove() : deferredMessages.remove());
+    }
+  }
+
+  private void runInput(Runnable input) {
+    try {
+      input.run();
+    } catch (RuntimeException e) {
+      crash();
+      exceptionHandler.accept(e);
+    }
+  }
+
+  private final class Timer implements Cancellable {
+    private final Runnable task;
+    private final long intervalNanos;
+    private boolean cancelled;
+
+    Timer(Runnable task, long intervalNanos) {
+      this.task = task;
+      this.intervalNanos = intervalNanos;
+    }
+
+    /** Converts the delay to true time, rounding up so that the timer is never early. */
+    void start(long delayNanos) {
+      long trueNanos = delayNanos - Math.floorDiv(delayNanos * driftPpm, MILLION + driftPpm);
+      simulation.schedule(trueNanos, () -> handleInput(this::runTask, deferredTasks));
+    }
+
+    private void runTask() {
+      if (!cancelled) {
+        task.run();
+        if (intervalNanos > 0) {
+          start(intervalNanos);
+        }
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+  }
+}

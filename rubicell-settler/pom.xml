@@ -22,6 +22,17 @@
       <artifactId>rubicell-transport</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.minio</groupId>
+      <artifactId>minio</artifactId>
+      <version>9.0.4</version>
+    </dependency>
+    <!-- The okhttp artifact that minio names has no classes; only Gradle resolves its JVM variant. -->
+    <dependency>
+      <groupId>com.squareup.okhttp3</groupId>
+      <artifactId>okhttp-jvm</artifactId>
+      <version>5.5.1</version>
+    </dependency>
+    <dependency>
       <groupId>com.rubicell</groupId>
       <artifactId>rubicell-testkit</artifactId>
       <scope>test</scope>

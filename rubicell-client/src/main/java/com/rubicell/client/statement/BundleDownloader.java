@@ -1,0 +1,166 @@
+package com.rubicell.client.statement;
+
+import com.rubicell.attestation.Attestation;
+import com.rubicell.model.statement.BundleListing;
+import com.rubicell.model.statement.BundleListing.FileReference;
+import com.rubicell.protocol.Digest;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
+
+/**
+ * Downloads bundles. A file has its final name only once its digest matches the listing; until then
+ * it has the suffix {@code .part}, and a later download continues from its end.
+ */
+final class BundleDownloader {
+  static final int REQUEST_BYTES = 4 << 20;
+  private static final int PARALLEL_FILE_COUNT = 4;
+
+  /** Reads part of a published file. */
+  @FunctionalInterface
+  interface RangeReader {
+    byte[] readRange(String source, long offset, int length) throws IOException;
+  }
+
+  private final RangeReader rangeReader;
+  private final Map<String, Path> downloadedFileByDigest = new ConcurrentHashMap<>();
+
+  BundleDownloader(RangeReader rangeReader) {
+    this.rangeReader = rangeReader;
+  }
+
+  void downloadBundle(BundleListing listing, Path outputDirectory, LongConsumer progressListener)
+      throws IOException {
+    Path statementFile = outputDirectory.resolve("statement.json");
+    if (Files.exists(outputDirectory.resolve(Attestation.FILE_NAME))
+        && Files.exists(statementFile)
+        && !hasDigest(statementFile, listing.statement().sha256())) {
+      throw new IllegalArgumentException(
+          outputDirectory + " already holds the bundle of another statement");
+    }
+    Files.createDirectories(outputDirectory);
+    try (ExecutorService executor = Executors.newFixedThreadPool(PARALLEL_FILE_COUNT)) {
+      var downloads = new ExecutorCompletionService<FileReference>(executor);
+      for (FileReference file : listing.files()) {
+        var _ =
+            downloads.submit(
+                () -> {
+                  writeFile(file, outputDirectory.resolve(file.path()), progressListener);
+                  return file;
+                });
+      }
+      try {
+        for (int count = 0; count < listing.files().size(); count++) {
+          downloads.take().get();
+        }
+      } finally {
+        executor.shutdownNow();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while writing " + outputDirectory);
+    }
+    for (BundleListing.Document document : listing.documents()) {
+      Files.writeString(outputDirectory.resolve(document.path()), document.text());
+    }
+  }
+
+  private void writeFile(FileReference file, Path destination, LongConsumer progressListener)
+      throws IOException {
+    Files.createDirectories(destination.getParent());
+    if (hasDigest(destination, file.sha256()) || linkDownloadedFile(file, destination)) {
+      progressListener.accept(file.sizeBytes());
+    } else {
+      Path partialFile = destination.resolveSibling(destination.getFileName() + ".part");
+      boolean isResumed = Files.exists(partialFile);
+      // A crash may have damaged the resumed part, so a mismatch gets one download from offset 0.
+      if (!downloadRemainder(file, partialFile, progressListener)
+          && !(isResumed && downloadRemainder(file, partialFile, _ -> {}))) {
+        throw new IOException(
+            "the download of "
+                + file.path()
+                + " does not have the listed SHA-256 "
+                + file.sha256());
+      }
+      Files.move(partialFile, destination, StandardCopyOption.ATOMIC_MOVE);
+    }
+    downloadedFileByDigest.put(file.sha256(), destination);
+  }
+
+  private boolean linkDownloadedFile(FileReference file, Path destination) throws IOException {
+    Path downloadedFile = downloadedFileByDigest.get(file.sha256());
+    Files.deleteIfExists(destination);
+    if (downloadedFile == null || !Files.exists(downloadedFile)) {
+      return false;
+    }
+    try {
+      Files.createLink(destination, downloadedFile);
+    } catch (FileSystemException | UnsupportedOperationException _) {
+      Files.copy(downloadedFile, destination);
+    }
+    return true;
+  }
+
+  /** Completes {@code partialFile}. Deletes it and returns false if its digest is then wrong. */
+  private boolean downloadRemainder(
+      FileReference file, Path partialFile, LongConsumer progressListener) throws IOException {
+    MessageDigest hasher;
+    try (OutputStream output =
+        Files.newOutputStream(partialFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      hasher = hashFile(partialFile);
+      long offset = Files.size(partialFile);
+      progressListener.accept(offset);
+      while (offset < file.sizeBytes()) {
+        int length = (int) Math.min(REQUEST_BYTES, file.sizeBytes() - offset);
+        byte[] bytes = rangeReader.readRange(file.source(), offset, length);
+        if (bytes.length != length) {
+          throw new IOException(
+              "expected "
+                  + length
+                  + " bytes of "
+                  + file.path()
+                  + " at offset "
+                  + offset
+                  + ", but received "
+                  + bytes.length);
+        }
+        output.write(bytes);
+        hasher.update(bytes);
+        offset += length;
+        progressListener.accept(length);
+      }
+    }
+    boolean isValid = Digest.fromBytes(hasher.digest()).toHex().equals(file.sha256());
+    if (!isValid) {
+      Files.delete(partialFile);
+    }
+    return isValid;
+  }
+
+  private static boolean hasDigest(Path file, String sha256) throws IOException {
+    return Files.exists(file) && Digest.fromBytes(hashFile(file).digest()).toHex().equals(sha256);
+  }
+
+  private static MessageDigest hashFile(Path file) throws IOException {
+    MessageDigest hasher = Digest.createHasher();
+    Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), hasher));
+    return hasher;
+  }
+}

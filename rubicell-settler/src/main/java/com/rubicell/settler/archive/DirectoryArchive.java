@@ -1,0 +1,82 @@
+package com.rubicell.settler.archive;
+
+import com.rubicell.model.statement.RelativePaths;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+
+/** Immutable files in a directory, which several processes may write at once. */
+public record DirectoryArchive(Path rootDirectory) implements Archive {
+  @Override
+  public Optional<InputStream> openFile(String path) throws IOException {
+    try {
+      return Optional.of(Files.newInputStream(resolvePath(path)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void uploadFile(String path, Path source) throws IOException {
+    writeFile(path, Files.newInputStream(source), Optional.empty());
+  }
+
+  /**
+   * Replaces {@code path} atomically and durably with {@code content}, and closes that.
+   *
+   * @throws IOException without changing {@code path}, if the content is not {@code expected}
+   */
+  void writeFile(String path, InputStream content, Optional<StoredFile> expected)
+      throws IOException {
+    Path file = resolvePath(path);
+    Path temporaryFile = file.resolveSibling("." + UUID.randomUUID() + ".tmp");
+    try (content) {
+      Files.createDirectories(file.getParent());
+      try (FileChannel channel =
+          FileChannel.open(
+              temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        StoredFile actual = StoredFile.copyStream(path, content, Channels.newOutputStream(channel));
+        if (expected.isPresent() && !expected.get().equals(actual)) {
+          throw new IOException("expected " + expected.get() + ", but read " + actual);
+        }
+        channel.force(true);
+      }
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      syncFile(path);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /** Makes {@code path} and the directory entries that lead to it durable. */
+  void syncFile(String path) throws IOException {
+    Path current = resolvePath(path);
+    while (true) {
+      try (FileChannel channel = FileChannel.open(current, StandardOpenOption.READ)) {
+        channel.force(true);
+      }
+      if (current.equals(rootDirectory)) {
+        return;
+      }
+      current = Objects.requireNonNull(current.getParent());
+    }
+  }
+
+  Path resolvePath(String path) {
+    return rootDirectory.resolve(RelativePaths.checkPath(path));
+  }
+
+  @Override
+  public String toString() {
+    return rootDirectory.toString();
+  }
+}

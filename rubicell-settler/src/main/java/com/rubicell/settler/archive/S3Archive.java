@@ -1,0 +1,73 @@
+package com.rubicell.settler.archive;
+
+import io.minio.GetObjectArgs;
+import io.minio.MinioClient;
+import io.minio.UploadObjectArgs;
+import io.minio.credentials.AwsConfigProvider;
+import io.minio.errors.ErrorResponseException;
+import io.minio.errors.MinioException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.security.ProviderException;
+import java.util.Optional;
+
+/**
+ * An archive in an S3-compatible bucket. It contacts only {@code endpoint}, and reads the
+ * credentials file for each request, so credentials rotate without a restart.
+ */
+final class S3Archive implements Archive {
+  private static final long CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final long IDLE_TIMEOUT_MILLIS = 30_000;
+  private static final long PART_BYTES = 32 << 20;
+
+  private final MinioClient client;
+  private final String bucket;
+  private final String keyPrefix;
+
+  S3Archive(String endpoint, String region, String bucket, String prefix, Path credentialsFile) {
+    this.bucket = bucket;
+    this.keyPrefix = prefix.isEmpty() || prefix.endsWith("/") ? prefix : prefix + "/";
+    client =
+        MinioClient.builder()
+            .endpoint(endpoint)
+            .region(region)
+            .credentialsProvider(new AwsConfigProvider(credentialsFile.toString(), "default"))
+            .build();
+    client.setTimeout(CONNECT_TIMEOUT_MILLIS, IDLE_TIMEOUT_MILLIS, IDLE_TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public Optional<InputStream> openFile(String path) throws IOException {
+    try {
+      return Optional.of(
+          client.getObject(
+              GetObjectArgs.builder().bucket(bucket).object(keyPrefix + path).build()));
+    } catch (MinioException | IllegalStateException | ProviderException e) {
+      if (e instanceof ErrorResponseException response
+          && "NoSuchKey".equals(response.errorResponse().code())) {
+        return Optional.empty();
+      }
+      throw new IOException("cannot read " + this + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void uploadFile(String path, Path source) throws IOException {
+    try {
+      client.uploadObject(
+          UploadObjectArgs.builder()
+              .bucket(bucket)
+              .object(keyPrefix + path)
+              .filename(source.toString(), PART_BYTES)
+              .build());
+    } catch (MinioException | IllegalStateException | ProviderException e) {
+      throw new IOException("cannot write " + this + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "s3://" + bucket + "/" + keyPrefix;
+  }
+}

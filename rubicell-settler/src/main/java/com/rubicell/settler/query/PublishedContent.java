@@ -1,0 +1,23 @@
+package com.rubicell.settler.query;
+
+import com.rubicell.model.statement.BundleListing;
+import com.rubicell.model.statement.StatementPage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** What one settler has published. Methods may block, and are called from several threads. */
+public interface PublishedContent {
+  StatementPage listStatements(long fromPeriod, long toPeriod) throws IOException;
+
+  Optional<BundleListing> findBundle(long period, int revision) throws IOException;
+
+  Optional<String> findConsistencyProof(long oldSize, long newSize) throws IOException;
+
+  /**
+   * Returns the local copy of a published file, which is fetched first if necessary.
+   *
+   * @param mayQueryPeers false when serving another settler, so that requests cannot form a cycle
+   */
+  Optional<Path> findFile(String path, boolean mayQueryPeers) throws IOException;
+}

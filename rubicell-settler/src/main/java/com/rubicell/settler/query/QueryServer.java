@@ -1,0 +1,108 @@
+package com.rubicell.settler.query;
+
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves {@link SettlerQuery} messages off the node thread. */
+public final class QueryServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryServer.class);
+  private static final int MAX_ACTIVE_QUERIES = 64;
+
+  private record QueryId(NodeId source, long requestId) {}
+
+  private final Environment environment;
+  private final PublishedContent content;
+  private final Executor executor;
+  private final Set<QueryId> activeQueries = new HashSet<>();
+
+  private QueryServer(Environment environment, PublishedContent content, Executor executor) {
+    this.environment = environment;
+    this.content = content;
+    this.executor = executor;
+  }
+
+  public static void startServer(
+      Environment environment, PublishedContent content, Executor executor) {
+    environment.registerHandler(
+        SettlerQuery.class,
+        Set.of(NodeRole.API, NodeRole.SETTLER),
+        new QueryServer(environment, content, executor)::handleQuery);
+  }
+
+  private void handleQuery(NodeId source, SettlerQuery query) {
+    var queryId = new QueryId(source, query.requestId());
+    if (activeQueries.contains(queryId)) {
+      sendAnswer(queryId, new SettlerAnswer.InProgress());
+    } else if (activeQueries.size() == MAX_ACTIVE_QUERIES) {
+      sendAnswer(
+          queryId, new SettlerAnswer.Unavailable(MAX_ACTIVE_QUERIES + " queries are active"));
+    } else {
+      activeQueries.add(queryId);
+      executor.execute(
+          () -> {
+            SettlerAnswer.Body answer = computeAnswer(source, query.body());
+            environment.execute(
+                () -> {
+                  activeQueries.remove(queryId);
+                  sendAnswer(queryId, answer);
+                });
+          });
+    }
+  }
+
+  private void sendAnswer(QueryId queryId, SettlerAnswer.Body answer) {
+    environment.send(queryId.source(), new SettlerAnswer(queryId.requestId(), answer));
+  }
+
+  private SettlerAnswer.Body computeAnswer(NodeId source, SettlerQuery.Body query) {
+    try {
+      Optional<SettlerAnswer.Body> answer =
+          switch (query) {
+            case SettlerQuery.ListStatements(long fromPeriod, long toPeriod) ->
+                Optional.of(new SettlerAnswer.Page(content.listStatements(fromPeriod, toPeriod)));
+            case SettlerQuery.GetBundle(long period, int revision) ->
+                content.findBundle(period, revision).map(SettlerAnswer.Bundle::new);
+            case SettlerQuery.GetProof(long oldSize, long newSize) ->
+                content.findConsistencyProof(oldSize, newSize).map(SettlerAnswer.Proof::new);
+            case SettlerQuery.ReadChunk(String path, long offset) ->
+                readChunk(source, path, offset);
+          };
+      return answer.orElseGet(SettlerAnswer.NotFound::new);
+    } catch (IOException e) {
+      return new SettlerAnswer.Unavailable(
+          Objects.requireNonNullElse(e.getMessage(), e.toString()));
+    } catch (RuntimeException e) {
+      LOGGER.error("{} from {} failed", query, source, e);
+      return new SettlerAnswer.Unavailable(e.toString());
+    }
+  }
+
+  private Optional<SettlerAnswer.Body> readChunk(NodeId source, String path, long offset)
+      throws IOException {
+    Optional<Path> file = content.findFile(path, source.role() != NodeRole.SETTLER);
+    if (file.isEmpty()) {
+      return Optional.empty();
+    }
+    try (InputStream input = Files.newInputStream(file.get())) {
+      long sizeBytes = Files.size(file.get());
+      input.skipNBytes(Math.min(offset, sizeBytes));
+      byte[] bytes = new byte[Math.clamp(sizeBytes - offset, 0, SettlerQuery.MAX_CHUNK_BYTES)];
+      if (input.readNBytes(bytes, 0, bytes.length) < bytes.length) {
+        throw new IOException(path + " is shorter than its size, " + sizeBytes);
+      }
+      return Optional.of(new SettlerAnswer.Chunk(sizeBytes, bytes));
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package com.rubicell.settler.query;
+
+import com.rubicell.model.statement.BundleListing;
+import com.rubicell.model.statement.StatementPage;
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+
+/** A settler's response to a {@link SettlerQuery}. */
+public record SettlerAnswer(long requestId, Body body) implements Message {
+  /** The kinds of response. */
+  public sealed interface Body
+      permits Page, Bundle, Chunk, Proof, NotFound, Unavailable, InProgress {}
+
+  /** Answers {@link SettlerQuery.ListStatements}. */
+  public record Page(StatementPage page) implements Body {}
+
+  /** Answers {@link SettlerQuery.GetBundle}. */
+  public record Bundle(BundleListing listing) implements Body {}
+
+  /** Answers {@link SettlerQuery.ReadChunk}. */
+  public record Chunk(long fileSizeBytes, byte[] bytes) implements Body {}
+
+  /** Answers {@link SettlerQuery.GetProof}. */
+  public record Proof(String text) implements Body {}
+
+  /** This settler has not published what the query names. */
+  public record NotFound() implements Body {}
+
+  /** This settler cannot answer now; another may. */
+  public record Unavailable(String reason) implements Body {}
+
+  /** An earlier copy of the query is still being served, for example from the archive. */
+  public record InProgress() implements Body {}
+
+  @Override
+  public Lane getLane() {
+    return Lane.BULK;
+  }
+}

@@ -1,0 +1,144 @@
+package com.rubicell.settler.query;
+
+import com.rubicell.model.statement.BundleListing;
+import com.rubicell.model.statement.StatementPage;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.protocol.Cancellable;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.settler.archive.FileSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Reads published statements and files from the settlers. Construct it on the node thread. Every
+ * other method blocks, must not run on the node thread, and throws {@link IOException} if too few
+ * settlers answer.
+ */
+public final class SettlerClient implements FileSource {
+  private final Environment environment;
+  private final List<NodeId> settlers;
+  private final Map<Long, PendingQuery> pendingQueries = new HashMap<>();
+  private long nextRequestId;
+
+  public SettlerClient(Environment environment, List<NodeId> settlers) {
+    this.environment = environment;
+    this.settlers = new ArrayList<>(settlers);
+    // A random origin keeps a restarted node from accepting answers to its earlier process.
+    this.nextRequestId = environment.getRandom().nextLong();
+    environment.registerHandler(SettlerAnswer.class, Set.of(NodeRole.SETTLER), this::handleAnswer);
+  }
+
+  /** Returns the first page of the union of what the available settlers have published. */
+  public StatementPage listStatements(long fromPeriod, long toPeriod) throws IOException {
+    var statements =
+        new TreeSet<>(
+            Comparator.comparingLong(StatementSummary::period)
+                .thenComparingInt(StatementSummary::revision));
+    long lastCompletePeriod = toPeriod;
+    for (SettlerAnswer.Page answer :
+        executeQuery(
+            new SettlerQuery.ListStatements(fromPeriod, toPeriod), SettlerAnswer.Page.class)) {
+      StatementPage page = answer.page();
+      statements.addAll(page.statements());
+      if (page.truncated()) {
+        lastCompletePeriod = Math.min(lastCompletePeriod, page.statements().getLast().period());
+      }
+    }
+    long lastPeriod = lastCompletePeriod;
+    statements.removeIf(statement -> statement.period() > lastPeriod);
+    return new StatementPage(List.copyOf(statements), lastPeriod < toPeriod);
+  }
+
+  public Optional<BundleListing> findBundle(long period, int revision) throws IOException {
+    return executeQuery(new SettlerQuery.GetBundle(period, revision), SettlerAnswer.Bundle.class)
+        .stream()
+        .map(SettlerAnswer.Bundle::listing)
+        .findFirst();
+  }
+
+  /** Returns the text of the proof, or empty if no published checkpoint reaches {@code newSize}. */
+  public Optional<String> findConsistencyProof(long oldSize, long newSize) throws IOException {
+    return executeQuery(new SettlerQuery.GetProof(oldSize, newSize), SettlerAnswer.Proof.class)
+        .stream()
+        .map(SettlerAnswer.Proof::text)
+        .findFirst();
+  }
+
+  @Override
+  public Optional<InputStream> openFile(String path) throws IOException {
+    return openFile(path, 0).map(InputStream.class::cast);
+  }
+
+  public Optional<RemoteFileStream> openFile(String path, long offset) throws IOException {
+    return readChunk(path, offset).map(chunk -> new RemoteFileStream(this, path, offset, chunk));
+  }
+
+  Optional<SettlerAnswer.Chunk> readChunk(String path, long offset) throws IOException {
+    return executeQuery(new SettlerQuery.ReadChunk(path, offset), SettlerAnswer.Chunk.class)
+        .stream()
+        .findFirst();
+  }
+
+  private <T extends SettlerAnswer.Body> List<T> executeQuery(
+      SettlerQuery.Body query, Class<T> answerType) throws IOException {
+    var result = new CompletableFuture<Map<NodeId, SettlerAnswer.Body>>();
+    environment.execute(() -> startQuery(query, result));
+    try {
+      return result.get().values().stream().map(answerType::cast).toList();
+    } catch (ExecutionException e) {
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during " + query);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The caller of executeQuery observes the result.
+  private void startQuery(
+      SettlerQuery.Body query, CompletableFuture<Map<NodeId, SettlerAnswer.Body>> result) {
+    long requestId = nextRequestId++;
+    var pendingQuery =
+        new PendingQuery(
+            environment, new SettlerQuery(requestId, query), List.copyOf(settlers), result);
+    pendingQueries.put(requestId, pendingQuery);
+    Cancellable retryTimer =
+        environment.scheduleRepeating(PendingQuery.RETRY_INTERVAL_NANOS, pendingQuery::retryQuery);
+    result.whenComplete(
+        (answers, _) -> {
+          retryTimer.cancel();
+          pendingQueries.remove(requestId);
+          if (answers != null && answers.size() == 1) {
+            // Query that settler first next time: it is reachable and has the file on its disk.
+            Collections.rotate(settlers, -settlers.indexOf(answers.keySet().iterator().next()));
+          }
+        });
+    pendingQuery.sendQuery();
+  }
+
+  private void handleAnswer(NodeId source, SettlerAnswer answer) {
+    PendingQuery pendingQuery = pendingQueries.get(answer.requestId());
+    if (pendingQuery != null) {
+      pendingQuery.handleAnswer(source, answer.body());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "other settlers";
+  }
+}

@@ -20,4 +20,9 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     long snapshotIndex,
-    long electionCount) {}
+    long electionCount) {
+  /** Returns whether the replica has recovered, has a leader and needs no snapshot from a peer. */
+  public boolean isReady() {
+    return leader.isPresent() && appliedIndex + 1 >= firstIndex;
+  }
+}

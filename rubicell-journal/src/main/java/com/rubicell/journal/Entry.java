@@ -27,4 +27,10 @@ public record Entry(EntryHeader header, byte[] payload) {
             previousHash),
         payload);
   }
+
+  /** Returns whether the payload has the length and the SHA-256 that the header states. */
+  public boolean isPayloadIntact() {
+    return payload.length == header.payloadLength()
+        && Digest.compute(payload).equals(header.payloadHash());
+  }
 }

@@ -16,6 +16,16 @@ public final class JournalIds {
     return shard + 1;
   }
 
+  /** Returns the journal that the dispatch or metering node {@code replica} stores. */
+  public static int forReplica(NodeId replica) {
+    return switch (replica.role()) {
+      case DISPATCH -> DISPATCH;
+      case METERING -> forShard(replica.shard());
+      case API, GATEWAY, SETTLER ->
+          throw new IllegalArgumentException(replica + " is not a journal replica");
+    };
+  }
+
   public static List<NodeId> getReplicas(ClusterSettings settings, int journalId) {
     return journalId == DISPATCH
         ? settings.getDispatchReplicas()

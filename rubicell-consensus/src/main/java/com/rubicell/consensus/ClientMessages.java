@@ -1,0 +1,57 @@
+package com.rubicell.consensus;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.NodeRole;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The messages between a journal's replicas and the nodes that observe the journal. */
+public final class ClientMessages {
+  static final Set<NodeRole> ALL_ROLES = Collections.unmodifiableSet(EnumSet.allOf(NodeRole.class));
+  static final Set<NodeRole> REPLICA_ROLES =
+      Collections.unmodifiableSet(EnumSet.of(NodeRole.DISPATCH, NodeRole.METERING));
+
+  private ClientMessages() {}
+
+  /** Registers the sender for {@link LeaderNotice}s for a few seconds. */
+  public record LeaderWatch(int journalId) implements Message {}
+
+  /** States that the sender leads {@code term}, or has stopped leading it. */
+  public record LeaderNotice(int journalId, long term, boolean leading) implements Message {}
+
+  /**
+   * A long poll for committed entries.
+   *
+   * @param payloadTypes the entry types whose payloads are sent; all types if absent
+   */
+  public record SubscriptionPoll(
+      int journalId,
+      long subscriptionId,
+      long pollNumber,
+      long firstIndex,
+      Optional<List<Integer>> payloadTypes)
+      implements Message {}
+
+  /**
+   * The response to a poll. An entry of a type that was not selected has an empty payload.
+   *
+   * @param serving false if the subscriber should poll another replica
+   */
+  public record SubscriptionEntries(
+      long subscriptionId,
+      long pollNumber,
+      boolean serving,
+      long firstAvailableIndex,
+      List<Entry> entries)
+      implements Message {
+    @Override
+    public Lane getLane() {
+      return Lane.BULK;
+    }
+  }
+}

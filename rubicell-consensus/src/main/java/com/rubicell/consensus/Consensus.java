@@ -1,0 +1,397 @@
+package com.rubicell.consensus;
+
+import com.rubicell.consensus.ReplicaMessage.EntryBatch;
+import com.rubicell.consensus.ReplicaMessage.EntryBatchRequest;
+import com.rubicell.consensus.ReplicaMessage.EntryRepairRequest;
+import com.rubicell.consensus.ReplicaMessage.EntryRepairResponse;
+import com.rubicell.consensus.ReplicaMessage.FollowerProgress;
+import com.rubicell.consensus.ReplicaMessage.LeaderHeartbeat;
+import com.rubicell.consensus.ReplicaMessage.LeadershipOffer;
+import com.rubicell.consensus.ReplicaMessage.RecoveryRequest;
+import com.rubicell.consensus.ReplicaMessage.RecoveryResponse;
+import com.rubicell.consensus.ReplicaMessage.ReplicaClockSample;
+import com.rubicell.consensus.ReplicaMessage.SenderState;
+import com.rubicell.consensus.ReplicaMessage.SnapshotChunk;
+import com.rubicell.consensus.ReplicaMessage.SnapshotChunkRequest;
+import com.rubicell.consensus.ReplicaMessage.SnapshotRejection;
+import com.rubicell.consensus.ReplicaMessage.VoteGrant;
+import com.rubicell.consensus.ReplicaMessage.VoteRequest;
+import com.rubicell.consensus.storage.ReplicaLog;
+import com.rubicell.consensus.storage.SnapshotFiles;
+import com.rubicell.consensus.storage.VoterState;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.disk.Disk;
+import com.rubicell.protocol.Lane;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Routes the messages of a started replica and performs its role transitions.
+ *
+ * <pre>
+ * start, or a higher own incarnation  -> RECOVERING
+ * RECOVERING  -> FOLLOWER   the {@link Recovery} is durable
+ * FOLLOWER    -> CANDIDATE  a majority of pre-votes, or an offer from the leader
+ * CANDIDATE   -> LEADER     a majority of votes
+ * CANDIDATE   -> FOLLOWER   a timeout, a leader or a higher term
+ * LEADER      -> FOLLOWER   a higher term, no responsive majority or a transfer
+ * </pre>
+ */
+final class Consensus {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
+  private static final long MAINTENANCE_INTERVAL_NANOS = 500_000_000;
+
+  private interface PeerHandler<M> {
+    void handleMessage(int peer, M message);
+  }
+
+  private final ReplicaState state;
+  private final Disk disk;
+  private final JournalClock clock;
+  private final StateMachine stateMachine;
+  private final LogFetcher fetcher;
+  private final Recovery recovery;
+  private final Election election;
+  private final Applier applier;
+  private final SnapshotTransfer snapshotTransfer;
+  private final LogRepair repair;
+  private final SubscriptionServer subscriptionServer;
+  private final LeaderAnnouncer announcer;
+  private @Nullable Leadership leadership;
+
+  /** Whether the state machine has been told of the current leadership. */
+  private boolean established;
+
+  private boolean retiring;
+  private long reportedMatchIndex;
+  private long archivedIndex;
+  private long electionCount;
+
+  Consensus(ReplicaState state, Disk disk, JournalClock clock, StateMachine stateMachine) {
+    this.state = state;
+    this.disk = disk;
+    this.clock = clock;
+    this.stateMachine = stateMachine;
+    fetcher = new LogFetcher(state);
+    recovery = new Recovery(state, fetcher, this::finishRecovery);
+
+    applier = new Applier(state, disk, stateMachine, this::checkLeadershipEstablished);
+    election = new Election(state, applier, this::becomeLeader);
+    snapshotTransfer = new SnapshotTransfer(state, disk, applier);
+    repair = new LogRepair(state, applier);
+    subscriptionServer = new SubscriptionServer(state);
+    announcer = new LeaderAnnouncer(state);
+  }
+
+  void start() {
+    registerHandler(ReplicaClockSample.class, (_, _) -> {});
+    registerHandler(RecoveryRequest.class, recovery::handleRequest);
+    registerHandler(RecoveryResponse.class, recovery::handleResponse);
+    registerHandler(VoteRequest.class, election::handleRequest);
+    registerHandler(VoteGrant.class, election::handleGrant);
+    registerHandler(LeaderHeartbeat.class, this::handleHeartbeat);
+    registerHandler(FollowerProgress.class, this::handleProgress);
+    registerHandler(LeadershipOffer.class, (_, offer) -> handleOffer(offer));
+    registerHandler(EntryBatchRequest.class, fetcher::handleRequest);
+    registerHandler(EntryBatch.class, this::handleBatch);
+    registerHandler(EntryRepairRequest.class, repair::handleRequest);
+    registerHandler(EntryRepairResponse.class, repair::handleResponse);
+    registerHandler(SnapshotChunkRequest.class, snapshotTransfer::handleRequest);
+    registerHandler(SnapshotChunk.class, snapshotTransfer::handleChunk);
+    registerHandler(
+        SnapshotRejection.class, (_, rejection) -> snapshotTransfer.handleRejection(rejection));
+    SnapshotFiles.loadSnapshot(disk).ifPresent(applier::adoptSnapshot);
+    state.environment.scheduleRepeating(
+        state.options.getHeartbeatIntervalNanos(), this::handleTick);
+    state.environment.scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    state.environment.execute(applier::applyCommittedEntries);
+    recovery.start();
+  }
+
+  /** Returns the leadership once its first entry is applied, and null otherwise. */
+  @Nullable Leadership findEstablishedLeadership() {
+    return established ? leadership : null;
+  }
+
+  Admission getAdmission() {
+    if (leadership == null || !established || retiring) {
+      return Admission.NOT_LEADER;
+    }
+    if (!leadership.hasDiskSpace()) {
+      return Admission.DISK_FULL;
+    }
+    return exceedsPendingLimit(Math.min(applier.getAppliedIndex(), state.log.getDurableIndex()))
+        ? Admission.OVERLOADED
+        : Admission.OPEN;
+  }
+
+  private boolean exceedsPendingLimit(long completedIndex) {
+    return state.log.countBytesAfter(completedIndex) >= state.options.maxPendingBytes();
+  }
+
+  void setArchivedIndex(long index) {
+    archivedIndex = Math.max(archivedIndex, index);
+  }
+
+  ReplicaStatus getStatus() {
+    ReplicaLog log = state.log;
+    return new ReplicaStatus(
+        state.options.journalId(),
+        state.getRole(),
+        state.getTerm(),
+        state.findLeader(state.options.electionTimeoutNanos()),
+        log.getFirstIndex(),
+        log.getLastIndex(),
+        log.getCommitIndex(),
+        applier.getAppliedIndex(),
+        applier.getSnapshotIndex(),
+        electionCount);
+  }
+
+  /** Stops campaigning and, on the leader, stops admitting work until a follower can take over. */
+  void retire() {
+    retiring = true;
+    election.disableCandidacy();
+    transferLeadershipIfNeeded();
+  }
+
+  private <M extends ReplicaMessage> void registerHandler(Class<M> type, PeerHandler<M> handler) {
+    state.environment.registerHandler(
+        type,
+        Set.of(state.environment.getNodeId().role()),
+        (source, message) -> {
+          int peer = state.replicas.indexOf(source);
+          SenderState sender = message.sender();
+          if (peer < 0
+              || peer == state.self
+              || sender.incarnations().length != state.replicas.size()) {
+            return;
+          }
+          mergeSenderState(sender);
+          if (message.getLane() == Lane.CONTROL) {
+            clock.recordSample(peer, sender.wallClockMillis());
+          }
+          // Only round one of a recovery may come from a superseded incarnation.
+          if (sender.incarnations()[peer] == state.getIncarnation(peer)
+              || message instanceof RecoveryRequest) {
+            handler.handleMessage(peer, message);
+          }
+        });
+  }
+
+  private void mergeSenderState(SenderState sender) {
+    if (sender.term() > state.getTerm()) {
+      state.saveTerm(sender.term(), VoterState.NO_VOTE);
+      stepDown();
+    }
+    for (int replica = 0; replica < state.replicas.size(); replica++) {
+      if (sender.incarnations()[replica] > state.getIncarnation(replica)) {
+        state.saveIncarnation(replica, sender.incarnations()[replica]);
+        handleNewIncarnation(replica);
+      }
+    }
+  }
+
+  private void handleNewIncarnation(int replica) {
+    if (replica != state.self) {
+      recovery.discardResponse(replica);
+      election.discardVote(replica);
+      if (leadership != null) {
+        leadership.discardProgress(replica);
+      }
+    } else if (recovery.hasChosenIncarnation()) {
+      // An interrupted recovery announced this number to a peer outside the last quorum.
+      stepDown();
+      recovery.start();
+    }
+  }
+
+  private void finishRecovery() {
+    state.setRole(ReplicaRole.FOLLOWER);
+    election.recordLeader(ReplicaState.NO_REPLICA);
+    clock.resetLowerBound();
+    LOGGER.info(
+        "Recovered as incarnation {} in term {} at index {}",
+        state.getIncarnation(state.self),
+        state.getTerm(),
+        state.log.getLastIndex());
+  }
+
+  private void becomeLeader() {
+    state.setRole(ReplicaRole.LEADER);
+    electionCount++;
+    leadership = new Leadership(state, this::handleCommit);
+    leadership.appendEntry(
+        Leadership.TERM_START_TYPE,
+        EntryHeader.NO_PERIOD,
+        clock.getTimeMillis(state.log.getLastBoundary().timeMillis()),
+        new byte[0]);
+  }
+
+  private void checkLeadershipEstablished() {
+    if (leadership != null
+        && !established
+        && applier.getAppliedIndex() >= leadership.getTermStartIndex()) {
+      established = true;
+      stateMachine.handleLeadershipGained(state.getTerm());
+      announcer.announceLeadership();
+      LOGGER.info("Became the leader of term {}", state.getTerm());
+    }
+  }
+
+  private void stepDown() {
+    if (state.getRole() == ReplicaRole.RECOVERING) {
+      return;
+    }
+    state.setRole(ReplicaRole.FOLLOWER);
+    election.restartTimeout();
+    reportedMatchIndex = 0;
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+    }
+    if (established) {
+      established = false;
+      announcer.announceResignation();
+      stateMachine.handleLeadershipLost();
+    }
+  }
+
+  private void handleTick() {
+    // Reading the clock on every tick is what lets it recognize a pause.
+    state.getRunningNanos();
+    if (leadership == null) {
+      recovery.handleTick();
+      election.handleTick();
+    } else if (leadership.hasResponsiveMajority() && !state.log.isDiskExhausted()) {
+      leadership.startRound();
+      checkLeadershipEstablished();
+    } else {
+      LOGGER.warn(
+          "Stepping down in term {}: {}",
+          state.getTerm(),
+          state.log.isDiskExhausted() ? "the disk is full" : "no majority responds");
+      stepDown();
+    }
+    snapshotTransfer.handleTick();
+    subscriptionServer.answerWaitingPolls();
+  }
+
+  private void runMaintenance() {
+    state.log.runMaintenance();
+    state.log.deletePrefix(Math.min(archivedIndex, applier.getSnapshotIndex()));
+    repair.runMaintenance();
+    applier.retryApplying();
+    state.broadcastMessage(new ReplicaClockSample(state.createSenderState()), peer -> true);
+  }
+
+  /**
+   * Hands over if this replica is stopping, or its disk is full or stalled while a peer's is not.
+   */
+  private void transferLeadershipIfNeeded() {
+    if (leadership == null
+        || !(retiring
+            || state.log.isDiskLow()
+            || exceedsPendingLimit(state.log.getDurableIndex()))) {
+      return;
+    }
+    int successor = leadership.findSuccessor();
+    if (successor != ReplicaState.NO_REPLICA) {
+      state.sendMessage(successor, new LeadershipOffer(state.createSenderState()));
+      stepDown();
+      LOGGER.info("Transferred the leadership to {}", state.replicas.get(successor));
+    }
+  }
+
+  private boolean isCurrentTerm(ReplicaMessage message) {
+    return message.sender().term() == state.getTerm();
+  }
+
+  private void handleOffer(LeadershipOffer offer) {
+    if (isCurrentTerm(offer)) {
+      election.startVote();
+    }
+  }
+
+  private void handleProgress(int peer, FollowerProgress progress) {
+    if (leadership != null && isCurrentTerm(progress)) {
+      leadership.handleProgress(peer, progress);
+      transferLeadershipIfNeeded();
+    }
+  }
+
+  private void followLeader(int peer) {
+    if (leadership != null) {
+      throw new IllegalStateException(
+          state.replicas.get(peer) + " and this replica both lead term " + state.getTerm());
+    }
+    state.followLeader(peer);
+    election.recordLeader(peer);
+  }
+
+  private void handleHeartbeat(int peer, LeaderHeartbeat heartbeat) {
+    if (state.getRole() == ReplicaRole.RECOVERING) {
+      return;
+    }
+    if (!isCurrentTerm(heartbeat)) {
+      state.sendMessage(
+          peer, new ReplicaClockSample(state.createSenderState())); // Carries the term.
+      return;
+    }
+    followLeader(peer);
+    if (heartbeat.round() != 0) {
+      reportProgress(peer, heartbeat.round());
+    }
+    fetcher.handleLeaderLastIndex(peer, heartbeat.lastIndex());
+    if (state.isLogInCurrentTerm()) {
+      state.log.advanceCommitIndex(Math.min(heartbeat.commitIndex(), state.log.getLastIndex()));
+      handleCommit();
+    }
+  }
+
+  private void handleBatch(int peer, EntryBatch batch) {
+    if (state.getRole() == ReplicaRole.RECOVERING) {
+      // A log that is more up to date holds every committed entry that this replica acknowledged.
+      if (recovery.isCopyingLog()
+          && batch.nonce() != 0
+          && batch.lastPosition().isAfter(state.getLastPosition())) {
+        fetcher.handleBatch(peer, batch);
+        recovery.checkProgress();
+      }
+    } else if (batch.lastPosition().term() == state.getTerm()) {
+      if (batch.nonce() == 0) {
+        followLeader(peer);
+      }
+      fetcher.handleBatch(peer, batch);
+    }
+    handleCommit();
+  }
+
+  /** Acknowledges the entries that an fsync has made durable. */
+  void handleDurableWrites() {
+    if (leadership != null) {
+      leadership.recordMatchIndex(state.self, state.log.getDurableIndex());
+    } else if (getMatchIndex() > reportedMatchIndex) {
+      state.findLeader(Long.MAX_VALUE).ifPresent(leader -> reportProgress(leader.index(), 0));
+    }
+  }
+
+  private long getMatchIndex() {
+    return state.isLogInCurrentTerm() ? state.log.getDurableIndex() : 0;
+  }
+
+  private void reportProgress(int leader, long round) {
+    reportedMatchIndex = getMatchIndex();
+    state.sendMessage(
+        leader,
+        new FollowerProgress(
+            state.createSenderState(), round, reportedMatchIndex, state.log.isDiskLow()));
+  }
+
+  private void handleCommit() {
+    applier.applyCommittedEntries();
+    subscriptionServer.answerWaitingPolls();
+  }
+}

@@ -1,0 +1,214 @@
+package com.rubicell.consensus;
+
+import com.rubicell.consensus.ReplicaMessage.ReplicaClockSample;
+import com.rubicell.consensus.ReplicaMessage.VoteGrant;
+import com.rubicell.consensus.ReplicaMessage.VoteRequest;
+import com.rubicell.consensus.storage.VoterState;
+import com.rubicell.protocol.Cancellable;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The election timer, pre-votes and votes of one replica.
+ *
+ * <p>Timeouts are staggered by rank instead of randomized: the replica after the last leader in
+ * cyclic order times out first, and each next one a quarter of the timeout later. A split vote is
+ * therefore rare, and the first attempt starts at the earliest time.
+ */
+final class Election {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  private enum Phase {
+    IDLE,
+    PRE_VOTE,
+    VOTE
+  }
+
+  private final ReplicaState state;
+  private final Applier applier;
+  private final Runnable victoryListener;
+  private final Set<Integer> grants = new TreeSet<>();
+  private Phase phase = Phase.IDLE;
+  private long nonce;
+  private int lastLeader = ReplicaState.NO_REPLICA;
+  private long lastLeaderTerm;
+  private long deadlineNanos;
+  private boolean deadlineExtended;
+  private boolean yieldedAttempt;
+  private boolean candidacyDisabled;
+  private @Nullable Cancellable timer;
+
+  Election(ReplicaState state, Applier applier, Runnable victoryListener) {
+    this.state = state;
+    this.applier = applier;
+    this.victoryListener = victoryListener;
+  }
+
+  /** Ends any attempt and restarts the timeout, because {@code leader} leads the current term. */
+  void recordLeader(int leader) {
+    lastLeader = leader;
+    yieldedAttempt = false;
+    lastLeaderTerm = state.getTerm();
+    restartTimeout();
+  }
+
+  /** Ends any attempt and restarts the timeout. */
+  void restartTimeout() {
+    phase = Phase.IDLE;
+    deadlineExtended = false;
+    long baseNanos = state.options.electionTimeoutNanos();
+    int rank = Math.floorMod(state.self - lastLeader - 1, state.replicas.size());
+    if (applier.hasBacklog()) {
+      rank += state.replicas.size(); // As the leader it could not append until it has caught up.
+    }
+    long timeoutNanos = baseNanos + rank * baseNanos / 4;
+    // Without a backoff, no election would ever finish while an fsync outlasts the timeout.
+    int failedTermCount = Math.clamp(state.getTerm() - lastLeaderTerm - 1, 0, MAX_BACKOFF_EXPONENT);
+    if (failedTermCount > 0) {
+      timeoutNanos +=
+          state
+              .environment
+              .getRandom()
+              .nextLong(baseNanos << (failedTermCount - 1), baseNanos << failedTermCount);
+    }
+    deadlineNanos = state.getRunningNanos() + timeoutNanos;
+  }
+
+  /** Stops this process from ever campaigning again. It still votes. */
+  void disableCandidacy() {
+    candidacyDisabled = true;
+    phase = Phase.IDLE;
+  }
+
+  /** Discards the vote of {@code peer}, which has restarted and may have forgotten it. */
+  void discardVote(int peer) {
+    grants.remove(peer);
+  }
+
+  /**
+   * Repeats unanswered requests, and sets an exact timer if the deadline is before the next tick.
+   */
+  void handleTick() {
+    if (phase != Phase.IDLE) {
+      sendRequests();
+    }
+    long remainingNanos = deadlineNanos - state.getRunningNanos();
+    if (timer == null && remainingNanos < state.options.getHeartbeatIntervalNanos()) {
+      timer = state.environment.schedule(Math.max(0, remainingNanos), this::handleTimeout);
+    }
+  }
+
+  private void handleTimeout() {
+    timer = null;
+    if (state.getRunningNanos() >= deadlineNanos && canCampaign()) {
+      state.setRole(ReplicaRole.FOLLOWER);
+      startPhase(Phase.PRE_VOTE);
+      addGrant(state.self, nonce);
+    }
+  }
+
+  private boolean canCampaign() {
+    return (state.getRole() == ReplicaRole.FOLLOWER || state.getRole() == ReplicaRole.CANDIDATE)
+        && !candidacyDisabled
+        && !state.log.isDiskExhausted();
+  }
+
+  /**
+   * Campaigns in the next term. The requests leave while the replica's own vote is being synced.
+   */
+  void startVote() {
+    if (!canCampaign()) {
+      return;
+    }
+    state.saveTerm(state.getTerm() + 1, state.self);
+    state.setRole(ReplicaRole.CANDIDATE);
+    startPhase(Phase.VOTE);
+    long voteNonce = nonce;
+    state.log.runWhenDurable(() -> addGrant(state.self, voteNonce));
+    LOGGER.debug("Campaigning in term {}", state.getTerm());
+  }
+
+  private void startPhase(Phase newPhase) {
+    restartTimeout();
+    phase = newPhase;
+    nonce = state.createNonce();
+    grants.clear();
+    sendRequests();
+  }
+
+  private void sendRequests() {
+    state.broadcastMessage(
+        new VoteRequest(
+            state.createSenderState(), nonce, phase == Phase.PRE_VOTE, state.getLastPosition()),
+        peer -> !grants.contains(peer));
+  }
+
+  void handleRequest(int peer, VoteRequest request) {
+    if (state.getRole() == ReplicaRole.RECOVERING
+        || state.getLastPosition().isAfter(request.lastPosition())) {
+      return;
+    }
+    if (request.sender().term() < state.getTerm()) {
+      state.sendMessage(
+          peer, new ReplicaClockSample(state.createSenderState())); // Carries the term.
+    } else if (request.preVote()) {
+      handlePreVoteRequest(peer, request);
+    } else {
+      if (state.log.getVoterState().votedFor() == VoterState.NO_VOTE) {
+        state.saveTerm(state.getTerm(), peer);
+      }
+      if (state.log.getVoterState().votedFor() == peer) {
+        restartTimeout();
+        state.log.runWhenDurable(() -> sendGrant(peer, request));
+      }
+    }
+  }
+
+  private void handlePreVoteRequest(int peer, VoteRequest request) {
+    long baseNanos = state.options.electionTimeoutNanos();
+    // The margin covers a last heartbeat that reached this replica but not the candidate.
+    if (state.findLeader(baseNanos - 2 * state.options.getHeartbeatIntervalNanos()).isPresent()) {
+      return;
+    }
+    // Yield to the candidate to avoid a split vote, but once only: it may be unable to win.
+    boolean candidateHasPriority =
+        request.lastPosition().isAfter(state.getLastPosition()) || peer < state.self;
+    if (!deadlineExtended
+        && (phase == Phase.IDLE
+            || (phase == Phase.PRE_VOTE && candidateHasPriority && !yieldedAttempt))) {
+      yieldedAttempt = phase == Phase.PRE_VOTE || yieldedAttempt;
+      phase = Phase.IDLE;
+      deadlineExtended = true;
+      deadlineNanos = Math.max(deadlineNanos, state.getRunningNanos() + baseNanos / 2);
+    }
+    sendGrant(peer, request);
+  }
+
+  private void sendGrant(int peer, VoteRequest request) {
+    state.sendMessage(peer, new VoteGrant(state.createSenderState(), request.nonce()));
+  }
+
+  void handleGrant(int peer, VoteGrant grant) {
+    addGrant(peer, grant.nonce());
+  }
+
+  private void addGrant(int replica, long grantNonce) {
+    if (phase == Phase.IDLE || grantNonce != nonce) {
+      return;
+    }
+    grants.add(replica);
+    if (grants.size() < state.getMajority() || !grants.contains(state.self)) {
+      return;
+    }
+    if (phase == Phase.PRE_VOTE) {
+      startVote();
+    } else {
+      recordLeader(state.self);
+      victoryListener.run();
+    }
+  }
+}

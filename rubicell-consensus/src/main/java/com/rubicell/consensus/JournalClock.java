@@ -1,0 +1,51 @@
+package com.rubicell.consensus;
+
+import com.rubicell.protocol.Environment;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Journal time: the median of the replicas' wall clocks.
+ *
+ * <p>Each peer's last sample is extrapolated with the local monotonic clock and kept while the peer
+ * is down. A recovery hears from enough peers for at least three samples, so one wrong clock is
+ * never the median. Network delay only makes a sample early.
+ */
+final class JournalClock {
+  private final Environment environment;
+  private final Map<Integer, Long> offsetMillisByPeer = new TreeMap<>();
+  private long lastTimeMillis;
+
+  JournalClock(Environment environment) {
+    this.environment = environment;
+  }
+
+  void recordSample(int peer, long wallClockMillis) {
+    offsetMillisByPeer.put(peer, wallClockMillis - getMonotonicMillis());
+  }
+
+  /** Returns the median, but at least {@code minimumMillis} and every earlier result. */
+  long getTimeMillis(long minimumMillis) {
+    long monotonicMillis = getMonotonicMillis();
+    long[] samples = new long[offsetMillisByPeer.size() + 1];
+    int sampleCount = 0;
+    samples[sampleCount++] = environment.getWallClockMillis();
+    for (long offsetMillis : offsetMillisByPeer.values()) {
+      samples[sampleCount++] = monotonicMillis + offsetMillis;
+    }
+    Arrays.sort(samples);
+    lastTimeMillis =
+        Math.max(lastTimeMillis, Math.max(minimumMillis, samples[(sampleCount - 1) / 2]));
+    return lastTimeMillis;
+  }
+
+  /** Forgets the results so far, which during a recovery come from too few samples. */
+  void resetLowerBound() {
+    lastTimeMillis = 0;
+  }
+
+  private long getMonotonicMillis() {
+    return Math.floorDiv(environment.getMonotonicNanos(), 1_000_000);
+  }
+}

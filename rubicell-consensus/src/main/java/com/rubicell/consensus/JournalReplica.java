@@ -1,0 +1,196 @@
+package com.rubicell.consensus;
+
+import com.rubicell.consensus.storage.ReplicaDirectory;
+import com.rubicell.consensus.storage.ReplicaLog;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.journal.disk.Disk;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a replicated, hash-chained journal: Raft with pre-vote, check-quorum and a
+ * recovery on every start. The class has no thread, clock or I/O of its own, so production and
+ * simulation run the same code.
+ */
+public final class JournalReplica implements ReplicatedJournal {
+  /** The largest payload of one entry. */
+  public static final int MAX_PAYLOAD_BYTES = 32 << 20;
+
+  private static final int FIRST_APPLICATION_TYPE = 16;
+
+  /** The election timeouts after which {@link #retire} stops waiting for a new leader. */
+  private static final int RETIREMENT_TIMEOUT_FACTOR = 4;
+
+  private final ReplicaState state;
+  private final Disk disk;
+  private final JournalClock clock;
+  private @Nullable Consensus consensus;
+
+  /** Loads the replica from {@code disk}. On an empty disk it replaces a member that was lost. */
+  public JournalReplica(
+      Environment environment, ClusterSettings settings, ReplicaOptions options, Disk disk) {
+    List<NodeId> replicas = JournalIds.getReplicas(settings, options.journalId());
+    if (!replicas.contains(environment.getNodeId())) {
+      throw new IllegalArgumentException(
+          environment.getNodeId() + " must be one of the replicas " + replicas);
+    }
+    this.disk = disk;
+    clock = new JournalClock(environment);
+    ReplicaLog log =
+        new ReplicaLog(
+            environment,
+            disk,
+            options.storage(),
+            describeOwner(settings, environment.getNodeId()),
+            replicas.size(),
+            () -> getConsensus().handleDurableWrites());
+    state = new ReplicaState(environment, options, log, replicas);
+  }
+
+  /** Prepares an empty disk as a member of a new cluster. Never use it to replace a member. */
+  public static void format(Disk disk, ClusterSettings settings, NodeId nodeId) {
+    format(disk, settings, nodeId, Collections.emptyIterator());
+  }
+
+  /**
+   * Prepares a member of a new cluster whose committed history is {@code entries}, from index 1.
+   */
+  public static void format(
+      Disk disk, ClusterSettings settings, NodeId nodeId, Iterator<Entry> entries) {
+    int journalId = JournalIds.forReplica(nodeId);
+    ReplicaDirectory.format(
+        disk,
+        describeOwner(settings, nodeId),
+        JournalIds.getReplicas(settings, journalId).size(),
+        ReplicaOptions.createDefault(settings, journalId).storage().segmentBytes(),
+        entries);
+  }
+
+  private static String describeOwner(ClusterSettings settings, NodeId nodeId) {
+    return nodeId + " of cluster " + settings.clusterId() + " in epoch " + settings.epoch();
+  }
+
+  /** Restores the local snapshot into {@code stateMachine}, then starts the recovery. */
+  public void start(StateMachine stateMachine) {
+    consensus = new Consensus(state, disk, clock, stateMachine);
+    consensus.start();
+  }
+
+  /**
+   * Prepares for a shutdown: the replica hands its leadership to a follower and never campaigns
+   * again. {@code completion} runs once another replica leads, or after a timeout.
+   */
+  public void retire(Runnable completion) {
+    boolean wasLeader = state.getRole() == ReplicaRole.LEADER;
+    getConsensus().retire();
+    waitForSuccessor(
+        wasLeader ? RETIREMENT_TIMEOUT_FACTOR * state.options.electionTimeoutNanos() : 0,
+        completion);
+  }
+
+  private void waitForSuccessor(long timeoutNanos, Runnable completion) {
+    long intervalNanos = state.options.getHeartbeatIntervalNanos();
+    if (timeoutNanos <= 0 || (state.getRole() != ReplicaRole.LEADER && findLeader().isPresent())) {
+      completion.run();
+    } else {
+      state.environment.schedule(
+          intervalNanos, () -> waitForSuccessor(timeoutNanos - intervalNanos, completion));
+    }
+  }
+
+  @Override
+  public boolean isLeader() {
+    return findLeadership() != null;
+  }
+
+  @Override
+  public Optional<NodeId> findLeader() {
+    return state.findLeader(state.options.electionTimeoutNanos());
+  }
+
+  @Override
+  public Admission getAdmission() {
+    return consensus == null ? Admission.NOT_LEADER : consensus.getAdmission();
+  }
+
+  @Override
+  public long getNextEntryTimeMillis() {
+    return clock.getTimeMillis(state.log.getLastBoundary().timeMillis());
+  }
+
+  @Override
+  public long getNextIndex() {
+    return state.log.getLastIndex() + 1;
+  }
+
+  @Override
+  public EntryHeader append(int type, long period, long timeMillis, byte[] payload) {
+    Leadership leadership = findLeadership();
+    if (leadership == null) {
+      throw new IllegalStateException(
+          "cannot append an entry of type " + type + " without an established leadership");
+    }
+    long lastTimeMillis = state.log.getLastBoundary().timeMillis();
+    if (type < FIRST_APPLICATION_TYPE
+        || payload.length > MAX_PAYLOAD_BYTES
+        || timeMillis < lastTimeMillis) {
+      throw new IllegalArgumentException(
+          "an entry needs type >= "
+              + FIRST_APPLICATION_TYPE
+              + ", payload.length <= "
+              + MAX_PAYLOAD_BYTES
+              + " and timeMillis >= "
+              + lastTimeMillis
+              + ", but had "
+              + type
+              + ", "
+              + payload.length
+              + " and "
+              + timeMillis);
+    }
+    return leadership.appendEntry(type, period, timeMillis, payload);
+  }
+
+  @Override
+  public void confirmCommitIndex(LongConsumer callback) {
+    Leadership leadership = findLeadership();
+    if (leadership != null) {
+      leadership.confirmCommitIndex(callback);
+    }
+  }
+
+  @Override
+  public void readEntries(long firstIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    state.environment.execute(
+        () -> state.log.readEntries(firstIndex, state.log.getCommitIndex(), maxBytes, callback));
+  }
+
+  @Override
+  public void setArchivedIndex(long index) {
+    getConsensus().setArchivedIndex(index);
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    return getConsensus().getStatus();
+  }
+
+  private @Nullable Leadership findLeadership() {
+    return consensus == null ? null : consensus.findEstablishedLeadership();
+  }
+
+  private Consensus getConsensus() {
+    return Objects.requireNonNull(consensus, "the replica has not been started");
+  }
+}

@@ -1,0 +1,45 @@
+package com.rubicell.consensus;
+
+import com.rubicell.consensus.ClientMessages.LeaderNotice;
+import com.rubicell.consensus.ClientMessages.LeaderWatch;
+import com.rubicell.protocol.NodeId;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The replica's end of {@link LeaderTracker}. */
+final class LeaderAnnouncer {
+  private static final long WATCH_LIFETIME_NANOS = 5_000_000_000L;
+
+  private final ReplicaState state;
+  private final Map<NodeId, Long> watchNanosByNode = new TreeMap<>();
+  private LeaderNotice notice;
+
+  LeaderAnnouncer(ReplicaState state) {
+    this.state = state;
+    notice = new LeaderNotice(state.options.journalId(), 0, false);
+    state.environment.registerHandler(
+        LeaderWatch.class, ClientMessages.ALL_ROLES, (source, _) -> addWatcher(source));
+  }
+
+  private void addWatcher(NodeId watcher) {
+    watchNanosByNode.put(watcher, state.getRunningNanos());
+    if (notice.leading()) {
+      state.environment.send(watcher, notice);
+    }
+  }
+
+  void announceLeadership() {
+    sendNotice(new LeaderNotice(notice.journalId(), state.getTerm(), true));
+  }
+
+  void announceResignation() {
+    sendNotice(new LeaderNotice(notice.journalId(), notice.term(), false));
+  }
+
+  private void sendNotice(LeaderNotice newNotice) {
+    notice = newNotice;
+    long nowNanos = state.getRunningNanos();
+    watchNanosByNode.values().removeIf(watchNanos -> nowNanos - watchNanos > WATCH_LIFETIME_NANOS);
+    watchNanosByNode.keySet().forEach(watcher -> state.environment.send(watcher, newNotice));
+  }
+}

@@ -1,0 +1,229 @@
+package com.rubicell.consensus;
+
+import com.rubicell.consensus.ReplicaMessage.EntryBatch;
+import com.rubicell.consensus.ReplicaMessage.FollowerProgress;
+import com.rubicell.consensus.ReplicaMessage.LeaderHeartbeat;
+import com.rubicell.consensus.storage.EntryBoundary;
+import com.rubicell.consensus.storage.ReplicaLog;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+
+/**
+ * Replication, commitment and heartbeats for one term of this replica as the leader.
+ *
+ * <p>The leader pushes each new entry once and keeps no retransmission state. A follower that
+ * misses an entry pulls it with its {@link LogFetcher}.
+ */
+final class Leadership {
+  /** The type of the empty entry that starts each term. */
+  static final int TERM_START_TYPE = 0;
+
+  /** The election timeouts without a response from a majority after which the leader steps down. */
+  private static final int QUORUM_TIMEOUT_FACTOR = 3;
+
+  private record Confirmation(long round, LongConsumer callback) {}
+
+  private final ReplicaState state;
+  private final Runnable commitListener;
+  private final long termStartIndex;
+  private final long[] matchIndexes;
+  private final long[] respondedRounds;
+  private final long[] responseNanos;
+  private final boolean[] diskLow;
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private long pushedIndex;
+  private long round;
+  private long roundNanos;
+  private boolean roundScheduled;
+  private boolean ended;
+
+  Leadership(ReplicaState state, Runnable commitListener) {
+    this.state = state;
+    this.commitListener = commitListener;
+    pushedIndex = state.log.getLastIndex();
+    termStartIndex = pushedIndex + 1;
+    int replicaCount = state.replicas.size();
+    matchIndexes = new long[replicaCount];
+    respondedRounds = new long[replicaCount];
+    responseNanos = new long[replicaCount];
+    diskLow = new boolean[replicaCount];
+    Arrays.fill(responseNanos, state.getRunningNanos());
+  }
+
+  long getTermStartIndex() {
+    return termStartIndex;
+  }
+
+  /** Cancels the tasks and callbacks of this term. */
+  void end() {
+    ended = true;
+    confirmations.clear();
+  }
+
+  EntryHeader appendEntry(int type, long period, long timeMillis, byte[] payload) {
+    EntryBoundary last = state.log.getLastBoundary();
+    Entry entry =
+        Entry.create(
+            state.options.journalId(),
+            last.index() + 1,
+            state.getTerm(),
+            timeMillis,
+            type,
+            period,
+            payload,
+            last.hash());
+    state.log.appendEntry(entry);
+    if (pushedIndex == last.index()) {
+      state.environment.execute(this::pushEntries);
+    }
+    return entry.header();
+  }
+
+  private void pushEntries() {
+    ReplicaLog log = state.log;
+    while (!ended && pushedIndex < log.getLastIndex()) {
+      // A follower may have pulled these entries already, and committed entries may be evicted.
+      long firstIndex = Math.max(pushedIndex, log.getCommitIndex()) + 1;
+      List<Entry> entries =
+          log.getCachedEntries(firstIndex, log.getLastIndex(), state.options.batchBytes());
+      state.broadcastMessage(
+          new EntryBatch(
+              state.createSenderState(),
+              0,
+              state.getLastPosition(),
+              log.getCommitIndex(),
+              false,
+              entries),
+          this::canPushTo);
+      pushedIndex = firstIndex + entries.size() - 1;
+    }
+  }
+
+  /** Bounds the bytes that are queued for a slow or paused follower. */
+  private boolean canPushTo(int peer) {
+    long unacknowledgedBytes =
+        state.log.countBytesAfter(Math.max(matchIndexes[peer], termStartIndex - 1))
+            - state.log.countBytesAfter(pushedIndex);
+    return isResponsive(peer) && unacknowledgedBytes < state.options.maxPendingBytes() / 4;
+  }
+
+  private boolean isResponsive(int replica) {
+    return replica == state.self
+        || state.getRunningNanos() - responseNanos[replica]
+            < QUORUM_TIMEOUT_FACTOR * state.options.electionTimeoutNanos();
+  }
+
+  private boolean hasMajority(IntPredicate predicate) {
+    int replicaCount = 0;
+    for (int replica = 0; replica < state.replicas.size(); replica++) {
+      replicaCount += predicate.test(replica) ? 1 : 0;
+    }
+    return replicaCount >= state.getMajority();
+  }
+
+  boolean hasResponsiveMajority() {
+    return hasMajority(this::isResponsive);
+  }
+
+  /** Returns whether this replica and enough followers for a majority have free disk space. */
+  boolean hasDiskSpace() {
+    return !state.log.isDiskLow() && hasMajority(replica -> !diskLow[replica]);
+  }
+
+  /**
+   * Returns a follower that could lead at once: it responds, has every entry and has disk space.
+   */
+  int findSuccessor() {
+    for (int offset = 1; offset < state.replicas.size(); offset++) {
+      int peer = (state.self + offset) % state.replicas.size();
+      if (state.getRunningNanos() - responseNanos[peer] < state.options.electionTimeoutNanos() / 2
+          && !diskLow[peer]
+          && matchIndexes[peer] == state.log.getLastIndex()) {
+        return peer;
+      }
+    }
+    return ReplicaState.NO_REPLICA;
+  }
+
+  void confirmCommitIndex(LongConsumer callback) {
+    confirmations.add(new Confirmation(round + 1, callback));
+    if (!roundScheduled) {
+      roundScheduled = true;
+      // The spacing bounds the message rate, however many gateways ask for grants.
+      long delayNanos =
+          roundNanos + state.options.getHeartbeatIntervalNanos() / 2 - state.getRunningNanos();
+      state.environment.schedule(
+          Math.max(0, delayNanos),
+          () -> {
+            roundScheduled = false;
+            if (!confirmations.isEmpty() && confirmations.getLast().round() > round) {
+              startRound();
+            }
+          });
+    }
+  }
+
+  /** Sends a heartbeat that every follower answers. */
+  void startRound() {
+    round++;
+    roundNanos = state.getRunningNanos();
+    sendHeartbeats(round);
+    recordRound(state.self, round);
+  }
+
+  private void sendHeartbeats(long heartbeatRound) {
+    state.broadcastMessage(
+        new LeaderHeartbeat(
+            state.createSenderState(), heartbeatRound, pushedIndex, state.log.getCommitIndex()),
+        peer -> true);
+  }
+
+  void handleProgress(int peer, FollowerProgress progress) {
+    responseNanos[peer] = state.getRunningNanos();
+    diskLow[peer] = progress.diskLow();
+    recordMatchIndex(peer, progress.matchIndex());
+    recordRound(peer, progress.round());
+  }
+
+  /**
+   * Discards the acknowledgements of {@code peer}, which has restarted and may lack the entries.
+   */
+  void discardProgress(int peer) {
+    matchIndexes[peer] = 0;
+  }
+
+  void recordMatchIndex(int replica, long matchIndex) {
+    if (matchIndex <= matchIndexes[replica]) {
+      return;
+    }
+    matchIndexes[replica] = matchIndex;
+    long majorityIndex = findMajorityValue(matchIndexes);
+    // An entry of an earlier term on a majority can still be replaced, so it commits only
+    // together with an entry of this term.
+    if (majorityIndex >= termStartIndex && majorityIndex > state.log.getCommitIndex()) {
+      state.log.advanceCommitIndex(majorityIndex);
+      sendHeartbeats(0);
+      commitListener.run();
+    }
+  }
+
+  private void recordRound(int replica, long respondedRound) {
+    respondedRounds[replica] = Math.max(respondedRounds[replica], respondedRound);
+    long confirmedRound = confirmations.isEmpty() ? 0 : findMajorityValue(respondedRounds);
+    while (!confirmations.isEmpty() && confirmations.getFirst().round() <= confirmedRound) {
+      confirmations.removeFirst().callback().accept(state.log.getCommitIndex());
+    }
+  }
+
+  /** Returns the highest value that a majority has reached. */
+  private long findMajorityValue(long[] values) {
+    long[] sortedValues = values.clone();
+    Arrays.sort(sortedValues);
+    return sortedValues[sortedValues.length - state.getMajority()];
+  }
+}

@@ -1,0 +1,176 @@
+package com.rubicell.consensus;
+
+import com.rubicell.consensus.ReplicaMessage.RecoveryRequest;
+import com.rubicell.consensus.ReplicaMessage.RecoveryResponse;
+import com.rubicell.consensus.storage.VoterState;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Makes a started replica safe to vote and acknowledge again. Its disk may be empty or an old copy,
+ * which cannot be detected locally, so every start recovers.
+ *
+ * <p>A recovery quorum is enough peers to intersect every majority that included this replica in
+ * some other member. Round one learns this replica's highest incarnation from such a quorum. Round
+ * two makes the next incarnation durable on such a quorum and learns its terms and log positions.
+ * Each forgotten vote or acknowledgement counted only together with that of a member of the quorum.
+ * If the member gave its own first, its response covers that term or entry. Otherwise its vote or
+ * acknowledgement carries the new incarnation, which makes the receiver discard the forgotten one.
+ *
+ * <p>The replica then copies entries up to the highest reported position and never votes in the
+ * term that it has reached. No timeout weakens the quorum. The model is models/recovery.pml.
+ */
+final class Recovery {
+  private enum Phase {
+    READING_INCARNATION,
+    ANNOUNCING_INCARNATION,
+    COPYING_LOG,
+    SAVING_STATE,
+    FINISHED
+  }
+
+  private final ReplicaState state;
+  private final LogFetcher fetcher;
+  private final Runnable completionListener;
+  private final Map<Integer, LogPosition> responses = new TreeMap<>();
+  private Phase phase = Phase.READING_INCARNATION;
+  private long nonce;
+  private LogPosition targetPosition = new LogPosition(0, 0);
+  private int source;
+  private long progressNanos;
+  private long progressIndex;
+
+  Recovery(ReplicaState state, LogFetcher fetcher, Runnable completionListener) {
+    this.state = state;
+    this.fetcher = fetcher;
+    this.completionListener = completionListener;
+  }
+
+  void start() {
+    state.setRole(ReplicaRole.RECOVERING);
+    startRound(Phase.READING_INCARNATION);
+  }
+
+  /**
+   * Returns whether this process has chosen its incarnation, so that a higher one is not its own.
+   */
+  boolean hasChosenIncarnation() {
+    return phase != Phase.READING_INCARNATION;
+  }
+
+  /** Discards the response of {@code peer}, which has restarted and may have forgotten it. */
+  void discardResponse(int peer) {
+    responses.remove(peer);
+  }
+
+  void handleTick() {
+    if (isCollectingResponses()) {
+      sendRequests();
+    } else if (phase == Phase.COPYING_LOG) {
+      continueCopying();
+    }
+  }
+
+  void handleRequest(int peer, RecoveryRequest request) {
+    // A replica that knows that it has lost its state must not count toward a quorum.
+    if (!state.log.getVoterState().blank()) {
+      state.log.runWhenDurable(
+          () ->
+              state.sendMessage(
+                  peer,
+                  new RecoveryResponse(
+                      state.createSenderState(), request.nonce(), state.getLastPosition())));
+    }
+  }
+
+  void handleResponse(int peer, RecoveryResponse response) {
+    if (isCollectingResponses() && response.nonce() == nonce) {
+      responses.put(peer, response.lastPosition());
+      checkQuorum();
+    }
+  }
+
+  /** Finishes if the copy has reached its target. */
+  void checkProgress() {
+    if (phase != Phase.COPYING_LOG || targetPosition.isAfter(state.getLastPosition())) {
+      return;
+    }
+    phase = Phase.SAVING_STATE;
+    long term = Math.max(state.getTerm(), state.getLastPosition().term());
+    // Recording a vote for itself makes the replica refuse every candidate of this term.
+    state.log.saveVoterState(
+        new VoterState(term, state.self, state.log.getVoterState().incarnations(), false));
+    long completedNonce = nonce;
+    state.log.runWhenDurable(
+        () -> {
+          if (nonce == completedNonce) {
+            phase = Phase.FINISHED;
+            completionListener.run();
+          }
+        });
+  }
+
+  /** Returns whether the log may be replaced by that of a peer that is not the leader. */
+  boolean isCopyingLog() {
+    return phase == Phase.COPYING_LOG;
+  }
+
+  private boolean isCollectingResponses() {
+    return phase == Phase.READING_INCARNATION || phase == Phase.ANNOUNCING_INCARNATION;
+  }
+
+  private void startRound(Phase round) {
+    phase = round;
+    nonce = state.createNonce();
+    responses.clear();
+    sendRequests();
+    checkQuorum();
+  }
+
+  private void sendRequests() {
+    state.broadcastMessage(
+        new RecoveryRequest(state.createSenderState(), nonce),
+        peer -> !responses.containsKey(peer));
+  }
+
+  private void checkQuorum() {
+    int replicaCount = state.replicas.size();
+    if (responses.size() < Math.min(replicaCount - 1, replicaCount - state.getMajority() + 1)) {
+      return;
+    }
+    if (phase == Phase.READING_INCARNATION) {
+      state.saveIncarnation(state.self, state.getIncarnation(state.self) + 1);
+      startRound(Phase.ANNOUNCING_INCARNATION);
+      return;
+    }
+    targetPosition = state.getLastPosition();
+    responses.forEach(
+        (peer, position) -> {
+          if (position.isAfter(targetPosition)) {
+            targetPosition = position;
+            source = peer;
+          }
+        });
+    phase = Phase.COPYING_LOG;
+    progressNanos = state.getRunningNanos();
+    continueCopying();
+  }
+
+  private void continueCopying() {
+    checkProgress();
+    if (phase != Phase.COPYING_LOG) {
+      return;
+    }
+    long nowNanos = state.getRunningNanos();
+    if (progressIndex != state.log.getLastIndex()) {
+      progressIndex = state.log.getLastIndex();
+      progressNanos = nowNanos;
+    }
+    if (nowNanos - progressNanos > 8 * state.options.getRequestTimeoutNanos()) {
+      // The source has failed or lost the target. Any other quorum's target is equally safe.
+      startRound(Phase.ANNOUNCING_INCARNATION);
+    } else {
+      fetcher.requestEntries(source);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package com.rubicell.consensus;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+import java.util.List;
+
+/** A message between the replicas of one journal. */
+public sealed interface ReplicaMessage extends Message {
+  SenderState sender();
+
+  /**
+   * The sender's state when it sent the message.
+   *
+   * @param incarnations its crash vector, which the receiver merges before it handles the message
+   */
+  record SenderState(long term, long[] incarnations, long wallClockMillis) {}
+
+  /** Keeps the wall clocks of all replicas known to each other. */
+  record ReplicaClockSample(SenderState sender) implements ReplicaMessage {}
+
+  /** Either round of a recovery. In round two, the crash vector holds the new incarnation. */
+  record RecoveryRequest(SenderState sender, long nonce) implements ReplicaMessage {}
+
+  /** Sent once the crash vector of the request is durable. */
+  record RecoveryResponse(SenderState sender, long nonce, LogPosition lastPosition)
+      implements ReplicaMessage {}
+
+  /** Asks for a vote in the sender's term or, with {@code preVote}, for support for the next. */
+  record VoteRequest(SenderState sender, long nonce, boolean preVote, LogPosition lastPosition)
+      implements ReplicaMessage {}
+
+  /** Grants the request that carried {@code nonce}. A refusal is not sent. */
+  record VoteGrant(SenderState sender, long nonce) implements ReplicaMessage {}
+
+  /** Asserts leadership. A {@code round} of 0 only announces a commit and needs no response. */
+  record LeaderHeartbeat(SenderState sender, long round, long lastIndex, long commitIndex)
+      implements ReplicaMessage {}
+
+  /**
+   * A follower's response to a heartbeat, or with a {@code round} of 0, its report of an fsync.
+   *
+   * @param matchIndex the highest index that is durable and equal to the leader's entry
+   */
+  record FollowerProgress(SenderState sender, long round, long matchIndex, boolean diskLow)
+      implements ReplicaMessage {}
+
+  /** Tells a follower to start an election at once, because the leader has stepped down. */
+  record LeadershipOffer(SenderState sender) implements ReplicaMessage {}
+
+  /** Asks for an {@link EntryBatch} from {@code firstIndex}, committed or not. */
+  record EntryBatchRequest(SenderState sender, long nonce, long firstIndex)
+      implements ReplicaMessage {}
+
+  /**
+   * Consecutive entries of the sender's log, which ends at {@code lastPosition}.
+   *
+   * @param nonce that of the request, or 0 if the leader pushed the entries
+   * @param prefixDeleted whether the sender has deleted the predecessor of the first entry
+   */
+  record EntryBatch(
+      SenderState sender,
+      long nonce,
+      LogPosition lastPosition,
+      long commitIndex,
+      boolean prefixDeleted,
+      List<Entry> entries)
+      implements ReplicaMessage {
+    @Override
+    public Lane getLane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Asks for committed entries from {@code firstIndex}, which is corrupt on the sender's disk. */
+  record EntryRepairRequest(SenderState sender, long firstIndex) implements ReplicaMessage {}
+
+  /** Consecutive committed entries; none if the sender lacks the first or has deleted it. */
+  record EntryRepairResponse(SenderState sender, long firstAvailableIndex, List<Entry> entries)
+      implements ReplicaMessage {
+    @Override
+    public Lane getLane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Asks for a part of the receiver's current snapshot file. */
+  record SnapshotChunkRequest(SenderState sender, long nonce, int offset)
+      implements ReplicaMessage {}
+
+  /** Reports that the receiver's snapshot failed its checksum, so that it takes a new one. */
+  record SnapshotRejection(SenderState sender, long snapshotIndex) implements ReplicaMessage {}
+
+  /** A part of the snapshot file for {@code snapshotIndex}, which has {@code fileBytes} bytes. */
+  record SnapshotChunk(
+      SenderState sender, long nonce, long snapshotIndex, int fileBytes, byte[] bytes)
+      implements ReplicaMessage {
+    @Override
+    public Lane getLane() {
+      return Lane.BULK;
+    }
+  }
+}

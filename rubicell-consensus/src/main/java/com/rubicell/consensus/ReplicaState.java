@@ -1,0 +1,144 @@
+package com.rubicell.consensus;
+
+import com.rubicell.consensus.ReplicaMessage.SenderState;
+import com.rubicell.consensus.storage.ReplicaLog;
+import com.rubicell.consensus.storage.VoterState;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/**
+ * The state that the parts of one replica share. A peer is named by its index in the replica list.
+ */
+final class ReplicaState {
+  static final int NO_REPLICA = -1;
+
+  final Environment environment;
+  final ReplicaOptions options;
+  final ReplicaLog log;
+  final List<NodeId> replicas;
+  final int self;
+
+  private ReplicaRole role = ReplicaRole.RECOVERING;
+  private int leader = NO_REPLICA;
+  private long leaderContactNanos;
+  private long runningNanos;
+  private long lastMonotonicNanos;
+
+  ReplicaState(
+      Environment environment, ReplicaOptions options, ReplicaLog log, List<NodeId> replicas) {
+    this.environment = environment;
+    this.options = options;
+    this.log = log;
+    this.replicas = replicas;
+    self = replicas.indexOf(environment.getNodeId());
+    lastMonotonicNanos = environment.getMonotonicNanos();
+  }
+
+  /**
+   * Returns the time for which this process has been running. It is read at least once per
+   * heartbeat interval, so a much longer gap was a local pause. Such a gap is left out, because it
+   * is no evidence that a peer has failed. Only timeouts use this clock; safety uses none.
+   */
+  long getRunningNanos() {
+    long monotonicNanos = environment.getMonotonicNanos();
+    runningNanos +=
+        Math.min(monotonicNanos - lastMonotonicNanos, 2 * options.getHeartbeatIntervalNanos());
+    lastMonotonicNanos = monotonicNanos;
+    return runningNanos;
+  }
+
+  ReplicaRole getRole() {
+    return role;
+  }
+
+  /** Changes the role and forgets the leader, unless this replica now is the leader. */
+  void setRole(ReplicaRole newRole) {
+    role = newRole;
+    leader = newRole == ReplicaRole.LEADER ? self : NO_REPLICA;
+  }
+
+  void followLeader(int peer) {
+    role = ReplicaRole.FOLLOWER;
+    leader = peer;
+    leaderContactNanos = getRunningNanos();
+  }
+
+  /** Returns the leader of the current term if it was heard from within {@code maxAgeNanos}. */
+  Optional<NodeId> findLeader(long maxAgeNanos) {
+    return leader == self
+            || (leader != NO_REPLICA && getRunningNanos() - leaderContactNanos < maxAgeNanos)
+        ? Optional.of(replicas.get(leader))
+        : Optional.empty();
+  }
+
+  int getMajority() {
+    return replicas.size() / 2 + 1;
+  }
+
+  long getTerm() {
+    return log.getVoterState().term();
+  }
+
+  void saveTerm(long term, int votedFor) {
+    VoterState current = log.getVoterState();
+    log.saveVoterState(new VoterState(term, votedFor, current.incarnations(), current.blank()));
+  }
+
+  long getIncarnation(int replica) {
+    return log.getVoterState().incarnations()[replica];
+  }
+
+  void saveIncarnation(int replica, long incarnation) {
+    VoterState current = log.getVoterState();
+    long[] incarnations = current.incarnations().clone();
+    incarnations[replica] = incarnation;
+    log.saveVoterState(
+        new VoterState(current.term(), current.votedFor(), incarnations, current.blank()));
+  }
+
+  LogPosition getLastPosition() {
+    return new LogPosition(log.getLastBoundary().term(), log.getLastIndex());
+  }
+
+  /**
+   * Returns whether the log ends in the current term. Only that term's leader creates such entries,
+   * and the hash chain fixes their predecessors, so the log is then a prefix of the leader's.
+   */
+  boolean isLogInCurrentTerm() {
+    return log.getLastBoundary().term() == getTerm();
+  }
+
+  /** Returns a random positive number that ties responses to one request, also across restarts. */
+  long createNonce() {
+    return environment.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  SenderState createSenderState() {
+    return new SenderState(
+        getTerm(), log.getVoterState().incarnations(), environment.getWallClockMillis());
+  }
+
+  /** Returns the peer after {@code replica} in cyclic order. */
+  int getNextPeer(int replica) {
+    int next = (replica + 1) % replicas.size();
+    return next == self ? (next + 1) % replicas.size() : next;
+  }
+
+  /** Sends {@code message}, unless {@code peer} is this replica. */
+  void sendMessage(int peer, ReplicaMessage message) {
+    if (peer != self) {
+      environment.send(replicas.get(peer), message);
+    }
+  }
+
+  void broadcastMessage(ReplicaMessage message, IntPredicate peerFilter) {
+    for (int peer = 0; peer < replicas.size(); peer++) {
+      if (peerFilter.test(peer)) {
+        sendMessage(peer, message);
+      }
+    }
+  }
+}

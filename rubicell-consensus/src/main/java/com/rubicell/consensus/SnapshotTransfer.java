@@ -1,0 +1,142 @@
+package com.rubicell.consensus;
+
+import com.rubicell.consensus.ReplicaMessage.SnapshotChunk;
+import com.rubicell.consensus.ReplicaMessage.SnapshotChunkRequest;
+import com.rubicell.consensus.ReplicaMessage.SnapshotRejection;
+import com.rubicell.consensus.storage.SnapshotFiles;
+import com.rubicell.journal.disk.Disk;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pulls a peer's snapshot when the entries after the applied index are deleted, and serves the
+ * pulls of peers. A snapshot holds only committed state, so any peer may be the source.
+ */
+final class SnapshotTransfer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfer.class);
+  private static final int MAX_ATTEMPTS_PER_CHUNK = 5;
+
+  private final ReplicaState state;
+  private final Disk disk;
+  private final Applier applier;
+  private int source;
+  private long nonce;
+  private long requestNanos;
+  private int attemptCount = MAX_ATTEMPTS_PER_CHUNK;
+  private long snapshotIndex;
+  private ByteBuffer content = ByteBuffer.allocate(0);
+  private boolean installing;
+
+  SnapshotTransfer(ReplicaState state, Disk disk, Applier applier) {
+    this.state = state;
+    this.disk = disk;
+    this.applier = applier;
+  }
+
+  void handleTick() {
+    if (!applier.needsSnapshot()
+        || installing
+        || state.getRunningNanos() - requestNanos < state.options.getRequestTimeoutNanos()) {
+      return;
+    }
+    if (attemptCount >= MAX_ATTEMPTS_PER_CHUNK) {
+      source = state.getNextPeer(source);
+      content = ByteBuffer.allocate(0);
+      requestNextChunk();
+    } else {
+      sendRequest();
+    }
+  }
+
+  private void requestNextChunk() {
+    nonce = state.createNonce();
+    attemptCount = 0;
+    sendRequest();
+  }
+
+  private void sendRequest() {
+    attemptCount++;
+    requestNanos = state.getRunningNanos();
+    state.sendMessage(
+        source, new SnapshotChunkRequest(state.createSenderState(), nonce, content.position()));
+  }
+
+  void handleRequest(int peer, SnapshotChunkRequest request) {
+    long index = applier.getSnapshotIndex();
+    disk.submit(
+        Disk.Queue.READ,
+        () -> SnapshotFiles.readChunk(disk, index, request.offset(), state.options.batchBytes()),
+        chunk ->
+            state.sendMessage(
+                peer,
+                new SnapshotChunk(
+                    state.createSenderState(),
+                    request.nonce(),
+                    index,
+                    Math.toIntExact(chunk.fileBytes()),
+                    chunk.bytes())));
+  }
+
+  void handleRejection(SnapshotRejection rejection) {
+    if (rejection.snapshotIndex() == applier.getSnapshotIndex()) {
+      applier.takeSnapshot();
+    }
+  }
+
+  void handleChunk(int peer, SnapshotChunk chunk) {
+    if (chunk.nonce() != nonce) {
+      return;
+    }
+    nonce = 0;
+    attemptCount = MAX_ATTEMPTS_PER_CHUNK;
+    if (content.position() == 0) {
+      snapshotIndex = chunk.snapshotIndex();
+      content = ByteBuffer.allocate(chunk.fileBytes());
+    }
+    // The source may have replaced its snapshot, or have none that is recent enough.
+    if (chunk.snapshotIndex() != snapshotIndex
+        || snapshotIndex + 1 < state.log.getFirstIndex()
+        || chunk.bytes().length == 0
+        || chunk.bytes().length > content.remaining()) {
+      return;
+    }
+    content.put(chunk.bytes());
+    if (content.hasRemaining()) {
+      requestNextChunk();
+    } else {
+      installSnapshot(peer);
+    }
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer was allocated here and is full.
+  private void installSnapshot(int peer) {
+    byte[] fileContent = content.array();
+    content = ByteBuffer.allocate(0);
+    installing = true;
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        () -> SnapshotFiles.decodeSnapshot(fileContent),
+        decoded -> {
+          if (decoded.isEmpty()) {
+            installing = false;
+            LOGGER.warn("Snapshot {} of {} is corrupt", snapshotIndex, state.replicas.get(peer));
+            state.sendMessage(
+                peer, new SnapshotRejection(state.createSenderState(), snapshotIndex));
+            return;
+          }
+          disk.submit(
+              Disk.Queue.BACKGROUND,
+              () -> applier.saveSnapshot(decoded.get()),
+              saved -> {
+                installing = false;
+                if (saved) {
+                  LOGGER.info(
+                      "Installed snapshot {} from {}", snapshotIndex, state.replicas.get(peer));
+                  applier.adoptSnapshot(decoded.get());
+                  applier.retryApplying();
+                }
+              });
+        });
+  }
+}

@@ -1,0 +1,69 @@
+package com.rubicell.consensus.storage;
+
+import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.RecordCodec;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** Stores a record after its CRC-32C, its length and the storage format version. */
+final class ChecksummedCodec<T> {
+  private static final int FORMAT_VERSION = 1;
+  private static final int PREFIX_BYTES = 3 * Integer.BYTES;
+
+  private final RecordCodec<T> codec;
+
+  ChecksummedCodec(Class<T> type) {
+    codec = RecordCodec.of(type);
+  }
+
+  static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  static ByteBuffer wrapLittleEndian(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  byte[] encode(T value) {
+    byte[] bytes = new byte[PREFIX_BYTES + codec.computeSize(value)];
+    ByteBuffer buffer =
+        wrapLittleEndian(bytes).putInt(0).putInt(bytes.length).putInt(FORMAT_VERSION);
+    codec.encode(value, buffer);
+    buffer.putInt(0, computeChecksum(bytes, Integer.BYTES, bytes.length - Integer.BYTES));
+    return bytes;
+  }
+
+  /**
+   * Returns the record at the start of {@code bytes}, or nothing if it is absent, torn or corrupt.
+   *
+   * @throws FormatException if the record is intact but has an unknown version
+   */
+  Optional<T> decode(byte[] bytes, String fileName) {
+    if (bytes.length < PREFIX_BYTES) {
+      return Optional.empty();
+    }
+    ByteBuffer buffer = wrapLittleEndian(bytes);
+    int checksum = buffer.getInt();
+    int length = buffer.getInt();
+    if (length < PREFIX_BYTES
+        || length > bytes.length
+        || checksum != computeChecksum(bytes, Integer.BYTES, length - Integer.BYTES)) {
+      return Optional.empty();
+    }
+    int version = buffer.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new FormatException(
+          "storage format version of "
+              + fileName
+              + " must be "
+              + FORMAT_VERSION
+              + ", but was "
+              + version);
+    }
+    return Optional.of(codec.decode(buffer.limit(length)));
+  }
+}

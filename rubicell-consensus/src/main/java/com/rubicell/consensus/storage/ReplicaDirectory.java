@@ -1,0 +1,161 @@
+package com.rubicell.consensus.storage;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.disk.Disk;
+import com.rubicell.protocol.FormatException;
+import java.util.Iterator;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Blocking operations on the files of a replica: creation, loading and inspection. */
+public final class ReplicaDirectory {
+  /** What a start finds on the disk. All of it is durable. */
+  record LoadedLog(ReplicaMetadata metadata, NavigableSet<Long> segments, LogTail tail) {}
+
+  private ReplicaDirectory() {}
+
+  /** Returns the metadata with the most recent anchor, or nothing if the disk has no replica. */
+  public static Optional<ReplicaMetadata> readMetadata(Disk disk) {
+    return MetadataFiles.readMetadata(disk)
+        .map(
+            stored ->
+                new ReplicaMetadata(
+                    stored.owner(),
+                    stored.sequence(),
+                    stored.voterState(),
+                    MetadataFiles.readAnchor(disk)));
+  }
+
+  /**
+   * Creates a member of a new cluster whose committed history is {@code entries}, from index 1. The
+   * metadata is written last, so an interrupted call leaves a disk that counts as empty.
+   */
+  public static void format(
+      Disk disk, String owner, int replicaCount, int segmentBytes, Iterator<Entry> entries) {
+    if (readMetadata(disk).isPresent() || !SegmentFormat.FILE_NAME.listIndexes(disk).isEmpty()) {
+      throw new IllegalStateException(
+          "cannot create " + owner + ": its directory already holds a journal");
+    }
+    SegmentWriter writer = new SegmentWriter(disk);
+    EntryBoundary boundary = EntryBoundary.ORIGIN;
+    while (entries.hasNext()) {
+      Entry entry = entries.next();
+      if (!boundary.isFollowedBy(entry.header()) || !entry.isPayloadIntact()) {
+        throw new FormatException(
+            "cannot create "
+                + owner
+                + ": entry "
+                + entry.header().index()
+                + " is altered or does not follow entry "
+                + boundary.index());
+      }
+      boundary = boundary.computeNext(entry.header(), boundary.endOffset() >= segmentBytes);
+      writer.writeFrame(boundary, entry);
+    }
+    writer.flush();
+    disk.syncDirectory();
+    VoterState voterState =
+        new VoterState(boundary.term(), VoterState.NO_VOTE, new long[replicaCount], false);
+    MetadataFiles.writeMetadata(
+        disk, new ReplicaMetadata(owner, 0, voterState, new LogAnchor(1, boundary)));
+    disk.syncDirectory();
+  }
+
+  /**
+   * Passes the committed entries from {@code firstIndex} to {@code lastIndex}, which must lie
+   * inside the anchor, to {@code consumer}. Modifies nothing, so the replica may be running.
+   *
+   * @throws FormatException at the first corrupt entry
+   */
+  public static void scanEntries(
+      Disk disk, long firstIndex, long lastIndex, Consumer<Entry> consumer) {
+    NavigableSet<Long> segments = SegmentFormat.FILE_NAME.listIndexes(disk);
+    SegmentReader reader = new SegmentReader(disk);
+    long index = firstIndex;
+    while (index <= lastIndex) {
+      long segmentIndex = Objects.requireNonNullElse(segments.floor(index), index);
+      SegmentReader.ReadResult result =
+          reader.readEntries(
+              segmentIndex, index, limitToSegment(segments, index, lastIndex), 4 << 20);
+      result.entries().forEach(consumer);
+      index += result.entries().size();
+      if (result.corruptFrame().isPresent()) {
+        SegmentReader.FrameLocation frame = result.corruptFrame().get();
+        throw new FormatException(
+            "entry "
+                + frame.index()
+                + " is corrupt or missing at offset "
+                + frame.offset()
+                + " of "
+                + SegmentFormat.FILE_NAME.formatName(segmentIndex));
+      }
+    }
+  }
+
+  /** Returns {@code lastIndex}, or the last index of the segment of {@code firstIndex} if lower. */
+  static long limitToSegment(NavigableSet<Long> segments, long firstIndex, long lastIndex) {
+    Long nextSegmentIndex = segments.higher(firstIndex);
+    return nextSegmentIndex == null ? lastIndex : Math.min(lastIndex, nextSegmentIndex - 1);
+  }
+
+  /**
+   * Reads the entries after the anchor, up to the first one that is torn, and removes what follows.
+   * The time does not depend on the length of the log.
+   */
+  static LoadedLog loadLog(Disk disk, String owner, int replicaCount) {
+    ReplicaMetadata metadata =
+        readMetadata(disk)
+            .orElseGet(
+                () ->
+                    new ReplicaMetadata(
+                        owner,
+                        0,
+                        new VoterState(0, VoterState.NO_VOTE, new long[replicaCount], true),
+                        MetadataFiles.readAnchor(disk)));
+    if (!metadata.owner().equals(owner)) {
+      throw new IllegalStateException(
+          "the journal directory belongs to " + metadata.owner() + ", but this is " + owner);
+    }
+    LogAnchor anchor = metadata.anchor();
+    NavigableSet<Long> existingSegments = SegmentFormat.FILE_NAME.listIndexes(disk);
+    NavigableSet<Long> segments =
+        new TreeSet<>(
+            existingSegments.subSet(anchor.firstIndex(), anchor.committed().segmentIndex()));
+    segments.add(anchor.firstIndex());
+    segments.add(anchor.committed().segmentIndex());
+    LogTail tail = readTail(disk, anchor.committed());
+
+    // After a process crash or a failed fsync, what was read may exist only in the page cache, and
+    // a failed fsync leaves its pages clean. Only writing the same bytes again makes it durable.
+    SegmentWriter writer = new SegmentWriter(disk);
+    for (long index = tail.getBaseIndex() + 1; index <= tail.getLastBoundary().index(); index++) {
+      writer.writeFrame(tail.getBoundary(index), tail.getEntry(index));
+      segments.add(tail.getBoundary(index).segmentIndex());
+    }
+    MetadataFiles.readMetadata(disk).ifPresent(stored -> MetadataFiles.writeMetadata(disk, stored));
+    existingSegments.removeAll(segments);
+    writer.truncateAfter(tail.getLastBoundary(), existingSegments);
+    return new LoadedLog(metadata, segments, tail);
+  }
+
+  private static LogTail readTail(Disk disk, EntryBoundary base) {
+    LogTail tail = new LogTail(base);
+    SegmentCursor cursor = new SegmentCursor(disk, base.segmentIndex(), base.endOffset());
+    while (true) {
+      EntryBoundary last = tail.getLastBoundary();
+      Optional<Entry> entry = cursor.readEntry(last.index() + 1);
+      boolean startsSegment = entry.isEmpty();
+      if (startsSegment) {
+        cursor = new SegmentCursor(disk, last.index() + 1, 0);
+        entry = cursor.readEntry(last.index() + 1);
+      }
+      if (entry.isEmpty() || !last.isFollowedBy(entry.get().header())) {
+        return tail;
+      }
+      tail.addEntry(entry.get(), startsSegment);
+    }
+  }
+}

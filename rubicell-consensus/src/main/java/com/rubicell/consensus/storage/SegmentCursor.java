@@ -1,0 +1,78 @@
+package com.rubicell.consensus.storage;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.disk.Disk;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the frames of one segment sequentially, with blocking calls. */
+final class SegmentCursor {
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  private final Disk disk;
+  private final String fileName;
+  private long offset;
+  private byte[] buffer = new byte[0];
+  private long bufferOffset;
+
+  SegmentCursor(Disk disk, long segmentIndex, long offset) {
+    this.disk = disk;
+    this.fileName = SegmentFormat.FILE_NAME.formatName(segmentIndex);
+    this.offset = offset;
+  }
+
+  /** Returns the offset of the next frame. A failed read does not change it. */
+  long getOffset() {
+    return offset;
+  }
+
+  /** Returns the next entry, or nothing unless it is intact and has {@code expectedIndex}. */
+  Optional<Entry> readEntry(long expectedIndex) {
+    byte[] prefix = readBytes(offset, SegmentFormat.FRAME_PREFIX_BYTES);
+    EntryHeader header = decodeHeader(prefix, expectedIndex);
+    if (header == null) {
+      return Optional.empty();
+    }
+    byte[] payload = readBytes(offset + prefix.length, header.payloadLength());
+    if (payload.length != header.payloadLength()
+        || !SegmentFormat.isPayloadIntact(prefix, payload)) {
+      return Optional.empty();
+    }
+    offset += SegmentFormat.computeFrameBytes(header);
+    return Optional.of(new Entry(header, payload));
+  }
+
+  /**
+   * Skips the next entry; returns false unless its header is intact and has {@code expectedIndex}.
+   */
+  boolean skipEntry(long expectedIndex) {
+    EntryHeader header =
+        decodeHeader(readBytes(offset, SegmentFormat.FRAME_PREFIX_BYTES), expectedIndex);
+    if (header != null) {
+      offset += SegmentFormat.computeFrameBytes(header);
+    }
+    return header != null;
+  }
+
+  private static @Nullable EntryHeader decodeHeader(byte[] prefix, long expectedIndex) {
+    if (!SegmentFormat.isHeaderIntact(prefix)) {
+      return null;
+    }
+    EntryHeader header = EntryHeader.decode(prefix, 0);
+    return header.index() == expectedIndex ? header : null;
+  }
+
+  private byte[] readBytes(long position, int length) {
+    if (length > BUFFER_BYTES) {
+      return disk.read(fileName, position, length);
+    }
+    if (position < bufferOffset || position + length > bufferOffset + buffer.length) {
+      buffer = disk.read(fileName, position, BUFFER_BYTES);
+      bufferOffset = position;
+    }
+    int start = (int) (position - bufferOffset);
+    return Arrays.copyOfRange(buffer, start, Math.min(buffer.length, start + length));
+  }
+}

@@ -1,0 +1,71 @@
+package com.rubicell.consensus.storage;
+
+import com.rubicell.journal.disk.Disk;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** Blocking operations on snapshot files. Only the newest snapshot is kept. */
+public final class SnapshotFiles {
+  private static final IndexedFileName FILE_NAME = new IndexedFileName("snapshot-");
+  private static final String TEMPORARY_FILE = "snapshot.tmp";
+  private static final ChecksummedCodec<Snapshot> CODEC = new ChecksummedCodec<>(Snapshot.class);
+
+  /** Each chunk is synced, because one large fsync would delay the log's on the same device. */
+  private static final int WRITE_CHUNK_BYTES = 1 << 20;
+
+  /** A part of a snapshot file of {@code fileBytes} bytes; empty if the file does not exist. */
+  public record FileChunk(long fileBytes, byte[] bytes) {}
+
+  private SnapshotFiles() {}
+
+  /** Returns the newest intact snapshot, which is durable when this method returns. */
+  public static Optional<Snapshot> loadSnapshot(Disk disk) {
+    disk.delete(TEMPORARY_FILE);
+    disk.syncDirectory();
+    return FILE_NAME.listIndexes(disk).descendingSet().stream()
+        .map(FILE_NAME::formatName)
+        .flatMap(
+            name ->
+                CODEC
+                    .decode(disk.read(name, 0, Math.toIntExact(disk.getSize(name))), name)
+                    .stream())
+        .findFirst();
+  }
+
+  /** Decodes the content of a peer's snapshot file; returns nothing if it is corrupt. */
+  public static Optional<Snapshot> decodeSnapshot(byte[] fileContent) {
+    return CODEC.decode(fileContent, "the peer's snapshot");
+  }
+
+  /**
+   * Writes {@code snapshot} atomically, then deletes the others. Returns false, having written
+   * nothing, if it would leave less than {@code reserveBytes} free.
+   */
+  public static boolean saveSnapshot(Disk disk, Snapshot snapshot, long reserveBytes) {
+    if (disk.getFreeBytes() - snapshot.state().length < reserveBytes) {
+      return false;
+    }
+    byte[] bytes = CODEC.encode(snapshot);
+    for (int offset = 0; offset < bytes.length; offset += WRITE_CHUNK_BYTES) {
+      int length = Math.min(WRITE_CHUNK_BYTES, bytes.length - offset);
+      disk.write(
+          TEMPORARY_FILE, offset, List.of(Arrays.copyOfRange(bytes, offset, offset + length)));
+      disk.sync(TEMPORARY_FILE);
+    }
+    long snapshotIndex = snapshot.lastHeader().index();
+    disk.rename(TEMPORARY_FILE, FILE_NAME.formatName(snapshotIndex));
+    disk.syncDirectory();
+    for (long index : FILE_NAME.listIndexes(disk)) {
+      if (index != snapshotIndex) {
+        disk.delete(FILE_NAME.formatName(index));
+      }
+    }
+    return true;
+  }
+
+  public static FileChunk readChunk(Disk disk, long snapshotIndex, long offset, int maxBytes) {
+    String name = FILE_NAME.formatName(snapshotIndex);
+    return new FileChunk(disk.getSize(name), disk.read(name, offset, maxBytes));
+  }
+}

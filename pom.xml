@@ -292,7 +292,7 @@
           <systemPropertyVariables>
             <rubicell.root>${maven.multiModuleProjectDirectory}</rubicell.root>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
-            <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
+            <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -12,18 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options by which a command reaches a cluster's api nodes. */
 public final class ConnectionOptions {
-  static final String DEFAULT_CLUSTER = "${env:RUBICELL_CLUSTER:-rubicell-data}";
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "DIR",
-      defaultValue = DEFAULT_CLUSTER,
-      description = "Cluster directory (default: $$RUBICELL_CLUSTER or rubicell-data).")
-  private Path clusterDirectory = Path.of("");
+  @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Option(
       names = "--api",
@@ -65,6 +59,6 @@ public final class ConnectionOptions {
   }
 
   public ClusterDirectory openClusterDirectory() throws IOException {
-    return ClusterDirectory.open(clusterDirectory);
+    return cluster.open();
   }
 }

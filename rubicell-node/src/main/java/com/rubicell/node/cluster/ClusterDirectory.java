@@ -1,5 +1,6 @@
 package com.rubicell.node.cluster;
 
+import com.rubicell.attestation.TrustFile;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
@@ -22,7 +23,6 @@ import java.util.Optional;
  * set of credentials per client role, and under {@code hosts} everything that each host needs.
  */
 public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
-  public static final String TRUST_FILE = "trusted-keys.pem";
 
   public static ClusterDirectory open(Path root) throws IOException {
     Path file = root.resolve(ClusterConfiguration.FILE_NAME);
@@ -45,7 +45,7 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
   }
 
   public Path getTrustFile() {
-    return root.resolve(TRUST_FILE);
+    return root.resolve(TrustFile.FILE_NAME);
   }
 
   public Path getCredentialsDirectory(AccessRole role) {

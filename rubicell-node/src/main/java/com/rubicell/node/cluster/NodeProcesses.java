@@ -1,5 +1,6 @@
 package com.rubicell.node.cluster;
 
+import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.NodeMain;
 import com.rubicell.protocol.NodeId;
 import java.io.File;
@@ -11,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -73,6 +75,41 @@ public final class NodeProcesses {
             process ->
                 isRunning(process)
                     && Math.abs(getStartMillis(process) - Long.parseLong(lines.get(1))) <= 2000);
+  }
+
+  /** Waits until each of {@code processes} reports that it is ready. Fails at once if one exits. */
+  public void waitUntilReady(
+      Map<NodeId, ProcessHandle> processes, ApiClient client, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<NodeId> waitingNodes = new ArrayList<>(processes.keySet());
+    while (true) {
+      waitingNodes.removeIf(ClusterStatus.fetch(directory, client, waitingNodes)::isReady);
+      for (var entry : processes.entrySet()) {
+        if (!entry.getValue().isAlive()) {
+          Path logFile = directory.getLogFile(entry.getKey());
+          String lastLine = Files.readAllLines(logFile).stream().reduce("", (_, line) -> line);
+          throw new IOException(
+              entry.getKey()
+                  + " exited; "
+                  + logFile
+                  + " ends with: "
+                  + lastLine.substring(0, Math.min(600, lastLine.length())));
+        }
+      }
+      if (waitingNodes.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            waitingNodes
+                + " did not become ready in "
+                + timeout.toSeconds()
+                + " s; see "
+                + directory.getLogFile(waitingNodes.getFirst()));
+      }
+      Thread.sleep(250);
+    }
   }
 
   /** Sends a signal, such as {@code STOP}, for which Java has no method. */

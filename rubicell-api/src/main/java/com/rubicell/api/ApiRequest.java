@@ -1,0 +1,141 @@
+package com.rubicell.api;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.rubicell.transport.Identity;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+
+/**
+ * An authorized request whose body has arrived. Its {@code send} methods may be called from any
+ * thread.
+ */
+public final class ApiRequest {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(
+              JsonFactory.builder()
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(16)
+                          .maxNumberLength(40)
+                          .build())
+                  .build())
+          .enable(
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+              DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+  private final RoutingContext routing;
+  private final Context context;
+  private final Identity caller;
+
+  ApiRequest(RoutingContext routing, Identity caller) {
+    this.routing = routing;
+    this.context = routing.vertx().getOrCreateContext();
+    this.caller = caller;
+  }
+
+  public Identity getCaller() {
+    return caller;
+  }
+
+  public RoutingContext getRouting() {
+    return routing;
+  }
+
+  public String getPathParameter(String name) {
+    return routing.pathParam(name);
+  }
+
+  public Optional<String> findParameter(String name) {
+    return Optional.ofNullable(routing.request().getParam(name));
+  }
+
+  /** Returns a path or query parameter as an integer within the given bounds. */
+  public long getLongParameter(String name, long defaultValue, long minimum, long maximum) {
+    return findParameter(name)
+        .map(
+            text -> {
+              if (!text.matches("-?[0-9]{1,18}")
+                  || Long.parseLong(text) < minimum
+                  || Long.parseLong(text) > maximum) {
+                throw ApiException.createInvalid(
+                    name
+                        + " must be an integer from "
+                        + minimum
+                        + " to "
+                        + maximum
+                        + ", but was '"
+                        + text
+                        + "'");
+              }
+              return Long.parseLong(text);
+            })
+        .orElse(defaultValue);
+  }
+
+  public byte[] getBody() {
+    Buffer buffer = routing.body().buffer();
+    return buffer == null ? new byte[0] : buffer.getBytes();
+  }
+
+  public JsonNode parseJsonBody() {
+    try {
+      return MAPPER.readTree(getBody());
+    } catch (JsonProcessingException e) {
+      String location =
+          e.getLocation() == null
+              ? ""
+              : " at line "
+                  + e.getLocation().getLineNr()
+                  + ", column "
+                  + e.getLocation().getColumnNr();
+      throw ApiException.createInvalid(
+          "the body is not valid JSON" + location + ": " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw ApiException.createInvalid("the body is not valid JSON: " + e.getMessage());
+    }
+  }
+
+  /** Sends JSON, as a problem document if {@code status} is an error. */
+  public void sendJson(int status, JsonNode body) {
+    context.runOnContext(_ -> writeJson(routing, status, body));
+  }
+
+  public void sendBytes(int status, String contentType, byte[] body) {
+    context.runOnContext(_ -> writeBytes(routing, status, contentType, body));
+  }
+
+  public void sendProblem(ApiException problem) {
+    sendJson(problem.getStatus(), problem.toProblem());
+  }
+
+  static void writeJson(RoutingContext routing, int status, JsonNode body) {
+    writeBytes(
+        routing,
+        status,
+        status >= 400 ? "application/problem+json" : "application/json",
+        (body + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void writeBytes(
+      RoutingContext routing, int status, String contentType, byte[] body) {
+    if (!routing.response().ended() && !routing.response().closed()) {
+      routing
+          .response()
+          .setStatusCode(status)
+          .putHeader("content-type", contentType)
+          .putHeader("x-content-type-options", "nosniff")
+          .end(Buffer.buffer(body));
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package com.rubicell.api;
+
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Identity;
+import com.rubicell.transport.NodeContext;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.BodyHandler;
+import io.vertx.ext.web.handler.PlatformHandler;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Registers endpoints. Each names the roles that may call it, which are checked before its body is
+ * read.
+ */
+public final class ApiRouter {
+  /** The roles that may read. */
+  public static final Set<AccessRole> READERS =
+      Collections.unmodifiableSet(
+          EnumSet.of(
+              AccessRole.OPERATOR,
+              AccessRole.ADMINISTRATOR,
+              AccessRole.VIEWER,
+              AccessRole.AUDITOR));
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApiRouter.class);
+  private static final String CALLER_KEY = "caller";
+
+  /**
+   * A registered endpoint. {@code path} has Vert.x's syntax, such as {@code /v1/instructions/:id}.
+   */
+  public record Endpoint(HttpMethod method, String path, Set<AccessRole> allowedRoles) {}
+
+  private final Router router;
+  private final NodeContext node;
+  private final CallerLimits limits;
+  private final List<Endpoint> endpoints = new ArrayList<>();
+
+  ApiRouter(Vertx vertx, NodeContext node, CallerLimits limits) {
+    this.router = Router.router(vertx);
+    this.node = node;
+    this.limits = limits;
+    router.errorHandler(
+        400,
+        routing ->
+            sendProblem(
+                routing, ApiException.createInvalid("the request line or a header is malformed")));
+    router.errorHandler(
+        404,
+        routing ->
+            sendProblem(
+                routing,
+                new ApiException(
+                    404, "not_found", "there is no endpoint " + routing.request().path())));
+    router.errorHandler(
+        405,
+        routing ->
+            sendProblem(
+                routing,
+                new ApiException(
+                    405,
+                    "invalid",
+                    routing.request().path() + " does not accept " + routing.request().method())));
+  }
+
+  /**
+   * Adds a GET endpoint. The handler runs on the HTTP thread and may throw {@link ApiException}.
+   */
+  public void addGet(String path, Set<AccessRole> allowedRoles, Consumer<ApiRequest> handler) {
+    addEndpoint(new Endpoint(HttpMethod.GET, path, allowedRoles), 0, handler);
+  }
+
+  public void addPost(
+      String path, Set<AccessRole> allowedRoles, int maxBodyBytes, Consumer<ApiRequest> handler) {
+    addEndpoint(new Endpoint(HttpMethod.POST, path, allowedRoles), maxBodyBytes, handler);
+  }
+
+  public List<Endpoint> getEndpoints() {
+    return List.copyOf(endpoints);
+  }
+
+  Router getRouter() {
+    return router;
+  }
+
+  private void addEndpoint(Endpoint endpoint, int maxBodyBytes, Consumer<ApiRequest> handler) {
+    endpoints.add(endpoint);
+    PlatformHandler authorization =
+        routing -> {
+          routing.put(CALLER_KEY, authorizeCaller(routing, endpoint));
+          // curl labels a body as a form by default. Without the header, Vert.x does not decode it
+          // as one.
+          routing.request().headers().remove("content-type");
+          routing.next();
+        };
+    router
+        .route(endpoint.method(), endpoint.path())
+        .handler(authorization)
+        .handler(BodyHandler.create(false).setBodyLimit(maxBodyBytes))
+        .handler(routing -> handler.accept(new ApiRequest(routing, routing.get(CALLER_KEY))))
+        .failureHandler(routing -> sendProblem(routing, describeFailure(routing, maxBodyBytes)));
+  }
+
+  private Identity authorizeCaller(RoutingContext routing, Endpoint endpoint) {
+    if (node.getTlsProvider().isEmpty()) {
+      return new Identity(Collections.min(endpoint.allowedRoles()), "plaintext");
+    }
+    X509Certificate certificate = Identity.getPeerCertificate(routing.request().sslSession());
+    Identity caller = Identity.fromCertificate(certificate);
+    limits.checkRequestRate(caller);
+    if (node.getRevocations().isRevoked(certificate)) {
+      throw new ApiException(403, "forbidden", "the certificate of " + caller + " is revoked");
+    }
+    if (!endpoint.allowedRoles().contains(caller.role())) {
+      throw new ApiException(
+          403,
+          "forbidden",
+          endpoint.method()
+              + " "
+              + endpoint.path()
+              + " needs a role in "
+              + endpoint.allowedRoles().stream().sorted().map(AccessRole::getLabel).toList()
+              + ", but the caller is "
+              + caller);
+    }
+    return caller;
+  }
+
+  private static ApiException describeFailure(RoutingContext routing, int maxBodyBytes) {
+    if (routing.failure() instanceof ApiException problem) {
+      return problem;
+    }
+    if (routing.statusCode() == 413) {
+      return new ApiException(
+          413, "invalid", "the body exceeds the limit of " + maxBodyBytes + " bytes");
+    }
+    if (routing.failure() instanceof IllegalArgumentException invalid) {
+      return ApiException.createInvalid(String.valueOf(invalid.getMessage()));
+    }
+    if (routing.statusCode() < 500) {
+      return ApiException.createInvalid("the request is malformed or incomplete");
+    }
+    LOGGER.error(
+        "{} {} failed", routing.request().method(), routing.request().path(), routing.failure());
+    return new ApiException(500, "internal_error", "the api node failed; its log has the cause");
+  }
+
+  private static void sendProblem(RoutingContext routing, ApiException problem) {
+    ApiRequest.writeJson(routing, problem.getStatus(), problem.toProblem());
+  }
+}

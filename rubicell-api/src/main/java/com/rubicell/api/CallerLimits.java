@@ -1,0 +1,40 @@
+package com.rubicell.api;
+
+import com.rubicell.transport.Identity;
+import io.vertx.core.Vertx;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits each identity's connections and request rate, so that one client cannot slow the others.
+ * Used only on the HTTP thread.
+ */
+final class CallerLimits {
+  static final int MAX_CONNECTIONS = 256;
+  static final int MAX_REQUESTS_PER_SECOND = 2000;
+
+  private final Map<Identity, Integer> connectionCounts = new HashMap<>();
+  private final Map<Identity, Integer> requestCounts = new HashMap<>();
+
+  CallerLimits(Vertx vertx) {
+    vertx.setPeriodic(1000, _ -> requestCounts.clear());
+  }
+
+  /** Counts a connection, and returns whether it is within the limit. */
+  boolean addConnection(Identity caller) {
+    return connectionCounts.merge(caller, 1, Integer::sum) <= MAX_CONNECTIONS;
+  }
+
+  void removeConnection(Identity caller) {
+    connectionCounts.computeIfPresent(caller, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  void checkRequestRate(Identity caller) {
+    if (requestCounts.merge(caller, 1, Integer::sum) > MAX_REQUESTS_PER_SECOND) {
+      throw new ApiException(
+          429,
+          "overloaded",
+          caller + " sent more than " + MAX_REQUESTS_PER_SECOND + " requests in one second");
+    }
+  }
+}

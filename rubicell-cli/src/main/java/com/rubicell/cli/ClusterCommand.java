@@ -1,0 +1,151 @@
+package com.rubicell.cli;
+
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.ClusterInitializer;
+import com.rubicell.node.cluster.NodeProcesses;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Topology;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Creates, starts, inspects and stops a cluster. */
+@Command(
+    name = "cluster",
+    description = "Create, start, inspect and stop a cluster.",
+    subcommands = {
+      ClusterInitCommand.class,
+      ClusterCommand.Update.class,
+      ClusterCommand.Up.class,
+      ClusterStatusCommand.class,
+      ClusterCommand.Down.class
+    })
+public final class ClusterCommand {
+  private ClusterCommand() {}
+
+  @Command(
+      name = "update",
+      description = "Write the host files again after cluster.toml was edited.")
+  static final class Update implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterDirectory directory = cluster.open();
+      for (NodeId node : ClusterInitializer.writeHostFiles(directory)) {
+        System.out.println("Created " + directory.getNodeDirectory(node));
+      }
+      System.out.println(
+          "Wrote each host's cluster.toml under " + directory.root().resolve("hosts"));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "up",
+      description = "Start nodes on this machine in the background, and wait until they are ready.")
+  static final class Up implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+    @Mixin private NodeSelection selection = new NodeSelection();
+
+    @Option(
+        names = "--timeout-s",
+        paramLabel = "SECONDS",
+        description = "How long to wait (default: ${DEFAULT-VALUE}; 0 does not wait).")
+    private int timeoutSeconds = 120;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      ClusterDirectory directory = cluster.open();
+      var nodeProcesses = new NodeProcesses(directory);
+      Map<NodeId, ProcessHandle> processes = new TreeMap<>();
+      for (NodeId node : selection.selectNodes(directory.getTopology())) {
+        Optional<ProcessHandle> running = nodeProcesses.findProcess(node);
+        processes.put(node, running.isPresent() ? running.get() : nodeProcesses.startNode(node));
+      }
+      if (timeoutSeconds > 0) {
+        try (ApiClient client = directory.createApiClient(AccessRole.VIEWER)) {
+          nodeProcesses.waitUntilReady(processes, client, Duration.ofSeconds(timeoutSeconds));
+        }
+      }
+      System.out.println(
+          (timeoutSeconds > 0 ? "Nodes ready: " : "Nodes started: ") + processes.size());
+      System.out.println(
+          "API:  "
+              + directory.getApiEndpoints().stream()
+                  .map(URI::toString)
+                  .collect(Collectors.joining(" ")));
+      System.out.println(
+          "MQTT: "
+              + directory.getGatewayAddresses().stream()
+                  .map(address -> address.getHostString() + ":" + address.getPort())
+                  .collect(Collectors.joining(" ")));
+      return 0;
+    }
+  }
+
+  @Command(name = "down", description = "Stop nodes that 'cluster up' started. Their data stays.")
+  static final class Down implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+    @Mixin private NodeSelection selection = new NodeSelection();
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterDirectory directory = cluster.open();
+      List<ProcessHandle> processes = new ArrayList<>();
+      for (NodeId node : selection.selectNodes(directory.getTopology())) {
+        new NodeProcesses(directory).findProcess(node).ifPresent(processes::add);
+      }
+      NodeProcesses.stopProcesses(processes, Duration.ofSeconds(15));
+      System.out.println("Nodes stopped: " + processes.size());
+      return 0;
+    }
+  }
+
+  /** Chooses the nodes that run on this machine. */
+  static final class NodeSelection {
+    @Parameters(paramLabel = "NODE", description = "Node ids (default: every node of the host).")
+    private List<String> nodeNames = new ArrayList<>();
+
+    @Option(
+        names = "--host",
+        description = "This machine's name in [hosts] (default: the loopback hosts).")
+    private @Nullable String host;
+
+    List<NodeId> selectNodes(Topology topology) {
+      if (!nodeNames.isEmpty()) {
+        return nodeNames.stream().map(NodeId::parse).toList();
+      }
+      List<NodeId> nodes =
+          topology.getNodes().stream()
+              .filter(
+                  node ->
+                      host == null
+                          ? Topology.isLoopback(topology.getHost(node))
+                          : topology.getHost(node).equals(host))
+              .toList();
+      if (nodes.isEmpty()) {
+        throw new IllegalArgumentException(
+            "[hosts] lists no node on "
+                + Objects.requireNonNullElse(host, "loopback")
+                + "; name this machine with --host");
+      }
+      return nodes;
+    }
+  }
+}

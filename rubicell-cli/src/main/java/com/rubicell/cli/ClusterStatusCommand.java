@@ -1,0 +1,100 @@
+package com.rubicell.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.ClusterStatus;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Topology;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints each node's state and whether it is safe to stop. */
+@Command(
+    name = "status",
+    description =
+        "Show each node's state and whether it is safe to stop. Exits 1 unless all are ready.")
+final class ClusterStatusCommand implements Callable<Integer> {
+  private static final String ROW_FORMAT = "%-14s %-16s %-10s %-11s %5s %10s  %s%n";
+
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean printsJson;
+
+  @Option(
+      names = "--safe-to-stop",
+      paramLabel = "NODE",
+      description =
+          "Exit 0 if this one node can stop without interrupting service, and 1 otherwise.")
+  private @Nullable String stoppingNode;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory directory = cluster.open();
+    Topology topology = directory.getTopology();
+    ClusterStatus status;
+    try (ApiClient client = directory.createApiClient(AccessRole.VIEWER)) {
+      status = ClusterStatus.fetch(directory, client, topology.getNodes());
+    }
+    if (stoppingNode != null) {
+      NodeId node = NodeId.parse(stoppingNode);
+      Optional<String> risk = status.findStopRisk(node);
+      System.out.println(
+          node
+              + " on "
+              + topology.getHost(node)
+              + risk.map(text -> " is not safe to stop: " + text).orElse(" is safe to stop"));
+      return risk.isEmpty() ? 0 : 1;
+    }
+    if (printsJson) {
+      printJson(topology, status);
+    } else {
+      printTable(topology, status);
+    }
+    return topology.getNodes().stream().allMatch(status::isReady) ? 0 : 1;
+  }
+
+  private static void printJson(Topology topology, ClusterStatus status) {
+    ArrayNode rows = JsonNodeFactory.instance.arrayNode();
+    for (NodeId node : topology.getNodes()) {
+      ObjectNode row =
+          rows.addObject()
+              .put("node", node.toString())
+              .put("host", topology.getHost(node))
+              .put("ready", status.isReady(node))
+              .put("safe_to_stop", status.findStopRisk(node).isEmpty())
+              .put("admin_port", topology.getAdminAddress(node).getPort());
+      if (status.getReport(node) instanceof ObjectNode report) {
+        row.setAll(report);
+      }
+    }
+    System.out.println(rows.toPrettyString());
+  }
+
+  private static void printTable(Topology topology, ClusterStatus status) {
+    System.out.printf(
+        ROW_FORMAT, "NODE", "HOST", "STATE", "ROLE", "TERM", "COMMIT", "SAFE TO STOP");
+    for (NodeId node : topology.getNodes()) {
+      JsonNode report = status.getReport(node);
+      System.out.printf(
+          ROW_FORMAT,
+          node,
+          topology.getHost(node),
+          report.isMissingNode() ? "no answer" : status.isReady(node) ? "ready" : "not ready",
+          report.path("role").asText(),
+          report.path("term").asText(),
+          report.path("commit_index").asText(),
+          status.findStopRisk(node).map(risk -> "no: " + risk).orElse("yes"));
+    }
+  }
+}

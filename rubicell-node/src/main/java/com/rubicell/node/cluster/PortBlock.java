@@ -1,0 +1,45 @@
+package com.rubicell.node.cluster;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Random;
+
+/**
+ * A range of loopback ports for one temporary cluster. Listening on its first port reserves it
+ * against other clusters, also while a node is down.
+ */
+record PortBlock(ServerSocket reservation) implements AutoCloseable {
+  private static final int FIRST_PORT = 11_000;
+  private static final int BLOCK_SIZE = 500;
+
+  /** The blocks end below 32768, where Linux starts to assign ports to outgoing connections. */
+  private static final int BLOCK_COUNT = 43;
+
+  static PortBlock reserve() throws IOException {
+    int firstBlock = new Random().nextInt(BLOCK_COUNT);
+    var failure = new IOException("no block of " + BLOCK_SIZE + " loopback ports is free");
+    for (int i = 0; i < BLOCK_COUNT; i++) {
+      try {
+        return new PortBlock(
+            new ServerSocket(
+                FIRST_PORT + (firstBlock + i) % BLOCK_COUNT * BLOCK_SIZE,
+                1,
+                InetAddress.getLoopbackAddress()));
+      } catch (BindException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    throw failure;
+  }
+
+  int getBasePort() {
+    return reservation.getLocalPort() + 1;
+  }
+
+  @Override
+  public void close() throws IOException {
+    reservation.close();
+  }
+}

@@ -1,0 +1,252 @@
+package com.rubicell.transport;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs nodes in this process and connects to them over loopback. */
+@Timeout(120)
+class NodeContextTest {
+  record Echo(byte[] payload) implements Message {}
+
+  record ReplicaOnly() implements Message {}
+
+  private static final NodeId SERVER = NodeId.parse("api-0");
+  private static final NodeId CLIENT = NodeId.parse("gateway-0");
+
+  @TempDir Path directory;
+  private final BlockingQueue<Object> received = new LinkedBlockingQueue<>();
+  private final List<NodeContext> nodes = new ArrayList<>();
+  private CertificateAuthority authority;
+  private NodeContext server;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    long basePort = 9000 + ProcessHandle.current().pid() % 400 * 4;
+    Files.writeString(
+        directory.resolve("cluster.toml"),
+        ClusterConfigurationTest.TOPOLOGY
+            .replace("host.example", "127.0.0.1")
+            .replace("#setting", "base_port = " + basePort));
+    authority = CertificateAuthority.create(directory.resolve("authority"), "test");
+    server =
+        startNode(
+            SERVER,
+            context -> {
+              Environment environment = context.getEnvironment();
+              environment.registerHandler(Echo.class, Set.of(NodeRole.GATEWAY), environment::send);
+              environment.registerHandler(
+                  ReplicaOnly.class, Set.of(NodeRole.DISPATCH), environment::send);
+            });
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    for (NodeContext node : nodes) {
+      node.close();
+    }
+  }
+
+  @Test
+  void exchangesALargeMessage() throws Exception {
+    byte[] payload = new byte[3 << 20];
+    new Random(1).nextBytes(payload);
+    startNode(
+        CLIENT,
+        context -> {
+          context
+              .getEnvironment()
+              .registerHandler(Echo.class, Set.of(NodeRole.API), (_, echo) -> received.add(echo));
+          context.getEnvironment().send(SERVER, new Echo(payload));
+        });
+    assertArrayEquals(payload, ((Echo) received.take()).payload());
+  }
+
+  @Test
+  void acceptsALinkOnlyFromTheNamedNode() throws Exception {
+    for (AccessRole role : AccessRole.values()) {
+      assertEquals(
+          role == AccessRole.NODE,
+          isAnswered(
+              issueCredentials(role, CLIENT.toString()), createHello(), new Echo(new byte[0])),
+          role.toString());
+    }
+    assertFalse(
+        isAnswered(
+            issueCredentials(AccessRole.NODE, "gateway-1"), createHello(), new Echo(new byte[0])));
+    Credentials foreign =
+        CertificateAuthority.create(directory.resolve("other"), "test")
+            .issueCredentials(Identity.forNode(CLIENT), List.of("127.0.0.1"));
+    assertFalse(
+        isAnswered(
+            new Credentials(
+                authority.getCertificate(), foreign.certificate(), foreign.privateKey()),
+            createHello(),
+            new Echo(new byte[0])));
+  }
+
+  @Test
+  void refusesOtherVersionsEpochsAndMessagesOfOtherRoles() throws Exception {
+    Credentials credentials = issueCredentials(AccessRole.NODE, CLIENT.toString());
+    assertFalse(isAnswered(credentials, createHello(), new ReplicaOnly()));
+    assertFalse(
+        isAnswered(
+            credentials,
+            new LinkHello(2, "test", 1, CLIENT, SERVER, Lane.CONTROL),
+            new Echo(new byte[0])));
+    assertFalse(
+        isAnswered(
+            credentials,
+            new LinkHello(1, "test", 2, CLIENT, SERVER, Lane.CONTROL),
+            new Echo(new byte[0])));
+    assertTrue(isAnswered(credentials, createHello(), new Echo(new byte[0])));
+  }
+
+  @Test
+  void closesTheLinkOfARevokedCertificate() throws Exception {
+    Credentials credentials = issueCredentials(AccessRole.NODE, CLIENT.toString());
+    try (Socket socket = sendMessages(credentials, createHello(), new Echo(new byte[0]))) {
+      assertEquals(12, socket.getInputStream().readNBytes(12).length);
+      server.getRevocations().revoke(credentials.certificate().getSerialNumber().toString(16));
+      assertEquals(-1, socket.getInputStream().read());
+    }
+    assertFalse(isAnswered(credentials, createHello(), new Echo(new byte[0])));
+  }
+
+  @Test
+  void servesMonitoringOnlyToViewersAndAdministrators() throws Exception {
+    for (AccessRole role : AccessRole.values()) {
+      boolean isAllowed = role == AccessRole.VIEWER || role == AccessRole.ADMINISTRATOR;
+      for (String path : List.of("/metrics", "/healthz", "/status", "/readyz")) {
+        assertEquals(
+            !isAllowed ? 403 : path.equals("/readyz") ? 503 : 200,
+            sendRequest(issueCredentials(role, "caller"), "GET", path).statusCode(),
+            role + path);
+      }
+      assertEquals(
+          role == AccessRole.ADMINISTRATOR ? 404 : 403,
+          sendRequest(issueCredentials(role, "caller"), "PUT", "/faults?partitioned").statusCode());
+    }
+  }
+
+  @Test
+  void usesARenewedCertificateAndIgnoresAMismatchedOne() throws Exception {
+    Credentials renewed = issueCredentials(AccessRole.NODE, SERVER.toString());
+    renewed.save(server.getNodeDirectory());
+    server.getTlsProvider().orElseThrow().reloadIfModified();
+    PrivateFiles.write(
+        server.getNodeDirectory().resolve("certificate.pem"),
+        Pem.formatCertificate(issueCredentials(AccessRole.NODE, SERVER.toString()).certificate()));
+    server.getTlsProvider().orElseThrow().reloadIfModified();
+    var response = sendRequest(issueCredentials(AccessRole.VIEWER, "caller"), "GET", "/status");
+    assertEquals(
+        renewed.certificate(), Identity.getPeerCertificate(response.sslSession().orElseThrow()));
+    assertEquals(
+        "rw-------",
+        PosixFilePermissions.toString(
+            Files.getPosixFilePermissions(server.getNodeDirectory().resolve("key.pem"))));
+  }
+
+  @Test
+  void reportsAnExceptionOnTheNodeThread() throws Exception {
+    var failure = new IllegalStateException("violated invariant");
+    server
+        .getEnvironment()
+        .execute(
+            () -> {
+              throw failure;
+            });
+    assertEquals(failure, received.take());
+  }
+
+  private NodeContext startNode(NodeId nodeId, NodeContext.RoleStarter starter) throws Exception {
+    Path nodeDirectory = directory.resolve(nodeId.toString());
+    issueCredentials(AccessRole.NODE, nodeId.toString()).save(nodeDirectory);
+    var node = new NodeContext(nodeDirectory, received::add);
+    nodes.add(node);
+    node.start(starter);
+    return node;
+  }
+
+  private Credentials issueCredentials(AccessRole role, String name) {
+    return authority.issueCredentials(
+        new Identity(role, name), role == AccessRole.NODE ? List.of("127.0.0.1") : List.of());
+  }
+
+  private LinkHello createHello() {
+    return LinkHello.create(server.getSettings(), CLIENT, SERVER, Lane.CONTROL);
+  }
+
+  private Socket sendMessages(Credentials credentials, Message... messages) throws IOException {
+    Socket socket =
+        credentials
+            .createJdkContext()
+            .getSocketFactory()
+            .createSocket(
+                InetAddress.getLoopbackAddress(),
+                server.getConfiguration().getTopology().getPeerAddress(SERVER).getPort());
+    socket.setSoTimeout(60_000);
+    for (Message message : messages) {
+      ByteBuf frame = MessageRouter.encodeFrame(message);
+      byte[] bytes = ByteBufUtil.getBytes(frame);
+      frame.release();
+      socket.getOutputStream().write(bytes);
+    }
+    return socket;
+  }
+
+  private boolean isAnswered(Credentials credentials, Message... messages) throws IOException {
+    try (Socket socket = sendMessages(credentials, messages)) {
+      return socket.getInputStream().read() >= 0;
+    } catch (SSLException | SocketException e) {
+      return false;
+    }
+  }
+
+  private HttpResponse<String> sendRequest(Credentials credentials, String method, String path)
+      throws Exception {
+    URI uri =
+        URI.create(
+            "https://127.0.0.1:"
+                + server.getConfiguration().getTopology().getAdminAddress(SERVER).getPort()
+                + path);
+    try (HttpClient client =
+        HttpClient.newBuilder().sslContext(credentials.createJdkContext()).build()) {
+      return client.send(
+          HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.noBody()).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}

@@ -6,6 +6,7 @@ import com.rubicell.attestation.TrustedKey;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.replica.Replicas;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.CertificateAuthority;
 import com.rubicell.transport.ClusterConfiguration;
@@ -101,7 +102,7 @@ public final class ClusterInitializer {
           JvmOptions.createOptions(node.role(), sharesFewCores));
       if (isFirstDirectory
           && (node.role() == NodeRole.DISPATCH || node.role() == NodeRole.METERING)) {
-        Files.createDirectories(directory.getDataDirectory(node));
+        Replicas.format(directory.getDataDirectory(node), settings, node);
       }
     }
     PrivateFiles.write(createdNodesFile, String.join("\n", createdNodes) + "\n");

@@ -1,0 +1,201 @@
+package com.rubicell.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.ClusterInitializer;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.CertificateAuthority;
+import com.rubicell.transport.Credentials;
+import com.rubicell.transport.Identity;
+import com.rubicell.transport.Pem;
+import com.rubicell.transport.PrivateFiles;
+import com.rubicell.transport.SigningRequests;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Issues, renews and revokes certificates. */
+@Command(
+    name = "certificate",
+    description = "Issue, renew and revoke certificates.",
+    subcommands = {
+      CertificateCommand.Issue.class,
+      CertificateCommand.Renew.class,
+      CertificateCommand.Revoke.class
+    })
+public final class CertificateCommand {
+  private CertificateCommand() {}
+
+  private static void writeCertificate(
+      CertificateAuthority authority, X509Certificate certificate, Path outputDirectory)
+      throws IOException {
+    PrivateFiles.write(
+        outputDirectory.resolve(Credentials.AUTHORITY_FILE),
+        Pem.formatCertificate(authority.getCertificate()));
+    PrivateFiles.write(
+        outputDirectory.resolve(Credentials.CERTIFICATE_FILE), Pem.formatCertificate(certificate));
+    printCertificate(certificate, outputDirectory);
+  }
+
+  private static List<String> listHosts(ClusterDirectory directory, Identity identity) {
+    return identity.role() == AccessRole.NODE
+        ? ClusterInitializer.listCertificateHosts(directory, NodeId.parse(identity.name()))
+        : List.of();
+  }
+
+  private static void printCertificate(X509Certificate certificate, Path outputDirectory) {
+    System.out.println(
+        "Issued "
+            + Identity.fromCertificate(certificate)
+            + ", serial "
+            + certificate.getSerialNumber().toString(16)
+            + ", valid until "
+            + certificate.getNotAfter().toInstant()
+            + ", in "
+            + outputDirectory);
+  }
+
+  @Command(name = "issue", description = "Issue a certificate for a client, battery or hub.")
+  static final class Issue implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
+    @Option(
+        names = "--role",
+        required = true,
+        description = "operator, administrator, viewer, auditor, battery, hub or node.")
+    private AccessRole role = AccessRole.VIEWER;
+
+    @Option(
+        names = "--name",
+        required = true,
+        description = "The holder's name; for a battery, hub or node, its id.")
+    private String name = "";
+
+    @Option(
+        names = "--request",
+        paramLabel = "FILE",
+        description =
+            "PKCS #10 signing request. Without it, a new key is written beside the certificate.")
+    private @Nullable Path requestFile;
+
+    @Option(names = "--days", description = "Validity (default: ${DEFAULT-VALUE}).")
+    private long validityDays = CertificateAuthority.DEFAULT_VALIDITY.toDays();
+
+    @Option(
+        names = "--output",
+        paramLabel = "DIR",
+        required = true,
+        description = "Directory for ca.pem and certificate.pem.")
+    private Path outputDirectory = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+      if (validityDays < 1 || validityDays > 7300) {
+        throw new IllegalArgumentException(
+            "--days must be from 1 to 7300, but was " + validityDays);
+      }
+      ClusterDirectory directory = cluster.open();
+      var authority = CertificateAuthority.load(directory.getAuthorityDirectory());
+      var identity = new Identity(role, name);
+      PublicKey publicKey =
+          requestFile == null ? createKey() : SigningRequests.readPublicKey(requestFile);
+      writeCertificate(
+          authority,
+          authority.issueCertificate(
+              identity, publicKey, listHosts(directory, identity), Duration.ofDays(validityDays)),
+          outputDirectory);
+      return 0;
+    }
+
+    private PublicKey createKey() throws IOException {
+      Path keyFile = outputDirectory.resolve(Credentials.KEY_FILE);
+      if (Files.exists(keyFile)) {
+        throw new IllegalArgumentException(
+            keyFile + " exists; use 'certificate renew' or another --output");
+      }
+      KeyPair keyPair = CertificateAuthority.generateKeyPair();
+      PrivateFiles.write(keyFile, Pem.formatPrivateKey(keyPair.getPrivate()));
+      return keyPair.getPublic();
+    }
+  }
+
+  @Command(
+      name = "renew",
+      description =
+          "Replace keys and certificates. A running node loads its new files within a second.")
+  static final class Renew implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
+    @Parameters(
+        paramLabel = "DIR",
+        arity = "1..*",
+        description = "Directories that hold certificate.pem.")
+    private List<Path> directories = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterDirectory clusterDirectory = cluster.open();
+      var authority = CertificateAuthority.load(clusterDirectory.getAuthorityDirectory());
+      for (Path directory : directories) {
+        X509Certificate previous =
+            Pem.readCertificate(directory.resolve(Credentials.CERTIFICATE_FILE));
+        try {
+          previous.verify(authority.getCertificate().getPublicKey());
+        } catch (GeneralSecurityException e) {
+          throw new IllegalArgumentException(
+              "the certificate in " + directory + " is not from this cluster's authority", e);
+        }
+        Identity identity = Identity.fromCertificate(previous);
+        // A new key, because renewing the old one would undo a revocation.
+        Credentials renewed =
+            authority.issueCredentials(identity, listHosts(clusterDirectory, identity));
+        renewed.save(directory);
+        printCertificate(renewed.certificate(), directory);
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Revoke a certificate through the journal, and close its connections.")
+  static final class Revoke implements Callable<Integer> {
+    @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+    @Parameters(
+        paramLabel = "SERIAL|FILE",
+        description = "The 32-digit serial number, or the certificate file.")
+    private String target = "";
+
+    @Override
+    public Integer call() throws IOException {
+      BigInteger serialNumber =
+          target.matches("\\p{XDigit}{32}")
+              ? new BigInteger(target, 16)
+              : Pem.readCertificate(Path.of(target)).getSerialNumber();
+      try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+        client.postJson(
+            "/v1/revocations",
+            JsonNodeFactory.instance.objectNode().put("serial_number", serialNumber.toString(16)));
+      }
+      System.out.println("Revoked serial " + serialNumber.toString(16));
+      return 0;
+    }
+  }
+}

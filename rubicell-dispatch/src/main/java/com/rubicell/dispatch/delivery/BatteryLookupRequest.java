@@ -1,0 +1,13 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+import java.util.List;
+
+/** Asks the leader for the enrolments of connecting batteries. */
+public record BatteryLookupRequest(long requestId, List<String> batteryIds) implements Message {
+  @Override
+  public Lane getLane() {
+    return Lane.BULK;
+  }
+}

@@ -1,0 +1,16 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+import java.util.List;
+import java.util.Optional;
+
+/** The enrolments as of {@code appliedIndex}, in the order of the request. */
+public record BatteryLookupResponse(
+    long requestId, long appliedIndex, List<Optional<BatteryEnrolment>> enrolments)
+    implements Message {
+  @Override
+  public Lane getLane() {
+    return Lane.BULK;
+  }
+}

@@ -1,0 +1,130 @@
+package com.rubicell.dispatch.delivery;
+
+import org.jspecify.annotations.Nullable;
+
+/** One battery's attachment to a gateway. */
+public final class BatterySession {
+  /** A sent setpoint that is not yet answered. A session reuses these objects. */
+  static final class Attempt {
+    long setpointIndex;
+    long applyByUptimeMillis;
+    long deadlineMillis;
+    long sentMillis;
+    private @Nullable Attempt next;
+  }
+
+  static final long NO_TIME = -1;
+
+  /** A battery that has sent no status for this long is offline. */
+  private static final int SILENCE_TIMEOUT_MILLIS = 5000;
+
+  final BatteryLink link = new BatteryLink();
+  final DeliveryMonitor monitor = new DeliveryMonitor();
+  final GatewayRegion region;
+  final int offset;
+  boolean isAttached = true;
+  boolean isQueued;
+  long statusMillis = NO_TIME;
+  int stateOfChargeWattHours;
+  int meteredWatts;
+
+  /** The last setpoint sent, or 0 if it must be sent again. */
+  long sentIndex;
+
+  /** The last setpoint that the battery applied, or 0 if it is not known to follow one. */
+  long appliedIndex;
+
+  /** The grant time on which the battery's lease is based. */
+  long leaseMillis;
+
+  long probeSentMillis = NO_TIME;
+  long probeUptimeMillis;
+
+  private final BatteryEnrolment enrolment;
+  private final int handle;
+  private final Attempt firstAttempt = new Attempt();
+  private int attemptCount;
+
+  BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region) {
+    this.enrolment = enrolment;
+    this.handle = handle;
+    this.region = region;
+    this.offset = enrolment.regionOffset();
+  }
+
+  public BatteryEnrolment getEnrolment() {
+    return enrolment;
+  }
+
+  /** Returns the value that was passed to {@link GatewayDelivery#attach}. */
+  public int getHandle() {
+    return handle;
+  }
+
+  boolean isReporting(long nowMillis) {
+    return statusMillis != NO_TIME && nowMillis - statusMillis < SILENCE_TIMEOUT_MILLIS;
+  }
+
+  byte computeAvailability(long nowMillis, long journalTimeMillis) {
+    if (!isReporting(nowMillis)) {
+      return Availability.OFFLINE;
+    }
+    if (link.isSlow()) {
+      return Availability.SLOW_LINK;
+    }
+    if (monitor.isExcluded(journalTimeMillis)) {
+      return Availability.NOT_DELIVERING;
+    }
+    return Availability.fromStateOfCharge(stateOfChargeWattHours, enrolment.capacityWattHours());
+  }
+
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
+  void addAttempt(
+      long setpointIndex, long applyByUptimeMillis, long deadlineMillis, long nowMillis) {
+    Attempt attempt = firstAttempt;
+    while (attempt.setpointIndex != 0) {
+      if (attempt.next == null) {
+        attempt.next = new Attempt();
+      }
+      attempt = attempt.next;
+    }
+    attempt.setpointIndex = setpointIndex;
+    attempt.applyByUptimeMillis = applyByUptimeMillis;
+    attempt.deadlineMillis = deadlineMillis;
+    attempt.sentMillis = nowMillis;
+    attemptCount++;
+  }
+
+  @Nullable Attempt findAttempt(long setpointIndex, long applyByUptimeMillis) {
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      if (attempt.setpointIndex == setpointIndex
+          && attempt.applyByUptimeMillis == applyByUptimeMillis) {
+        return attempt;
+      }
+    }
+    return null;
+  }
+
+  void removeAttempt(Attempt attempt) {
+    attempt.setpointIndex = 0;
+    attemptCount--;
+  }
+
+  /** Stops waiting for answers to the setpoints sent before {@code timeMillis}. */
+  void abandonAttempts(long timeMillis) {
+    for (Attempt attempt = firstAttempt;
+        attempt != null && attemptCount > 0;
+        attempt = attempt.next) {
+      if (attempt.setpointIndex != 0 && attempt.sentMillis < timeMillis) {
+        region.getBatch(attempt.setpointIndex).recordAbandoned(offset);
+        if (sentIndex == attempt.setpointIndex) {
+          sentIndex = 0;
+        }
+        removeAttempt(attempt);
+      }
+    }
+  }
+}

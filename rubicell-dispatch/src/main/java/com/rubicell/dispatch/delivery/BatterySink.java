@@ -1,0 +1,33 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.SetpointView;
+import java.util.List;
+
+/** The gateway's connections to batteries, as {@link GatewayDelivery} uses them. */
+public interface BatterySink {
+  /**
+   * Queues a setpoint for the next {@link #flush}.
+   *
+   * @param setpoint valid only during this call
+   * @return false if this setpoint filled the slice, so that the caller must flush and yield
+   */
+  boolean sendSetpoint(BatterySession session, SetpointView setpoint);
+
+  /**
+   * Queues a lease renewal.
+   *
+   * @param isUrgent true to send it on the next {@link #flush}; otherwise it may wait up to a
+   *     second for other traffic to the same connection
+   */
+  void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent);
+
+  /** Writes the queued setpoints and urgent renewals, and starts a new slice. */
+  void flush();
+
+  /** Disconnects a battery whose session is already detached. */
+  void closeSession(BatterySession session, String reason);
+
+  /** Replaces the list of revoked certificates. */
+  void setRevokedSerialNumbers(List<String> serialNumbers);
+}

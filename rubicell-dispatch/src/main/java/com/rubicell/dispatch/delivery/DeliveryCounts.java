@@ -1,0 +1,24 @@
+package com.rubicell.dispatch.delivery;
+
+/**
+ * Numbers of committed setpoints by outcome.
+ *
+ * @param applied confirmed as applied by the battery
+ * @param superseded replaced before it reached a dispatchable battery
+ * @param undelivered never applied, because the battery was unreachable or the setpoint had ended
+ * @param unconfirmed possibly applied: the battery did not answer, or its gateway failed
+ * @param pending not yet decided
+ */
+public record DeliveryCounts(
+    long applied, long superseded, long undelivered, long unconfirmed, long pending) {
+  public static final DeliveryCounts ZERO = new DeliveryCounts(0, 0, 0, 0, 0);
+
+  public DeliveryCounts add(DeliveryCounts other) {
+    return new DeliveryCounts(
+        applied + other.applied,
+        superseded + other.superseded,
+        undelivered + other.undelivered,
+        unconfirmed + other.unconfirmed,
+        pending + other.pending);
+  }
+}

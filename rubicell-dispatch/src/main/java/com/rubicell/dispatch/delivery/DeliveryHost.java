@@ -1,0 +1,29 @@
+package com.rubicell.dispatch.delivery;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The part of the dispatch state machine that {@link DeliveryCoordinator} uses. All of it is
+ * committed state.
+ */
+public interface DeliveryHost {
+  /** Returns the battery's enrolment, or nothing if it is unknown or retired. */
+  Optional<BatteryEnrolment> findBattery(String batteryId);
+
+  int getRegionCount();
+
+  /** Returns the length of the region's columns, including offsets that batteries have left. */
+  int getBatteryCount(int regionIndex);
+
+  /**
+   * Returns the journaled availability states by offset, without copying. The array may have spare
+   * capacity.
+   */
+  byte[] getAvailability(int regionIndex);
+
+  List<String> getRevokedSerialNumbers();
+
+  /** Adds the final counts of one region of the instruction, or of one of its re-splits. */
+  void addClosedDelivery(long instructionIndex, DeliveryCounts counts);
+}

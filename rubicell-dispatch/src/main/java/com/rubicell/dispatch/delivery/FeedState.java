@@ -1,0 +1,83 @@
+package com.rubicell.dispatch.delivery;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The committed state that gateways follow, with the index at which each part last changed. */
+final class FeedState {
+  private static final int MAX_FLEET_CHANGE_COUNT = 256;
+
+  private record BatteryChange(long index, int[] batteryIndexes) {}
+
+  private final NavigableMap<Integer, RegionSetpoints> setpointsByRegion = new TreeMap<>();
+  private final ArrayDeque<BatteryChange> fleetChanges = new ArrayDeque<>();
+  private long appliedIndex;
+  private long revocationIndex;
+
+  /** The last fleet change that {@link #fleetChanges} no longer holds. */
+  private long discardedChangeIndex;
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  void setAppliedIndex(long index) {
+    appliedIndex = index;
+  }
+
+  Collection<RegionSetpoints> getCurrentSetpoints() {
+    return setpointsByRegion.values();
+  }
+
+  void setCurrentSetpoints(RegionSetpoints setpoints) {
+    setpointsByRegion.put(setpoints.regionIndex(), setpoints);
+  }
+
+  long getRevocationIndex() {
+    return revocationIndex;
+  }
+
+  void recordRevocation() {
+    revocationIndex = appliedIndex;
+  }
+
+  long getFleetChangeIndex() {
+    return fleetChanges.isEmpty() ? discardedChangeIndex : fleetChanges.getLast().index();
+  }
+
+  void recordFleetChange(int[] batteryIndexes) {
+    fleetChanges.addLast(new BatteryChange(appliedIndex, batteryIndexes));
+    if (fleetChanges.size() > MAX_FLEET_CHANGE_COUNT) {
+      discardedChangeIndex = fleetChanges.removeFirst().index();
+    }
+  }
+
+  Optional<GatewayUpdate.EnrolmentChanges> findEnrolmentChangesAfter(long index) {
+    if (index >= getFleetChangeIndex()) {
+      return Optional.empty();
+    }
+    Optional<int[]> batteryIndexes =
+        index < discardedChangeIndex
+            ? Optional.empty()
+            : Optional.of(
+                fleetChanges.stream()
+                    .filter(change -> change.index() > index)
+                    .flatMapToInt(change -> Arrays.stream(change.batteryIndexes()))
+                    .toArray());
+    return Optional.of(new GatewayUpdate.EnrolmentChanges(getFleetChangeIndex(), batteryIndexes));
+  }
+
+  void restoreSnapshot(DeliverySnapshot snapshot, List<RegionSetpoints> currentSetpoints) {
+    appliedIndex = snapshot.appliedIndex();
+    revocationIndex = snapshot.revocationIndex();
+    discardedChangeIndex = snapshot.fleetChangeIndex();
+    fleetChanges.clear();
+    setpointsByRegion.clear();
+    currentSetpoints.forEach(this::setCurrentSetpoints);
+  }
+}

@@ -1,0 +1,71 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+
+/**
+ * A gateway's monotonic time in whole milliseconds, its grant, and its estimates of journal time.
+ */
+final class GatewayClock {
+  private final Environment environment;
+  private final long originNanos;
+  private final int windowMillis;
+  private boolean hasReceivedGrant;
+  private long requestMillis;
+  private long receiveMillis;
+  private long journalTimeMillis;
+
+  GatewayClock(Environment environment, ClusterSettings settings) {
+    this.environment = environment;
+    this.originNanos = environment.getMonotonicNanos();
+    this.windowMillis = settings.deliveryWindowMillis();
+  }
+
+  /** Returns the time since the gateway started, rounded down. */
+  long getNowMillis() {
+    return (environment.getMonotonicNanos() - originNanos) / 1_000_000;
+  }
+
+  long computeNanosUntil(long timeMillis) {
+    return Math.max(0, timeMillis * 1_000_000 - (environment.getMonotonicNanos() - originNanos));
+  }
+
+  /** Takes a grant whose index the gateway has applied. */
+  void acceptGrant(GatewayUpdate.Grant grant) {
+    if (grant.requestMillis() >= requestMillis) {
+      hasReceivedGrant = true;
+      requestMillis = grant.requestMillis();
+      receiveMillis = getNowMillis();
+      journalTimeMillis = grant.journalTimeMillis();
+    }
+  }
+
+  boolean hasReceivedGrant() {
+    return hasReceivedGrant;
+  }
+
+  /** Returns whether enough of the grant remains for a setpoint to be likely to arrive in time. */
+  boolean canSend(long nowMillis) {
+    return hasReceivedGrant && nowMillis - requestMillis <= windowMillis / 2;
+  }
+
+  /** Returns the time at which the latest grant was requested. */
+  long getGrantMillis() {
+    return requestMillis;
+  }
+
+  /** Returns the latest deadline that a setpoint may carry. */
+  long getGrantDeadlineMillis() {
+    return requestMillis + windowMillis;
+  }
+
+  /** Returns a lower bound of the current journal time, clock drift aside. */
+  long getJournalTimeMillis(long nowMillis) {
+    return journalTimeMillis + nowMillis - receiveMillis;
+  }
+
+  /** Returns a gateway time that is no later than the journal time {@code timeMillis}. */
+  long toGatewayMillis(long timeMillis) {
+    return requestMillis + timeMillis - journalTimeMillis - 1;
+  }
+}

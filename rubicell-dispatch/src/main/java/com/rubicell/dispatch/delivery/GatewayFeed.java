@@ -1,0 +1,157 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.model.column.IntColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What the leader knows about one gateway incarnation, and the updates that it builds for it. */
+final class GatewayFeed {
+  enum Registration {
+    REGISTERING,
+    REGISTERED,
+    DEREGISTERING,
+    DEREGISTERED
+  }
+
+  /** The gateway's batteries in one region, by ascending offset. */
+  record RegionRoster(byte[] packedOffsets, int[] offsets, byte[] states) {}
+
+  private static final RegionRoster EMPTY_ROSTER =
+      new RegionRoster(PackedOffsets.encode(new BitSet()), new int[0], new byte[0]);
+
+  final GatewayKey key;
+  Registration registration = Registration.DEREGISTERED;
+
+  /**
+   * Leader ticks since the last grant request. Ticks, unlike time, do not pass while the leader is
+   * paused.
+   */
+  int silentTickCount;
+
+  private final long feedId;
+  private final FeedState state;
+  private final DeliveryHost host;
+  private final Map<Integer, RegionRoster> rosters = new TreeMap<>();
+  private long sentIndex;
+  private long updateSequence;
+  private long reportSequence;
+  private long reportedIndex;
+  private List<GatewayReport.RegionSummary> summaries = List.of();
+
+  GatewayFeed(GatewayKey key, FeedState state, DeliveryHost host) {
+    this.key = key;
+    this.state = state;
+    this.host = host;
+    this.feedId = state.getAppliedIndex();
+  }
+
+  /** Stores the report's rosters and summaries, or returns false if it is outdated. */
+  boolean acceptReport(GatewayReport report) {
+    if (report.feedId() != feedId || report.sequence() <= reportSequence) {
+      return false;
+    }
+    reportSequence = report.sequence();
+    reportedIndex = report.appliedIndex();
+    summaries = report.regions();
+    for (GatewayReport.Roster roster : report.rosters()) {
+      rosters.put(
+          roster.regionIndex(),
+          new RegionRoster(
+              roster.offsets(), PackedOffsets.decode(roster.offsets()), roster.states()));
+    }
+    return true;
+  }
+
+  /** Returns whether the rosters are known. The first report to a leader holds all of them. */
+  boolean hasReported() {
+    return reportSequence > 0;
+  }
+
+  RegionRoster getRoster(int regionIndex) {
+    return rosters.getOrDefault(regionIndex, EMPTY_ROSTER);
+  }
+
+  GatewayReport.RegionSummary getSummary(int regionIndex) {
+    return regionIndex < summaries.size()
+        ? summaries.get(regionIndex)
+        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0);
+  }
+
+  boolean hasFinalResult(DeliveryKey delivery) {
+    return delivery.setpointIndex() < getSummary(delivery.regionIndex()).finalBelowIndex();
+  }
+
+  boolean isBehind() {
+    return sentIndex < state.getAppliedIndex();
+  }
+
+  /** Makes the next update start after {@code index}, or earlier. */
+  void rewindTo(long index) {
+    sentIndex = Math.min(sentIndex, index);
+  }
+
+  /** Builds the next update, which also repeats the setpoints of {@code requestedRegions}. */
+  GatewayUpdate createUpdate(
+      BitSet requestedRegions,
+      Optional<GatewayUpdate.Grant> grant,
+      Optional<GatewayUpdate.ReportReceipt> receipt) {
+    long previousIndex = sentIndex;
+    sentIndex = state.getAppliedIndex();
+    List<RegionFeed> regions = new ArrayList<>();
+    for (RegionSetpoints setpoints : state.getCurrentSetpoints()) {
+      if (setpoints.setpointIndex() > previousIndex
+          || requestedRegions.get(setpoints.regionIndex())) {
+        regions.add(selectSetpoints(setpoints));
+      }
+    }
+    Optional<List<String>> revocations =
+        state.getRevocationIndex() > previousIndex
+            ? Optional.of(List.copyOf(host.getRevokedSerialNumbers()))
+            : Optional.empty();
+    return new GatewayUpdate(
+        key.incarnation(),
+        feedId,
+        ++updateSequence,
+        previousIndex,
+        sentIndex,
+        regions,
+        revocations,
+        state.findEnrolmentChangesAfter(previousIndex),
+        grant,
+        receipt);
+  }
+
+  private RegionFeed selectSetpoints(RegionSetpoints setpoints) {
+    RegionRoster roster = getRoster(setpoints.regionIndex());
+    int[] offsets = roster.offsets();
+    int position = Arrays.binarySearch(offsets, setpoints.batteryCount());
+    int[] selectedWatts = new int[position >= 0 ? position : -position - 1];
+    List<byte[]> columns = new ArrayList<>();
+    byte[] columnIndexByPoint = new byte[setpoints.pointOffsetsMillis().length];
+    int[] previousColumn = null;
+    for (int point = 0; point < columnIndexByPoint.length && selectedWatts.length > 0; point++) {
+      int[] column = setpoints.columnByPoint().apply(point);
+      if (!Arrays.equals(column, previousColumn)) {
+        for (int i = 0; i < selectedWatts.length; i++) {
+          selectedWatts[i] = column[offsets[i]];
+        }
+        columns.add(IntColumn.encode(selectedWatts));
+        previousColumn = column;
+      }
+      columnIndexByPoint[point] = (byte) (columns.size() - 1);
+    }
+    return new RegionFeed(
+        new DeliveryKey(setpoints.regionIndex(), setpoints.setpointIndex()),
+        setpoints.instructionIndex(),
+        setpoints.startMillis(),
+        setpoints.pointOffsetsMillis(),
+        roster.packedOffsets(),
+        columns,
+        columnIndexByPoint);
+  }
+}

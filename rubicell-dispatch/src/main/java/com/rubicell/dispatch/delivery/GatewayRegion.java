@@ -1,0 +1,128 @@
+package com.rubicell.dispatch.delivery;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's batteries and setpoints in one region. */
+final class GatewayRegion {
+  final int regionIndex;
+
+  /**
+   * The next row to send. It survives a change of setpoints, so that the last rows never starve.
+   */
+  int cursorRow;
+
+  /** The rows of the current batch that the fan-out has not visited. */
+  int remainingRowCount;
+
+  /** Regions are fanned out in the order of this time. */
+  long dueMillis;
+
+  boolean hasRosterChanged;
+  boolean hasNewBattery;
+
+  /**
+   * By ascending index: the current batch, if any, and those whose outcomes are not yet committed.
+   */
+  private final List<SetpointBatch> batches = new ArrayList<>();
+
+  private @Nullable BatterySession[] sessionsByOffset = new BatterySession[0];
+  private final BitSet attachedOffsets = new BitSet();
+  private @Nullable SetpointBatch current;
+  private long latestIndex;
+
+  GatewayRegion(int regionIndex) {
+    this.regionIndex = regionIndex;
+  }
+
+  @Nullable BatterySession findSession(int offset) {
+    return offset < sessionsByOffset.length ? sessionsByOffset[offset] : null;
+  }
+
+  void addSession(BatterySession session) {
+    if (session.offset >= sessionsByOffset.length) {
+      sessionsByOffset = Arrays.copyOf(sessionsByOffset, session.offset + session.offset / 2 + 1);
+    }
+    sessionsByOffset[session.offset] = session;
+    attachedOffsets.set(session.offset);
+    hasRosterChanged = true;
+    hasNewBattery = true;
+  }
+
+  void removeSession(BatterySession session) {
+    sessionsByOffset[session.offset] = null;
+    attachedOffsets.clear(session.offset);
+    hasRosterChanged = true;
+  }
+
+  /** Returns the offsets that have a session, without copying. */
+  BitSet getAttachedOffsets() {
+    return attachedOffsets;
+  }
+
+  /** Returns the only batch that may be sent. */
+  @Nullable SetpointBatch findCurrentBatch() {
+    return current;
+  }
+
+  List<SetpointBatch> getBatches() {
+    return batches;
+  }
+
+  SetpointBatch getBatch(long setpointIndex) {
+    for (int i = batches.size() - 1; i >= 0; i--) {
+      if (batches.get(i).key.setpointIndex() == setpointIndex) {
+        return batches.get(i);
+      }
+    }
+    throw new IllegalStateException(
+        "region " + regionIndex + " has no batch with setpointIndex " + setpointIndex);
+  }
+
+  /**
+   * Takes newer setpoints, or the current ones for another set of batteries, and queues their
+   * fan-out.
+   */
+  void applyFeed(RegionFeed feed, int windowMillis, long feedDueMillis) {
+    dueMillis = remainingRowCount > 0 ? Math.min(dueMillis, feedDueMillis) : feedDueMillis;
+    if (feed.key().setpointIndex() > latestIndex) {
+      finishCurrentBatch();
+      latestIndex = feed.key().setpointIndex();
+      current = new SetpointBatch(feed, windowMillis);
+      batches.add(current);
+    }
+    if (current != null) {
+      current.setColumns(feed);
+      remainingRowCount = current.getBatteryCount();
+    }
+  }
+
+  void finishCurrentBatch() {
+    if (current != null) {
+      current.releaseColumns();
+      current = null;
+      remainingRowCount = 0;
+    }
+  }
+
+  boolean isFinal(SetpointBatch batch) {
+    return !isCurrent(batch) && !batch.isAwaitingAnswers();
+  }
+
+  /** Returns the oldest batch, other than the current, with a setpoint that can still start. */
+  @Nullable SetpointBatch findOldestInFlight(long nowMillis) {
+    for (SetpointBatch batch : batches) {
+      if (!isCurrent(batch) && batch.findLatestDeadlineMillis(nowMillis) > nowMillis) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  boolean isCurrent(SetpointBatch batch) {
+    return current != null && batch.key.setpointIndex() == latestIndex;
+  }
+}

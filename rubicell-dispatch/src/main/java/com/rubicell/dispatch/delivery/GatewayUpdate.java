@@ -1,0 +1,47 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.protocol.Message;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What changed for one gateway in the committed entries after {@code previousIndex}, up to {@code
+ * index}. Only each region's latest setpoints are included, so catching up takes one message.
+ *
+ * @param feedId increases whenever a leader starts to serve the gateway without its earlier reports
+ * @param sequence orders the updates of one {@code feedId}
+ */
+public record GatewayUpdate(
+    long incarnation,
+    long feedId,
+    long sequence,
+    long previousIndex,
+    long index,
+    List<RegionFeed> regions,
+    Optional<List<String>> revokedSerialNumbers,
+    Optional<EnrolmentChanges> enrolmentChanges,
+    Optional<Grant> grant,
+    Optional<ReportReceipt> receipt)
+    implements Message {
+  /**
+   * Permission to send the setpoints that are current at the update's index, with deadlines up to
+   * one delivery window after {@code requestMillis}.
+   *
+   * @param journalTimeMillis the journal time when the leader sent the grant
+   */
+  public record Grant(long requestMillis, long journalTimeMillis) {}
+
+  /**
+   * Batteries whose enrolment changed.
+   *
+   * @param batteryIndexes empty if the leader no longer knows which, so that any may have changed
+   */
+  public record EnrolmentChanges(long lastChangeIndex, Optional<int[]> batteryIndexes) {}
+
+  /**
+   * Acknowledges a {@link GatewayReport}.
+   *
+   * @param closedBelowByRegion the final outcomes of entries below this index are committed
+   */
+  public record ReportReceipt(long reportSequence, long[] closedBelowByRegion) {}
+}

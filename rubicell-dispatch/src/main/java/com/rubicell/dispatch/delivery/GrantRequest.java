@@ -1,0 +1,14 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.protocol.Message;
+
+/**
+ * Asks the leader for a grant, and for registration if the incarnation is not registered.
+ *
+ * @param requestMillis the gateway's monotonic time before it sent this request
+ * @param hasGap whether the gateway missed an update, so the leader must resend from {@code
+ *     appliedIndex}
+ */
+public record GrantRequest(
+    long requestMillis, long appliedIndex, boolean hasGap, BarrierReport barrierReport)
+    implements Message {}

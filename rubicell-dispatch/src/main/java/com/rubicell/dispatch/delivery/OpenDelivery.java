@@ -1,0 +1,18 @@
+package com.rubicell.dispatch.delivery;
+
+/**
+ * One region's setpoints of one entry, whose outcomes are not yet final.
+ *
+ * @param finishMillis the journal time at which the setpoints end or were superseded
+ * @param isSuperseded whether newer setpoints replaced these before their end
+ * @param applied the last journaled bitmap of applied setpoints
+ * @param unconfirmed the last journaled bitmap of unconfirmed setpoints
+ */
+public record OpenDelivery(
+    DeliveryKey key,
+    long instructionIndex,
+    int batteryCount,
+    long finishMillis,
+    boolean isSuperseded,
+    byte[] applied,
+    byte[] unconfirmed) {}

@@ -1,0 +1,304 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.MutableSetpoint;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each battery its current setpoint, resends it, and renews its lease.
+ *
+ * <p>A fan-out runs in slices, between which the node thread handles other input. So a barrier
+ * report never waits behind a fan-out, and setpoints that are superseded meanwhile are never sent.
+ */
+final class SetpointSender {
+  /** Bounds the rows visited in a slice when the sink does not end it, as with hubs. */
+  private static final int MAX_SLICE_ROW_COUNT = 8192;
+
+  /**
+   * A battery gets one more setpoint in flight for each such part of its round trip. On a short
+   * link, waiting for the answer costs little and lets a burst collapse into its last setpoint.
+   */
+  private static final int PIPELINE_INTERVAL_MILLIS = 20;
+
+  private static final int MAX_ATTEMPT_COUNT = 6;
+
+  /**
+   * After this many consecutive expired setpoints, a resend waits for the battery's next status.
+   */
+  private static final int MAX_IMMEDIATE_RESEND_COUNT = 4;
+
+  private final Environment environment;
+  private final ClusterSettings settings;
+  private final GatewayClock clock;
+  private final BatterySink sink;
+  private final List<GatewayRegion> regions;
+  private final BarrierReporter barrierReporter;
+  private final MutableSetpoint setpoint = new MutableSetpoint();
+  private final ArrayDeque<BatterySession> queuedSessions = new ArrayDeque<>();
+  private final long holdTimeoutMillis;
+  private boolean isSliceScheduled;
+  private boolean isSliceFull;
+  private long sentCount;
+  private long appliedCount;
+  private long expiredCount;
+
+  SetpointSender(
+      Environment environment,
+      ClusterSettings settings,
+      GatewayClock clock,
+      BatterySink sink,
+      List<GatewayRegion> regions,
+      BarrierReporter barrierReporter) {
+    this.environment = environment;
+    this.settings = settings;
+    this.clock = clock;
+    this.sink = sink;
+    this.regions = regions;
+    this.barrierReporter = barrierReporter;
+    this.holdTimeoutMillis = TimeUnit.SECONDS.toMillis(settings.holdTimeoutSeconds());
+  }
+
+  DeliveryStatistics getStatistics() {
+    return new DeliveryStatistics(sentCount, appliedCount, expiredCount);
+  }
+
+  /** Continues sending after new setpoints or a new grant. */
+  void resumeSending() {
+    if (!queuedSessions.isEmpty() || findDueRegion() != null) {
+      scheduleSlice();
+    }
+  }
+
+  /** Sends what a battery that has just reported is missing: a probe, its setpoint or a renewal. */
+  void serveSession(BatterySession session, long nowMillis) {
+    BatteryLink link = session.link;
+    if (link.needsProbe() && session.probeSentMillis == BatterySession.NO_TIME) {
+      session.probeSentMillis = nowMillis;
+      session.probeUptimeMillis = Math.max(0, link.toUptimeMillis(nowMillis));
+      sink.sendRenewal(
+          session,
+          new LeaseRenewal(
+              link.getBootId(),
+              settings.epoch(),
+              LeaseRenewal.PROBE_INDEX,
+              session.probeUptimeMillis),
+          true);
+      scheduleSlice();
+    }
+    SetpointBatch batch = session.region.findCurrentBatch();
+    if (batch == null || session.appliedIndex != batch.key.setpointIndex()) {
+      queueIfUnsent(session);
+    } else if (nowMillis - session.leaseMillis >= holdTimeoutMillis / 4
+        && clock.canSend(nowMillis)) {
+      sink.sendRenewal(
+          session,
+          new LeaseRenewal(
+              link.getBootId(), settings.epoch(), session.appliedIndex, extendLease(session)),
+          false);
+    }
+  }
+
+  void handleConfirmation(
+      BatterySession session,
+      long setpointIndex,
+      long deadlineUptimeMillis,
+      ConfirmationResult result) {
+    long nowMillis = clock.getNowMillis();
+    if (setpointIndex == LeaseRenewal.PROBE_INDEX) {
+      if (session.probeSentMillis != BatterySession.NO_TIME
+          && deadlineUptimeMillis == session.probeUptimeMillis) {
+        session.link.recordRoundTrip(
+            nowMillis - session.probeSentMillis, nowMillis, settings.deliveryWindowMillis());
+        session.probeSentMillis = BatterySession.NO_TIME;
+      }
+      return;
+    }
+    BatterySession.Attempt attempt = session.findAttempt(setpointIndex, deadlineUptimeMillis);
+    if (attempt != null) {
+      completeAttempt(session, attempt, result, nowMillis);
+    } else if (result == ConfirmationResult.EXPIRED && setpointIndex == session.appliedIndex) {
+      // The battery refused a renewal, because its lease had expired.
+      session.link.recordOutcome(false);
+      session.monitor.includePower(0);
+    } else {
+      return;
+    }
+    if (result == ConfirmationResult.EXPIRED && session.sentIndex == setpointIndex) {
+      session.sentIndex = 0;
+      session.appliedIndex = 0;
+    }
+    if (session.link.getFailureCount() <= MAX_IMMEDIATE_RESEND_COUNT) {
+      queueIfUnsent(session);
+    }
+  }
+
+  /**
+   * Starts to compare the battery's readings with its setpoint, if it has applied the current one.
+   */
+  void startObservation(BatterySession session, long journalTimeMillis) {
+    SetpointBatch batch = session.region.findCurrentBatch();
+    if (batch == null || session.appliedIndex != batch.key.setpointIndex()) {
+      return;
+    }
+    int row = batch.findRow(session.offset);
+    if (row >= 0) {
+      batch.copyProfile(row, setpoint);
+      session.monitor.startObservation(
+          DeliveryMonitor.computeGuaranteedWatts(setpoint, journalTimeMillis - batch.startMillis),
+          journalTimeMillis);
+    }
+  }
+
+  private void completeAttempt(
+      BatterySession session,
+      BatterySession.Attempt attempt,
+      ConfirmationResult result,
+      long nowMillis) {
+    SetpointBatch batch = session.region.getBatch(attempt.setpointIndex);
+    batch.recordConfirmed(
+        session.offset, attempt.deadlineMillis, result == ConfirmationResult.APPLIED);
+    session.link.recordRoundTrip(
+        nowMillis - attempt.sentMillis, nowMillis, settings.deliveryWindowMillis());
+    session.link.recordOutcome(result != ConfirmationResult.EXPIRED);
+    if (result == ConfirmationResult.APPLIED) {
+      appliedCount++;
+      session.appliedIndex = Math.max(session.appliedIndex, attempt.setpointIndex);
+    } else if (result == ConfirmationResult.EXPIRED) {
+      expiredCount++;
+    }
+    session.removeAttempt(attempt);
+    if (!session.region.isCurrent(batch)) {
+      barrierReporter.scheduleCheck();
+    }
+  }
+
+  private void queueIfUnsent(BatterySession session) {
+    SetpointBatch batch = session.region.findCurrentBatch();
+    if (batch == null
+        || session.sentIndex == batch.key.setpointIndex()
+        || session.isQueued
+        || session.link.isSlow()) {
+      return;
+    }
+    int row = batch.findRow(session.offset);
+    if (row >= 0
+        && Math.floorMod(row - session.region.cursorRow, batch.getBatteryCount())
+            >= session.region.remainingRowCount) {
+      session.isQueued = true;
+      queuedSessions.addLast(session);
+      scheduleSlice();
+    }
+  }
+
+  private void scheduleSlice() {
+    if (!isSliceScheduled) {
+      isSliceScheduled = true;
+      environment.schedule(0, this::sendSlice);
+    }
+  }
+
+  private void sendSlice() {
+    isSliceScheduled = false;
+    isSliceFull = false;
+    long nowMillis = clock.getNowMillis();
+    if (clock.canSend(nowMillis)) {
+      int rowBudget = MAX_SLICE_ROW_COUNT;
+      for (; rowBudget > 0 && !isSliceFull && !queuedSessions.isEmpty(); rowBudget--) {
+        sendQueued(queuedSessions.removeFirst(), nowMillis);
+      }
+      for (GatewayRegion region = findDueRegion();
+          region != null && rowBudget > 0 && !isSliceFull;
+          region = findDueRegion()) {
+        rowBudget -= sendRows(region, rowBudget, nowMillis);
+      }
+      resumeSending();
+    }
+    sink.flush();
+  }
+
+  private void sendQueued(BatterySession session, long nowMillis) {
+    session.isQueued = false;
+    SetpointBatch batch = session.region.findCurrentBatch();
+    if (batch != null && session.isAttached) {
+      int row = batch.findRow(session.offset);
+      if (row >= 0) {
+        sendSetpoint(session, batch, row, nowMillis);
+      }
+    }
+  }
+
+  private @Nullable GatewayRegion findDueRegion() {
+    GatewayRegion due = null;
+    for (GatewayRegion region : regions) {
+      if (region.remainingRowCount > 0 && (due == null || region.dueMillis < due.dueMillis)) {
+        due = region;
+      }
+    }
+    return due;
+  }
+
+  private int sendRows(GatewayRegion region, int maxRowCount, long nowMillis) {
+    SetpointBatch batch = region.findCurrentBatch();
+    int rowCount = 0;
+    for (;
+        batch != null && region.remainingRowCount > 0 && rowCount < maxRowCount && !isSliceFull;
+        rowCount++) {
+      int row = region.cursorRow < batch.getBatteryCount() ? region.cursorRow : 0;
+      region.cursorRow = row + 1;
+      region.remainingRowCount--;
+      BatterySession session = region.findSession(batch.getOffset(row));
+      if (session != null) {
+        sendSetpoint(session, batch, row, nowMillis);
+      }
+    }
+    return rowCount;
+  }
+
+  private void sendSetpoint(BatterySession session, SetpointBatch batch, int row, long nowMillis) {
+    BatteryLink link = session.link;
+    long setpointIndex = batch.key.setpointIndex();
+    if (session.sentIndex == setpointIndex
+        || !session.isReporting(nowMillis)
+        || link.isSlow()
+        || session.getAttemptCount()
+            >= Math.min(MAX_ATTEMPT_COUNT, 1 + link.getRoundTripMillis() / PIPELINE_INTERVAL_MILLIS)
+        || nowMillis >= clock.toGatewayMillis(batch.endMillis)) {
+      return;
+    }
+    long deadlineMillis =
+        Math.min(clock.getGrantDeadlineMillis(), nowMillis + link.computeWindowMillis());
+    long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
+    long elapsedMillis = Math.max(0, nowMillis - clock.toGatewayMillis(batch.startMillis));
+    setpoint.setSource(settings.epoch(), setpointIndex, batch.instructionIndex);
+    setpoint.setTimes(
+        link.getBootId(),
+        link.toUptimeMillis(nowMillis) - elapsedMillis,
+        applyByUptimeMillis,
+        extendLease(session));
+    batch.copyProfile(row, setpoint);
+    if (session.monitor.isObserving()) {
+      session.monitor.includePower(DeliveryMonitor.computeGuaranteedWatts(setpoint, elapsedMillis));
+    }
+    session.sentIndex = setpointIndex;
+    session.addAttempt(setpointIndex, applyByUptimeMillis, deadlineMillis, nowMillis);
+    batch.recordSent(deadlineMillis);
+    sentCount++;
+    isSliceFull = !sink.sendSetpoint(session, setpoint);
+  }
+
+  /**
+   * Returns the end of a lease under the current grant. Leases differ by up to a fifth, so that a
+   * cut-off fleet does not stop at once.
+   */
+  private long extendLease(BatterySession session) {
+    session.leaseMillis = clock.getGrantMillis();
+    long staggerMillis = holdTimeoutMillis / 5 * ((session.offset * 0x9E3779B9) >>> 22) / 1024;
+    return session.link.toUptimeMillis(session.leaseMillis + holdTimeoutMillis - staggerMillis);
+  }
+}

@@ -4,6 +4,7 @@ import com.rubicell.attestation.Checkpoint;
 import com.rubicell.attestation.ConsistencyProof;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.model.statement.StatementPage;
@@ -15,10 +16,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 
 /** Lists published statements and downloads their bundles. */
 public final class StatementClient {
+  private static final int MAX_RETRIES = 20;
+  private static final long RETRY_DELAY_NANOS = 250_000_000;
+
   private final ApiClient apiClient;
   private final BundleDownloader downloader;
 
@@ -28,7 +33,12 @@ public final class StatementClient {
         new BundleDownloader(
             (source, offset, length) ->
                 getBody(
-                    "/v1/statement-files/" + source + "?offset=" + offset + "&length=" + length));
+                    "/v1/statement-files?source="
+                        + source
+                        + "&offset="
+                        + offset
+                        + "&length="
+                        + length));
   }
 
   public List<StatementSummary> listStatements() throws IOException {
@@ -103,7 +113,13 @@ public final class StatementClient {
   }
 
   private byte[] getBody(String path) throws IOException {
-    return apiClient.get(path).requireSuccess().body();
+    ApiResponse response = apiClient.get(path);
+    // A bundle of many small files can exceed the caller's request rate, which resets each second.
+    for (int retryCount = 0; response.status() == 429 && retryCount < MAX_RETRIES; retryCount++) {
+      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      response = apiClient.get(path);
+    }
+    return response.requireSuccess().body();
   }
 
   private static String encodeParameter(String value) {

@@ -1,0 +1,81 @@
+package com.rubicell.api;
+
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A response body for a thread that may block. Each write waits until the socket has taken it, so a
+ * slow client holds one buffer.
+ */
+final class BlockingResponseStream extends OutputStream {
+  private static final long WRITE_TIMEOUT_SECONDS = 60;
+
+  private final HttpServerResponse response;
+  private final Context context;
+  private boolean isStarted;
+
+  /** Must be called on the HTTP thread. */
+  BlockingResponseStream(ApiRequest request) {
+    this.response = request.getRouting().response();
+    this.context = request.getRouting().vertx().getOrCreateContext();
+  }
+
+  /** {@code headerWriter} must set the content length or enable chunked encoding. */
+  void startResponse(String contentType, Consumer<HttpServerResponse> headerWriter) {
+    isStarted = true;
+    context.runOnContext(
+        _ ->
+            headerWriter.accept(
+                response
+                    .putHeader("content-type", contentType)
+                    .putHeader("x-content-type-options", "nosniff")));
+  }
+
+  boolean isStarted() {
+    return isStarted;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    Buffer buffer = Buffer.buffer(length).appendBytes(bytes, offset, length);
+    awaitOperation(() -> response.write(buffer));
+  }
+
+  void endResponse() throws IOException {
+    awaitOperation(response::end);
+  }
+
+  /** Resets the stream, so that the client cannot take a truncated body for a complete one. */
+  void abortResponse() {
+    context.runOnContext(_ -> response.reset());
+  }
+
+  private void awaitOperation(Supplier<Future<Void>> operation) throws IOException {
+    try {
+      CompletableFuture.supplyAsync(operation, task -> context.runOnContext(_ -> task.run()))
+          .thenCompose(Future::toCompletionStage)
+          .get(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("the client stopped reading the response", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while writing the response");
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package com.rubicell.cli;
+
+import com.rubicell.attestation.AttestationException;
+import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.SignedCheckpoint;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.BundleListing;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.verifier.trust.TrustInputs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarStyle;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code export} command. */
+@Command(
+    description = "Download statement bundles. Run it again to resume an interrupted download.")
+public final class ExportCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private StatementSelection selection = new StatementSelection();
+
+  @Option(names = "--all", description = "Every revision of every period.")
+  private boolean exportsAll;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "DIR",
+      description =
+          "The bundle directory for --period; otherwise the parent of one for each revision.")
+  private Path outputDirectory = Path.of("");
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "FILE",
+      description = "A stored checkpoint. Each bundle gets a proof that it shares that history.")
+  private @Nullable Path checkpointFile;
+
+  @Override
+  public Integer call() throws IOException {
+    if (exportsAll == (selection.isSinglePeriod() || selection.isSpan())) {
+      throw new IllegalArgumentException("give either --period, or --from and --to, or --all");
+    }
+    Optional<Checkpoint> storedCheckpoint =
+        Optional.ofNullable(checkpointFile).map(ExportCommand::readCheckpoint);
+    try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
+      var client = new StatementClient(apiClient);
+      List<StatementSummary> statements = selection.selectStatements(client);
+      if (statements.isEmpty()) {
+        throw new IOException("no statement is published for the selected periods");
+      }
+      for (StatementSummary statement : statements) {
+        Path bundleDirectory =
+            selection.isSinglePeriod()
+                ? outputDirectory
+                : outputDirectory.resolve(statement.formatBundleName());
+        downloadBundle(client, statement, bundleDirectory);
+        if (storedCheckpoint.isPresent()) {
+          client.exportConsistencyProof(bundleDirectory, storedCheckpoint.get());
+        }
+        spec.commandLine().getOut().println(bundleDirectory);
+      }
+    }
+    return 0;
+  }
+
+  private static void downloadBundle(
+      StatementClient client, StatementSummary statement, Path bundleDirectory) throws IOException {
+    BundleListing listing = client.getBundleListing(statement.period(), statement.revision());
+    if (!Help.Ansi.AUTO.enabled()) {
+      client.exportBundle(listing, bundleDirectory, _ -> {});
+      return;
+    }
+    try (ProgressBar progressBar =
+        ProgressBar.builder()
+            .setTaskName(statement.formatBundleName())
+            .setInitialMax(
+                listing.files().stream().mapToLong(BundleListing.FileReference::sizeBytes).sum())
+            .setUnit(" MB", 1_000_000)
+            .setStyle(ProgressBarStyle.ASCII)
+            .clearDisplayOnFinish()
+            .build()) {
+      client.exportBundle(listing, bundleDirectory, progressBar::stepBy);
+    }
+  }
+
+  private static Checkpoint readCheckpoint(Path file) {
+    try {
+      return TrustInputs.parseFile(file, SignedCheckpoint::parse).checkpoint();
+    } catch (AttestationException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package com.rubicell.cli;
+
+import com.rubicell.attestation.AttestationException;
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.settler.signing.KeyDirectory;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.PrivateFiles;
+import com.rubicell.verifier.trust.TrustInputs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code statement rotate-key} command. */
+@Command(
+    name = "rotate-key",
+    description = "Give a settler a new signing key. Earlier statements stay valid.")
+final class RotateKeyCommand implements Callable<Integer> {
+  /** One seal may be in progress, and the files need time to reach the hosts. */
+  private static final int MIN_SEAL_DISTANCE = 3;
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+  @Parameters(paramLabel = "SETTLER", description = "For example settler-0.")
+  private String settlerName = "";
+
+  @Option(
+      names = "--first-seal",
+      paramLabel = "NUMBER",
+      description =
+          "The first seal that the new key signs (default: the third after the last published).")
+  private @Nullable Long requestedFirstSeal;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory cluster = connection.openClusterDirectory();
+    NodeId settler = NodeId.parse(settlerName);
+    if (settler.role() != NodeRole.SETTLER || !cluster.getTopology().contains(settler)) {
+      throw new IllegalArgumentException(settler + " is not a settler of this cluster");
+    }
+    long firstSeal = chooseFirstSeal();
+    TrustFile trustFile;
+    try {
+      trustFile =
+          new KeyDirectory(settler, cluster.getNodeDirectory(settler))
+              .addKey(TrustInputs.readTrustFile(cluster.getTrustFile()), firstSeal);
+    } catch (AttestationException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    Files.writeString(cluster.getTrustFile(), trustFile.format());
+    for (NodeId node : cluster.getTopology().getNodes(NodeRole.SETTLER)) {
+      PrivateFiles.write(
+          cluster.getNodeDirectory(node).resolve(TrustFile.FILE_NAME), trustFile.format());
+    }
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "%s signs with its new key from seal %s. Before then, copy the settlers' directories to"
+                + " any separate hosts, and give auditors %s.%n",
+            settler, firstSeal, cluster.getTrustFile());
+    return 0;
+  }
+
+  private long chooseFirstSeal() throws IOException {
+    try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+      long minimum =
+          new StatementClient(apiClient)
+                  .listStatements().stream().mapToLong(StatementSummary::seal).max().orElse(0)
+              + MIN_SEAL_DISTANCE;
+      if (requestedFirstSeal != null && requestedFirstSeal < minimum) {
+        throw new IllegalArgumentException(
+            "--first-seal must be at least "
+                + minimum
+                + " so that no existing signature becomes invalid, but was "
+                + requestedFirstSeal);
+      }
+      return requestedFirstSeal == null ? minimum : requestedFirstSeal;
+    }
+  }
+}

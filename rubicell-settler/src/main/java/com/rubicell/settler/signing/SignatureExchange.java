@@ -1,0 +1,143 @@
+package com.rubicell.settler.signing;
+
+import com.rubicell.attestation.TrustedKey;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Collects a quorum of signatures for each result of this settler's replay, on the node thread.
+ *
+ * <p>A settler signs only what it computed itself, and offers that to its peers until it has a
+ * quorum. It ignores an offer for a subject that it has not reached: its own later offer gets the
+ * peer's signatures in reply. Memory therefore does not depend on how far a peer is ahead.
+ */
+public final class SignatureExchange {
+  private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A signature that is valid under {@code key}. */
+  public record VerifiedSignature(TrustedKey key, byte[] signature) {}
+
+  /** The settler's side of the exchange. */
+  public interface Listener {
+    /**
+     * If {@code subject} already has its quorum, passes it to {@code consumer} on the node thread,
+     * now or later.
+     */
+    void findCompletedProposal(SubjectId subject, Consumer<Proposal> consumer);
+
+    /** Reports that {@code peer} computed another result. Repeats while either side resends. */
+    void handleDisagreement(NodeId peer, SubjectId subject, String description);
+  }
+
+  private record PendingProposal(
+      Proposal proposal,
+      Map<NodeId, VerifiedSignature> signatures,
+      Consumer<List<VerifiedSignature>> quorumHandler) {}
+
+  private final Environment environment;
+  private final List<NodeId> peers;
+  private final Supplier<KeyRing> keyRing;
+  private final Listener listener;
+  private final Map<SubjectId, PendingProposal> pendingProposals = new LinkedHashMap<>();
+
+  public SignatureExchange(
+      Environment environment, List<NodeId> peers, Supplier<KeyRing> keyRing, Listener listener) {
+    this.environment = environment;
+    this.peers = peers;
+    this.keyRing = keyRing;
+    this.listener = listener;
+    environment.registerHandler(SignatureOffer.class, Set.of(NodeRole.SETTLER), this::handleOffer);
+    environment.scheduleRepeating(
+        RESEND_INTERVAL_NANOS,
+        () -> List.copyOf(pendingProposals.values()).forEach(this::offerProposal));
+  }
+
+  /**
+   * Signs {@code proposal}, and calls {@code quorumHandler} once, with signatures in signer order.
+   */
+  public void submitProposal(Proposal proposal, Consumer<List<VerifiedSignature>> quorumHandler) {
+    var pending = new PendingProposal(proposal, new TreeMap<>(), quorumHandler);
+    pendingProposals.put(proposal.subject(), pending);
+    offerProposal(pending);
+  }
+
+  private void offerProposal(PendingProposal pending) {
+    Proposal proposal = pending.proposal();
+    // The key for this seal may be installed only after the first attempt.
+    if (!pending.signatures().containsKey(environment.getNodeId())) {
+      keyRing
+          .get()
+          .findSigningKey(proposal.subject().sealNumber())
+          .ifPresent(key -> addSignature(pending, key.signMessage(proposal.message())));
+    }
+    var offer = new SignatureOffer(attachSignatures(pending), false);
+    peers.forEach(peer -> environment.send(peer, offer));
+    completeIfQuorum(pending);
+  }
+
+  private void handleOffer(NodeId peer, SignatureOffer offer) {
+    SubjectId subject = offer.proposal().subject();
+    PendingProposal pending = pendingProposals.get(subject);
+    if (pending == null) {
+      listener.findCompletedProposal(subject, completed -> compareAndReply(peer, offer, completed));
+    } else if (compareAndReply(peer, offer, attachSignatures(pending))) {
+      offer.proposal().signatures().forEach(signature -> addSignature(pending, signature));
+      completeIfQuorum(pending);
+    }
+  }
+
+  private boolean compareAndReply(NodeId peer, SignatureOffer offer, Proposal localProposal) {
+    if (!offer.isReply()) {
+      environment.send(peer, new SignatureOffer(localProposal, true));
+    }
+    boolean isSameResult = localProposal.hasSameResult(offer.proposal());
+    if (!isSameResult) {
+      listener.handleDisagreement(
+          peer,
+          localProposal.subject(),
+          "this settler has "
+              + localProposal.describeResult()
+              + ", but "
+              + peer
+              + " has "
+              + offer.proposal().describeResult());
+    }
+    return isSameResult;
+  }
+
+  private void addSignature(PendingProposal pending, byte[] signature) {
+    Proposal proposal = pending.proposal();
+    keyRing
+        .get()
+        .findSigner(proposal.subject().sealNumber(), proposal.message(), signature)
+        .ifPresent(
+            key -> pending.signatures().put(key.signer(), new VerifiedSignature(key, signature)));
+  }
+
+  private void completeIfQuorum(PendingProposal pending) {
+    // Two quorums must intersect, even if the trust file accepts fewer signatures.
+    int majority = (peers.size() + 1) / 2 + 1;
+    if (pending.signatures().size() >= Math.max(majority, keyRing.get().trustFile().threshold())) {
+      pendingProposals.remove(pending.proposal().subject());
+      pending.quorumHandler().accept(List.copyOf(pending.signatures().values()));
+    }
+  }
+
+  private static Proposal attachSignatures(PendingProposal pending) {
+    Proposal proposal = pending.proposal();
+    return new Proposal(
+        proposal.subject(),
+        proposal.message(),
+        proposal.filesDigest(),
+        pending.signatures().values().stream().map(VerifiedSignature::signature).toList());
+  }
+}

@@ -23,17 +23,14 @@ final class SimulatedCluster {
   SimulatedCluster(long seed, int replicaCount) {
     simulation = new Simulation(seed);
     network = simulation.getNetwork();
-    settings = createSettings(replicaCount, 1);
+    settings =
+        new ClusterSettings(
+            "test", 1, replicaCount, 1, 3, 1800, 60, 60, 0, 250, 15, ELECTION_TIMEOUT_MILLIS);
     replicas =
         settings.getDispatchReplicas().stream()
             .map(nodeId -> new SimulatedReplica(this, nodeId))
             .toList();
     replicas.forEach(SimulatedReplica::restart);
-  }
-
-  static ClusterSettings createSettings(int replicaCount, int epoch) {
-    return new ClusterSettings(
-        "test", epoch, replicaCount, 1, 3, 1800, 60, 60, 0, 250, 15, ELECTION_TIMEOUT_MILLIS);
   }
 
   void runUntil(BooleanSupplier condition) {

@@ -1,0 +1,133 @@
+package com.rubicell.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ElectionTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 5);
+  private final SimulatedReplica leader = cluster.waitForLeader();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 7})
+  void commitsAndRestartsWithAnyReplicaCount(int replicaCount) {
+    SimulatedCluster sizedCluster = new SimulatedCluster(2, replicaCount);
+    sizedCluster.commitEntries(100);
+    sizedCluster.replicas.forEach(SimulatedReplica::losePower);
+    sizedCluster.replicas.forEach(SimulatedReplica::restart);
+    sizedCluster.commitEntries(1);
+    sizedCluster.runUntil(sizedCluster::isConverged);
+    assertEquals(103, sizedCluster.history.getLastIndex());
+  }
+
+  @Test
+  void electsTheNextRankWithinOneTimeoutOfAPause() {
+    cluster.commitEntries(10);
+    cluster.runUntil(cluster::isConverged);
+    leader.getEnvironment().pause();
+    cluster.runForMillis(SimulatedCluster.ELECTION_TIMEOUT_MILLIS + 10);
+    assertEquals(List.of(cluster.getPeer(leader, 1)), cluster.getLeaders());
+    assertEquals(leader.getStatus().term() + 1, cluster.waitForLeader().getStatus().term());
+  }
+
+  @Test
+  void isolatedLeaderConfirmsNothingAndStepsDown() {
+    cluster.network.isolateNodes(List.of(leader.nodeId, cluster.getPeer(leader, 1).nodeId));
+    List<Long> confirmedIndexes = new ArrayList<>();
+    leader.getJournal().confirmCommitIndex(confirmedIndexes::add);
+    EntryHeader lostHeader = cluster.appendEntry(leader);
+    cluster.runForMillis(4 * SimulatedCluster.ELECTION_TIMEOUT_MILLIS);
+    assertEquals(Admission.NOT_LEADER, leader.getJournal().getAdmission());
+
+    cluster.network.unblockAllLinks();
+    cluster.runUntil(cluster::isConverged);
+    assertEquals(List.of(), confirmedIndexes);
+    assertNotEquals(lostHeader, cluster.history.getHeader(lostHeader.index()));
+  }
+
+  @Test
+  void followerThatCannotHearTheLeaderCausesNoElection() {
+    cluster.runUntil(cluster::isConverged);
+    cluster.network.blockLink(leader.nodeId, cluster.getPeer(leader, 1).nodeId);
+    assertTermIsStable();
+  }
+
+  @Test
+  void pauseOfEveryReplicaCausesNoElection() {
+    cluster.replicas.forEach(replica -> replica.getEnvironment().pause());
+    cluster.runForMillis(2_000);
+    cluster.replicas.stream()
+        .filter(replica -> !replica.equals(leader))
+        .forEach(replica -> replica.getEnvironment().resume());
+    cluster.runForMillis(15);
+    leader.getEnvironment().resume();
+    assertTermIsStable();
+  }
+
+  private void assertTermIsStable() {
+    cluster.runForMillis(2_000);
+    assertEquals(List.of(leader), cluster.getLeaders());
+    cluster.replicas.forEach(replica -> assertEquals(1, replica.getStatus().term()));
+  }
+
+  @Test
+  void electsALeaderWhileAnFsyncOutlastsTheTimeout() {
+    cluster.replicas.forEach(
+        replica -> replica.disk.setLatency(Duration.ofMillis(200), Duration.ofMillis(300)));
+    leader.losePower();
+    assertNotEquals(leader, cluster.waitForLeader());
+  }
+
+  @Test
+  void retiringLeaderHandsOverWithoutWaitingForATimeout() {
+    EntryHeader header = cluster.appendEntry(leader);
+    leader.getJournal().retire(leader.getEnvironment()::crash);
+    assertEquals(Admission.NOT_LEADER, leader.getJournal().getAdmission());
+    cluster.runForMillis(25);
+    assertTrue(leader.getEnvironment().isCrashed());
+    assertEquals(1, cluster.getLeaders().size());
+    assertEquals(header, cluster.history.getHeader(header.index()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400_000, 86_400_000})
+  void wrongClockOfTheLeaderDoesNotMoveJournalTime(long offsetMillis) {
+    leader.getEnvironment().setWallClockOffsetMillis(offsetMillis);
+    cluster.getPeer(leader, 1).losePower();
+    cluster.getPeer(leader, 2).losePower();
+    cluster.runForMillis(5_000);
+    assertTrue(
+        Math.abs(cluster.appendEntry(leader).timeMillis() - cluster.simulation.getTimeMillis())
+            <= 3);
+  }
+
+  @Test
+  void trackerLearnsEachLeaderWithinOneMessageDelay() {
+    LeaderTracker tracker =
+        new LeaderTracker(
+            cluster.simulation.startNode(NodeId.of(NodeRole.API, 0)), cluster.settings);
+    List<NodeId> leaders = new ArrayList<>();
+    tracker.track(JournalIds.DISPATCH, leaders::add);
+    cluster.runForMillis(10);
+    leader.losePower();
+    SimulatedReplica successor = cluster.waitForLeader();
+    cluster.runForMillis(1);
+    assertEquals(List.of(leader.nodeId, successor.nodeId), leaders);
+
+    cluster.replicas.forEach(SimulatedReplica::losePower);
+    cluster.runForMillis(1_500);
+    assertEquals(Optional.empty(), tracker.findLeader(JournalIds.DISPATCH));
+  }
+}

@@ -1,0 +1,176 @@
+package com.rubicell.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.consensus.ReplicaMessage.EntryBatch;
+import com.rubicell.consensus.ReplicaMessage.RecoveryRequest;
+import com.rubicell.consensus.ReplicaMessage.RecoveryResponse;
+import com.rubicell.consensus.ReplicaMessage.VoteGrant;
+import com.rubicell.consensus.ReplicaMessage.VoteRequest;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.SimulatedDisk;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+  @ParameterizedTest(name = "emptyDisk={0}")
+  @ValueSource(booleans = {false, true})
+  void replicaThatLostACommittedEntryDoesNotElectAReplicaWithoutIt(boolean emptyDisk) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    SimulatedReplica leader = cluster.waitForLeader();
+    cluster.runUntil(cluster::isConverged);
+    SimulatedReplica follower = cluster.getPeer(leader, 1);
+    SimulatedDisk oldDisk =
+        emptyDisk ? new SimulatedDisk(cluster.simulation) : follower.disk.copyImage();
+    cluster.network.isolateNodes(List.of(cluster.getPeer(leader, 2).nodeId));
+    cluster.commitEntries(5);
+
+    leader.losePower();
+    cluster.network.unblockAllLinks();
+    follower.restartWith(oldDisk);
+    cluster.runForMillis(30_000);
+    assertEquals(ReplicaRole.RECOVERING, follower.getStatus().role());
+    assertEquals(List.of(), cluster.getLeaders());
+
+    leader.restart();
+    cluster.commitEntries(1);
+    cluster.runUntil(cluster::isConverged);
+  }
+
+  @Test
+  void leaderDiscardsAnAcknowledgementOfASupersededIncarnation() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    SimulatedReplica leader = cluster.waitForLeader();
+    cluster.runUntil(cluster::isConverged);
+    SimulatedReplica rolledBack = cluster.getPeer(leader, 1);
+    SimulatedDisk oldDisk = rolledBack.disk.copyImage();
+    Set<NodeId> batchReceivers = new HashSet<>(Set.of(rolledBack.nodeId));
+    cluster.network.addFilter(
+        (_, destination, message) ->
+            !(message instanceof EntryBatch) || batchReceivers.contains(destination));
+    EntryHeader header = cluster.appendEntry(leader);
+    cluster.runForMillis(10);
+
+    // Only the other followers can tell the leader of the restart.
+    cluster.network.blockLink(rolledBack.nodeId, leader.nodeId);
+    batchReceivers.clear();
+    rolledBack.restartWith(oldDisk);
+    cluster.runUntil(rolledBack::hasRecovered);
+    batchReceivers.add(cluster.getPeer(leader, 2).nodeId);
+    cluster.runForMillis(1_000);
+
+    assertEquals(
+        2,
+        cluster.replicas.stream()
+            .filter(replica -> replica.getStatus().lastIndex() == header.index())
+            .count());
+    assertEquals(header.index() - 1, leader.getStatus().commitIndex());
+  }
+
+  @ParameterizedTest(name = "firstCandidateWins={0}")
+  @ValueSource(booleans = {false, true})
+  void forgottenVoteDoesNotCountForTwoCandidates(boolean firstCandidateWins) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    SimulatedReplica voter = cluster.replicas.get(4);
+    // Replicas 0 and 1 both campaign in term 1; the routes say whose vote requests arrive where.
+    Set<List<Integer>> voteRoutes = new HashSet<>(Set.of(List.of(0, 4)));
+    cluster.network.addFilter(
+        (source, destination, message) ->
+            switch (message) {
+              case VoteRequest request when request.preVote() ->
+                  source.index() < 2 && request.sender().term() == 0 && destination.index() >= 2;
+              case VoteRequest _ ->
+                  cluster.replicas.stream()
+                          .limit(2)
+                          .allMatch(replica -> replica.getStatus().term() == 1)
+                      && voteRoutes.contains(List.of(source.index(), destination.index()));
+              case VoteGrant _, RecoveryRequest _, RecoveryResponse _ -> true;
+              default -> false;
+            });
+    cluster.runUntil(() -> cluster.replicas.stream().allMatch(SimulatedReplica::hasRecovered));
+    SimulatedDisk oldDisk = voter.disk.copyImage();
+    if (firstCandidateWins) {
+      voteRoutes.add(List.of(0, 2));
+    }
+    cluster.runUntil(() -> voter.getStatus().term() == 1);
+    cluster.runForMillis(3);
+
+    voteRoutes.clear();
+    voter.restartWith(oldDisk);
+    cluster.runUntil(voter::hasRecovered);
+    voteRoutes.addAll(Set.of(List.of(0, 2), List.of(1, 3), List.of(1, 4)));
+    cluster.runForMillis(100);
+
+    assertEquals(firstCandidateWins ? 1 : 0, cluster.replicas.get(0).getStatus().electionCount());
+    assertEquals(0, cluster.replicas.get(1).getStatus().electionCount());
+  }
+
+  @Test
+  void resumesWithFourOfFiveReplicasAfterATotalPowerLoss() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    cluster.commitEntries(200);
+    SimulatedReplica leader = cluster.waitForLeader();
+    long committedIndex = cluster.history.getLastIndex();
+    cluster.replicas.forEach(SimulatedReplica::losePower);
+    IntStream.range(1, 5).forEach(offset -> cluster.getPeer(leader, offset).restart());
+    assertEquals(committedIndex + 1, cluster.waitForLeader().getStatus().appliedIndex());
+  }
+
+  @Test
+  void majorityOfEmptyDisksNeverFormsACluster() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    cluster.commitEntries(5);
+    cluster.replicas.stream()
+        .limit(2)
+        .forEach(replica -> replica.restartWith(new SimulatedDisk(cluster.simulation)));
+    cluster.runForMillis(30_000);
+    assertEquals(List.of(), cluster.getLeaders());
+  }
+
+  @Test
+  void replacementCopiesEveryEntryThatIsNotArchived() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    cluster.commitEntries(400);
+    cluster.replicas.forEach(replica -> replica.getJournal().setArchivedIndex(100));
+    cluster.runForMillis(1_000);
+    SimulatedReplica replacement = cluster.getPeer(cluster.waitForLeader(), 1);
+    replacement.restartWith(new SimulatedDisk(cluster.simulation));
+    cluster.runUntil(cluster::isConverged);
+    long firstIndex = replacement.getStatus().firstIndex();
+    assertTrue(firstIndex > 1 && firstIndex <= 101, "firstIndex=" + firstIndex);
+  }
+
+  @Test
+  void seededReplicasContinueTheHistory() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    Entry first = Entry.create(0, 1, 7, 1_000, 0, EntryHeader.NO_PERIOD, new byte[0], Digest.ZERO);
+    Entry second = Entry.create(0, 2, 7, 1_001, 16, 0, new byte[50], first.header().computeHash());
+    for (SimulatedReplica replica : cluster.replicas) {
+      SimulatedDisk disk = new SimulatedDisk(cluster.simulation);
+      JournalReplica.format(
+          disk, cluster.settings, replica.nodeId, List.of(first, second).iterator());
+      replica.restartWith(disk);
+    }
+    assertEquals(8, cluster.waitForLeader().getStatus().term());
+    assertEquals(second.header(), cluster.history.getHeader(2));
+    assertThrows(
+        FormatException.class,
+        () ->
+            JournalReplica.format(
+                new SimulatedDisk(cluster.simulation),
+                cluster.settings,
+                cluster.replicas.getFirst().nodeId,
+                List.of(second).iterator()));
+  }
+}

@@ -1,0 +1,160 @@
+package com.rubicell.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.protocol.FormatException;
+import com.rubicell.testkit.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class StorageFaultTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+
+  private static List<String> listFiles(SimulatedReplica replica, String prefix) {
+    return replica.disk.listFiles().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
+  @Test
+  void repairsDifferentCorruptEntriesOnEveryReplica() {
+    cluster.commitEntries(35);
+    cluster.runForMillis(1_500);
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.losePower();
+      replica.disk.corruptByte(listFiles(replica, "segment").get(replica.nodeId.index()), 20);
+      assertFalse(replica.isLogIntact());
+    }
+    cluster.replicas.forEach(SimulatedReplica::restart);
+    cluster.commitEntries(1);
+    cluster.runUntil(cluster::isConverged);
+    assertTrue(cluster.replicas.stream().allMatch(SimulatedReplica::isLogIntact));
+  }
+
+  @Test
+  void scrubRepairsADeletedSegmentThatNothingElseReads() {
+    cluster.commitEntries(100);
+    cluster.runForMillis(1_000);
+    SimulatedReplica leader = cluster.waitForLeader();
+    leader.disk.delete(listFiles(leader, "segment").get(2));
+    assertFalse(leader.isLogIntact());
+    cluster.runForMillis(20_000);
+    leader.losePower();
+    assertTrue(leader.isLogIntact());
+  }
+
+  @Test
+  void takesASnapshotFromAPeerWhenACorruptEntryIsDeletedEverywhereElse() {
+    cluster.commitEntries(300);
+    SimulatedReplica damaged = cluster.replicas.getLast();
+    cluster.replicas.stream()
+        .limit(2)
+        .forEach(replica -> replica.getJournal().setArchivedIndex(200));
+    cluster.runForMillis(1_500);
+    damaged.losePower();
+    damaged.disk.corruptByte(listFiles(damaged, "segment").getFirst(), 20);
+    // The peers must also replace their snapshots, which they do not know to be corrupt.
+    cluster.replicas.forEach(replica -> assertTrue(replica.disk.corruptRandomBit("snapshot")));
+    damaged.restart();
+    cluster.runUntil(cluster::isConverged);
+    assertEquals(301, damaged.getStatus().snapshotIndex());
+  }
+
+  @Test
+  void deletesOnlyArchivedSegments() {
+    cluster.commitEntries(500);
+    cluster.runForMillis(1_000);
+    SimulatedReplica leader = cluster.waitForLeader();
+    assertEquals(1, leader.getStatus().firstIndex());
+    int segmentCount = listFiles(leader, "segment").size();
+
+    leader.getJournal().setArchivedIndex(400);
+    cluster.runForMillis(1_000);
+    assertTrue(leader.getStatus().firstIndex() <= 401);
+    assertTrue(listFiles(leader, "segment").size() < segmentCount / 3);
+  }
+
+  @Test
+  void movesTheLeadershipOffAFullDiskThenRefusesUntilSpaceIsFreed() {
+    SimulatedReplica firstLeader = cluster.waitForLeader();
+    firstLeader.disk.setFreeBytes(500_000);
+    cluster.runForMillis(1_000);
+    assertNotEquals(firstLeader, cluster.waitForLeader());
+    assertEquals(Admission.OPEN, cluster.waitForLeader().getJournal().getAdmission());
+
+    cluster.replicas.forEach(replica -> replica.disk.setFreeBytes(500_000));
+    cluster.runForMillis(1_000);
+    assertEquals(Admission.DISK_FULL, cluster.waitForLeader().getJournal().getAdmission());
+
+    cluster.replicas.forEach(replica -> replica.disk.setFreeBytes(1L << 40));
+    cluster.runForMillis(1_000);
+    assertEquals(Admission.OPEN, cluster.waitForLeader().getJournal().getAdmission());
+  }
+
+  @Test
+  void refusesWorkWhileTooManyBytesArePending() {
+    JournalReplica journal = cluster.waitForLeader().getJournal();
+    journal.append(SimulatedCluster.ENTRY_TYPE, 0, new byte[1 << 20]);
+    assertEquals(Admission.OVERLOADED, journal.getAdmission());
+    cluster.runForMillis(20);
+    assertEquals(Admission.OPEN, journal.getAdmission());
+  }
+
+  @Test
+  void commitsNothingBeforeAMajorityHasSynced() {
+    SimulatedReplica leader = cluster.waitForLeader();
+    cluster.runForMillis(20);
+    List<SimulatedReplica> followers =
+        List.of(cluster.getPeer(leader, 1), cluster.getPeer(leader, 2));
+    for (SimulatedReplica follower : followers) {
+      follower.disk.setLatency(Duration.ofMillis(100), Duration.ofMillis(100));
+      follower.disk.failNextSync();
+    }
+    EntryHeader header = cluster.appendEntry(leader);
+    cluster.runForMillis(1_000);
+    assertEquals(header.index() - 1, leader.getStatus().commitIndex());
+    assertTrue(followers.stream().noneMatch(SimulatedReplica::isRunning));
+  }
+
+  @Test
+  void refusesTheDiskOfAnotherNode() {
+    SimulatedDisk otherDisk = cluster.replicas.get(1).disk.copyImage();
+    assertEquals(
+        "the journal directory belongs to dispatch-1 of cluster test in epoch 1, but this is dispatch-0 of cluster test in epoch 1",
+        assertThrows(
+                IllegalStateException.class,
+                () -> cluster.replicas.getFirst().restartWith(otherDisk))
+            .getMessage());
+  }
+
+  @Test
+  void refusesToFormatAnExistingReplica() {
+    SimulatedReplica replica = cluster.replicas.getFirst();
+    assertThrows(
+        IllegalStateException.class,
+        () -> JournalReplica.format(replica.disk, cluster.settings, replica.nodeId));
+  }
+
+  @Test
+  void refusesAnUnknownStorageVersion() {
+    SimulatedDisk disk = new SimulatedDisk(cluster.simulation);
+    JournalReplica.format(disk, cluster.settings, cluster.replicas.getFirst().nodeId);
+    byte[] bytes = disk.read("metadata", 0, 4096);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(8, 2);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 4, bytes.length - 4);
+    buffer.putInt(0, (int) checksum.getValue());
+    disk.write("metadata", 0, List.of(bytes));
+    assertEquals(
+        "storage format version of metadata must be 1, but was 2",
+        assertThrows(FormatException.class, () -> cluster.replicas.getFirst().restartWith(disk))
+            .getMessage());
+  }
+}

@@ -53,8 +53,8 @@ final class PendingQuery {
   }
 
   void retryQuery() {
-    if ((queriedCount == settlers.size() && hasMajority())
-        || ++unansweredRetryCount > MAX_UNANSWERED_RETRIES) {
+    // Even with a majority, the other settlers get one retry in which to answer.
+    if (++unansweredRetryCount > (hasMajority() ? 1 : MAX_UNANSWERED_RETRIES)) {
       completeQuery();
       return;
     }

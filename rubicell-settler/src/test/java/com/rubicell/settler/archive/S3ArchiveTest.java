@@ -1,0 +1,51 @@
+package com.rubicell.settler.archive;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class S3ArchiveTest {
+  private static final int MULTIPART_FILE_BYTES = 33 << 20;
+
+  @Test
+  void keepsLocalFilesDuringAnOutageAndResumesAfterIt(@TempDir Path directory) throws Exception {
+    try (var server = new SeaweedServer(directory.resolve("server"))) {
+      server.startServer();
+      var store =
+          new TestStore(directory.resolve("first"), server.createArchive(), TestStore.NO_PEERS);
+      StoredFile largeFile = store.completeNextSeal(MULTIPART_FILE_BYTES);
+      StoredFile emptyFile = store.completeNextSeal(0);
+      store.archiveAllSeals();
+
+      server.close();
+      store.completeNextSeal(100);
+      assertThrows(IOException.class, store::archiveAllSeals);
+      assertThrows(IOException.class, store::evictAfterIdleTimeout);
+      assertEquals(2, store.archiver.getLastArchivedSeal());
+      assertTrue(store.hasIntactCopy(largeFile));
+
+      server.startServer();
+      server.writeCredentials("expired-secret");
+      assertThrows(IOException.class, store::archiveAllSeals);
+      server.writeCredentials("test-secret");
+      store.archiveAllSeals();
+      assertEquals(3, store.archiver.getLastArchivedSeal());
+      assertFalse(store.hasIntactCopy(largeFile));
+
+      var replacement =
+          new TestStore(directory.resolve("second"), server.createArchive(), TestStore.NO_PEERS);
+      replacement.catalog.adoptManifests(server.createArchive(), TestStore.TRUST_FILE);
+      assertEquals(3, replacement.catalog.getLastCompleteSeal());
+      for (StoredFile file : new StoredFile[] {largeFile, emptyFile}) {
+        replacement.cache.fetchFile(file, false);
+        assertTrue(replacement.hasIntactCopy(file));
+      }
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package com.rubicell.metering;
+
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.consensus.ReplicaOptions;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.SimulatedDisk;
+import com.rubicell.testkit.SimulatedEnvironment;
+import com.rubicell.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Two real shards and one uploader. A battery's shard is its index modulo 2. */
+final class MeteringFixture implements EnrolmentView, UploadListener {
+  static final int PERIOD_SECONDS = 1800;
+  static final long START_SECOND = Simulation.START_TIME_MILLIS / 1000;
+  static final long ENROLLED_SECOND = START_SECOND - Duration.ofDays(1000).toSeconds();
+  static final int RETIRED_BATTERY = 100;
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings("test", 1, 3, 2, 3, PERIOD_SECONDS, 60, 60, 0, 250, 15, 60);
+
+  record Reading(int batteryIndex, long second, int energyJoules) {}
+
+  final Simulation simulation = new Simulation(1);
+  final List<Long> committedTokens = new ArrayList<>();
+  final List<ReadingRefusal> refusals = new ArrayList<>();
+  final ReadingUploader uploader;
+
+  private final Map<NodeId, JournalReplica> replicas = new TreeMap<>();
+  private final Map<NodeId, SimulatedDisk> disks = new TreeMap<>();
+  private long nextToken;
+
+  MeteringFixture() {
+    for (int shard = 0; shard < SETTINGS.meteringShardCount(); shard++) {
+      for (NodeId nodeId : SETTINGS.getMeteringReplicas(shard)) {
+        disks.put(nodeId, new SimulatedDisk(simulation));
+        JournalReplica.format(disks.get(nodeId), SETTINGS, nodeId);
+      }
+    }
+    restartAllReplicas();
+    SimulatedEnvironment gateway = simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));
+    uploader =
+        new ReadingUploader(gateway, SETTINGS, new LeaderTracker(gateway, SETTINGS), this, this);
+  }
+
+  void restartAllReplicas() {
+    disks.forEach(
+        (nodeId, disk) -> {
+          SimulatedEnvironment environment = simulation.startNode(nodeId);
+          disk.attach(environment);
+          var options = ReplicaOptions.createSmall(SETTINGS, JournalIds.forReplica(nodeId));
+          var replica = new JournalReplica(environment, SETTINGS, options, disk);
+          replica.start(new MeteringStateMachine(environment, SETTINGS, replica));
+          replicas.put(nodeId, replica);
+        });
+  }
+
+  JournalReplica getReplica(NodeId nodeId) {
+    return replicas.get(nodeId);
+  }
+
+  NodeId waitForLeader(int shard) {
+    simulation.runUntil(() -> listLeaders(shard).size() == 1, TIMEOUT);
+    return listLeaders(shard).getFirst();
+  }
+
+  /** Returns the token, or -1 if the uploader took nothing. */
+  long submitReadings(boolean backlog, List<Reading> readings) {
+    var columns = new ReadingColumns();
+    readings.forEach(
+        reading ->
+            columns.addReading(
+                reading.batteryIndex(), reading.second(), reading.energyJoules(), 0));
+    return uploader.submitReadings(++nextToken, backlog, columns) ? nextToken : -1;
+  }
+
+  void commitReadings(List<Reading> readings) {
+    waitForCommit(submitReadings(false, readings));
+  }
+
+  void waitForCommit(long token) {
+    simulation.runUntil(() -> committedTokens.contains(token), TIMEOUT);
+  }
+
+  List<Entry> readEntries(int shard) {
+    JournalReplica leader = replicas.get(waitForLeader(shard));
+    List<Entry> entries = new ArrayList<>();
+    while (entries.size() < leader.getStatus().commitIndex()) {
+      int entryCount = entries.size();
+      leader.readEntries(entryCount + 1L, 1 << 20, entries::addAll);
+      simulation.runUntil(() -> entries.size() > entryCount, TIMEOUT);
+    }
+    return entries;
+  }
+
+  List<Reading> readJournal(int shard) {
+    List<Reading> readings = new ArrayList<>();
+    var batch = new ReadingBatch();
+    for (Entry entry : readEntries(shard)) {
+      if (entry.header().type() == ReadingBatch.ENTRY_TYPE) {
+        batch.decode(entry.payload(), PERIOD_SECONDS);
+        for (int row = 0; row < batch.getReadingCount(); row++) {
+          long second = entry.header().period() * PERIOD_SECONDS + batch.getSecondOffsets()[row];
+          readings.add(
+              new Reading(batch.getBatteryIndexes()[row], second, batch.getEnergyJoules()[row]));
+        }
+      }
+    }
+    return readings;
+  }
+
+  private List<NodeId> listLeaders(int shard) {
+    return SETTINGS.getMeteringReplicas(shard).stream()
+        .filter(nodeId -> replicas.get(nodeId).isLeader())
+        .toList();
+  }
+
+  @Override
+  public long getJournalTimeMillis() {
+    return simulation.getTimeMillis();
+  }
+
+  @Override
+  public int getShard(int batteryIndex) {
+    return batteryIndex % 2;
+  }
+
+  @Override
+  public long getEnrolledSecond(int batteryIndex) {
+    return ENROLLED_SECOND;
+  }
+
+  @Override
+  public long getRetiredSecond(int batteryIndex) {
+    return batteryIndex == RETIRED_BATTERY ? START_SECOND : Long.MAX_VALUE;
+  }
+
+  @Override
+  public int getMaxChargeWatts(int batteryIndex) {
+    return 3000;
+  }
+
+  @Override
+  public int getMaxDischargeWatts(int batteryIndex) {
+    return 5000;
+  }
+
+  @Override
+  public void handleReadingRefused(
+      long token, int batteryIndex, long second, ReadingRefusal reason) {
+    refusals.add(reason);
+  }
+
+  @Override
+  public void handleReadingsCommitted(long token) {
+    committedTokens.add(token);
+  }
+}

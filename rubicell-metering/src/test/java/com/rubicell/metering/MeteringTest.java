@@ -1,0 +1,168 @@
+package com.rubicell.metering;
+
+import static com.rubicell.metering.MeteringFixture.PERIOD_SECONDS;
+import static com.rubicell.metering.MeteringFixture.START_SECOND;
+import static com.rubicell.metering.MeteringFixture.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.metering.MeteringFixture.Reading;
+import com.rubicell.metering.UploadStatistics.BatteryCount;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.NetworkConditions;
+import com.rubicell.testkit.SimulatedNetwork;
+import com.rubicell.testkit.SimulatedNetwork.MessageFilter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MeteringTest {
+  private final MeteringFixture fixture = new MeteringFixture();
+  private final SimulatedNetwork network = fixture.simulation.getNetwork();
+
+  @Test
+  void firstCommittedValueStandsWhenReadingsAreResentInReverse() {
+    List<Reading> original = createReadings(0, START_SECOND - 60, 60);
+    fixture.commitReadings(original);
+    List<Reading> resent = new ArrayList<>(original.reversed());
+    resent.set(30, new Reading(0, resent.get(30).second(), 4999));
+    fixture.commitReadings(resent);
+
+    assertEquals(original, fixture.readJournal(0));
+    assertEquals(
+        List.of(new BatteryCount(0, 60)), fixture.uploader.getStatistics().mostDuplicates());
+  }
+
+  @Test
+  void refusedReadingsBlockNoOther() {
+    List<Reading> valid =
+        List.of(new Reading(0, START_SECOND, -3300), new Reading(0, START_SECOND + 5, 5500));
+    List<Reading> readings =
+        new ArrayList<>(
+            List.of(
+                new Reading(2, START_SECOND + 6, 0),
+                new Reading(0, MeteringFixture.ENROLLED_SECOND - 1, 0),
+                new Reading(MeteringFixture.RETIRED_BATTERY, START_SECOND, 0),
+                new Reading(0, MeteringFixture.ENROLLED_SECOND, 0),
+                new Reading(0, START_SECOND, -3301),
+                new Reading(0, START_SECOND, Integer.MIN_VALUE)));
+    readings.addAll(valid);
+    fixture.commitReadings(readings);
+
+    assertEquals(
+        List.of(
+            "in_future",
+            "before_enrolment",
+            "after_retirement",
+            "past_correction_horizon",
+            "exceeds_rating",
+            "exceeds_rating"),
+        fixture.refusals.stream().map(ReadingRefusal::getLabel).toList());
+    assertEquals(valid, fixture.readJournal(0));
+    assertEquals(List.of(new BatteryCount(2, 1)), fixture.uploader.getStatistics().mostSkewed());
+  }
+
+  @Test
+  void acknowledgesNeitherOriginalNorDuplicateWithoutMajority() {
+    fixture.commitReadings(createReadings(0, START_SECOND - 9, 1));
+    MessageFilter noReplication = (source, destination, _) -> source.role() != destination.role();
+    network.addFilter(noReplication);
+    fixture.submitReadings(true, createReadings(0, START_SECOND, 1));
+    fixture.simulation.runFor(Duration.ofMillis(150));
+    long duplicateToken = fixture.submitReadings(true, createReadings(0, START_SECOND, 1));
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    assertEquals(1, fixture.committedTokens.size());
+
+    network.removeFilter(noReplication);
+    fixture.waitForCommit(duplicateToken);
+    assertEquals(2, fixture.readJournal(0).size());
+  }
+
+  @Test
+  void fullQueueOfUnreachableShardRefusesOnlyThatShard() {
+    MessageFilter noShard1 =
+        (source, destination, _) -> source.role() != NodeRole.GATEWAY || destination.shard() != 1;
+    network.addFilter(noShard1);
+    long hubToken =
+        fixture.submitReadings(
+            false, List.of(new Reading(0, START_SECOND, 1), new Reading(1, START_SECOND, 1)));
+    int batchSize = ReadingUploader.MAX_SUBMISSION_READINGS;
+    List<Reading> batch = createReadings(1, START_SECOND - batchSize, batchSize);
+    for (int queued = 0; queued < ReadingUploader.MAX_QUEUED_READINGS; queued += batchSize) {
+      assertTrue(fixture.submitReadings(false, batch) > 0);
+    }
+    assertEquals(-1, fixture.submitReadings(false, batch));
+    fixture.commitReadings(createReadings(2, START_SECOND, 1));
+    assertEquals(1, fixture.committedTokens.size());
+
+    network.removeFilter(noShard1);
+    fixture.waitForCommit(hubToken);
+    fixture.simulation.runUntil(
+        () -> fixture.uploader.getStatistics().pendingCount() == 0, TIMEOUT);
+    assertEquals(batchSize + 1, fixture.readJournal(1).size());
+  }
+
+  @Test
+  void stalledBacklogUsesCreditAndDelaysNoLiveReading() {
+    MessageFilter noBacklog =
+        (source, _, message) -> source.role() != NodeRole.GATEWAY || message.getLane() != Lane.BULK;
+    network.addFilter(noBacklog);
+    long backlogToken = fixture.submitReadings(true, createReadings(0, START_SECOND - 1200, 1200));
+    fixture.commitReadings(createReadings(0, START_SECOND, 1));
+    assertEquals(
+        ReadingUploader.BACKLOG_CREDIT_READINGS - 1200, fixture.uploader.getBacklogCredit());
+
+    network.removeFilter(noBacklog);
+    fixture.waitForCommit(backlogToken);
+    assertEquals(ReadingUploader.BACKLOG_CREDIT_READINGS, fixture.uploader.getBacklogCredit());
+  }
+
+  @Test
+  void deduplicatesAgainstSnapshotAfterEveryReplicaRestarts() {
+    network.setConditions(NetworkConditions.FAULTY);
+    List<Reading> readings = createReadings(0, START_SECOND - 50_000, 50_000);
+    fixture.commitReadings(readings);
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    fixture.restartAllReplicas();
+    assertTrue(fixture.getReplica(fixture.waitForLeader(0)).getStatus().snapshotIndex() > 0);
+
+    fixture.commitReadings(readings);
+    assertEquals(readings.size(), fixture.readJournal(0).size());
+  }
+
+  @Test
+  void cutListsExactlyThePeriodsSinceThePreviousCut() {
+    Environment dispatch = fixture.simulation.startNode(NodeId.of(NodeRole.DISPATCH, 0));
+    List<CutResponse> cuts = new ArrayList<>();
+    dispatch.registerHandler(
+        CutResponse.class, Set.of(NodeRole.METERING), (_, cut) -> cuts.add(cut));
+    fixture.commitReadings(createReadings(0, START_SECOND - 600, 601));
+    dispatch.send(fixture.waitForLeader(0), new CutRequest(1, 0));
+    fixture.simulation.runUntil(() -> cuts.size() == 1, TIMEOUT);
+    fixture.commitReadings(createReadings(0, START_SECOND - 700, 701));
+    dispatch.send(fixture.waitForLeader(0), new CutRequest(2, cuts.getFirst().index()));
+    fixture.simulation.runUntil(() -> cuts.size() == 2, TIMEOUT);
+
+    long period = START_SECOND / PERIOD_SECONDS;
+    assertArrayEquals(new long[] {period - 1, period}, cuts.getFirst().periods());
+    assertArrayEquals(new long[] {period - 1}, cuts.getLast().periods());
+    EntryHeader lastHeader = fixture.readEntries(0).getLast().header();
+    assertEquals(lastHeader.index(), cuts.getLast().index());
+    assertEquals(lastHeader.computeHash(), cuts.getLast().entryHash());
+  }
+
+  private static List<Reading> createReadings(
+      int batteryIndex, long firstSecond, int readingCount) {
+    return IntStream.range(0, readingCount)
+        .mapToObj(i -> new Reading(batteryIndex, firstSecond + i, i * 997 % 4000))
+        .toList();
+  }
+}

@@ -18,6 +18,15 @@
       <artifactId>rubicell-verifier</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.20.0</version>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -13,8 +13,12 @@ import static com.rubicell.simulator.history.BatteryHistoryWriter.SETPOINT_DISCA
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Replays a file that {@link BatteryHistoryWriter} wrote. */
 public final class BatteryHistoryReader {
@@ -29,10 +33,30 @@ public final class BatteryHistoryReader {
     this.input = input;
   }
 
-  /** Passes each event of {@code file} to {@code recorder}, with times in epoch nanoseconds. */
-  public static void replayHistory(Path file, BatteryRecorder recorder) throws IOException {
+  /**
+   * Replays all histories under {@code directory} in parallel, each into its own recorder, with
+   * times in epoch nanoseconds.
+   */
+  public static <R extends BatteryRecorder> List<R> replayHistories(
+      Path directory, Supplier<R> recorderFactory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      List<Path> files =
+          paths.filter(path -> path.toString().endsWith(BatteryHistoryWriter.FILE_SUFFIX)).toList();
+      if (files.isEmpty()) {
+        throw new IOException(directory + " has no " + BatteryHistoryWriter.FILE_SUFFIX + " files");
+      }
+      return files.parallelStream()
+          .map(file -> replayHistory(file, recorderFactory.get()))
+          .toList();
+    }
+  }
+
+  private static <R extends BatteryRecorder> R replayHistory(Path file, R recorder) {
     try (InputStream input = Files.newInputStream(file)) {
       new BatteryHistoryReader(file, input).replayEvents(recorder);
+      return recorder;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -9,10 +9,10 @@ package com.rubicell.simulator.history;
  */
 public interface BatteryRecorder {
   /** The battery's connection, or that of its hub, became ready for readings and setpoints. */
-  void recordConnected(int row, long timeNanos);
+  default void recordConnected(int row, long timeNanos) {}
 
   /** The battery's connection, or that of its hub, closed. */
-  void recordDisconnected(int row, long timeNanos);
+  default void recordDisconnected(int row, long timeNanos) {}
 
   /**
    * The battery received a setpoint.
@@ -22,17 +22,18 @@ public interface BatteryRecorder {
    * @param powerWatts the power at the setpoint's first profile point
    * @param isApplied whether the battery started it; false if stale, expired or a repeat
    */
-  void recordSetpoint(int row, long timeNanos, long entryIndex, int powerWatts, boolean isApplied);
+  default void recordSetpoint(
+      int row, long timeNanos, long entryIndex, int powerWatts, boolean isApplied) {}
 
   /** The battery stopped following its setpoint: the setpoint ended or its lease expired. */
-  void recordIdle(int row, long timeNanos);
+  default void recordIdle(int row, long timeNanos) {}
 
   /** The battery measured a reading. Called once per (battery, second), also for a backlog. */
-  void recordReadingCreated(int row, long timeNanos, long second, int energyJoules);
+  default void recordReadingCreated(int row, long timeNanos, long second, int energyJoules) {}
 
   /** The reading was acknowledged and left the battery's buffer. Called once per reading. */
-  void recordReadingAcknowledged(int row, long timeNanos, long second, int energyJoules);
+  default void recordReadingAcknowledged(int row, long timeNanos, long second, int energyJoules) {}
 
   /** The reading was refused and left the battery's buffer. Called once per reading. */
-  void recordReadingRefused(int row, long timeNanos, long second, int energyJoules);
+  default void recordReadingRefused(int row, long timeNanos, long second, int energyJoules) {}
 }

@@ -29,7 +29,8 @@ public final class HistoryClock {
     }
   }
 
-  static long toEpochNanos(long monotonicNanos) {
+  /** Converts a value of {@link System#nanoTime()}. */
+  public static long toEpochNanos(long monotonicNanos) {
     return monotonicNanos + EPOCH_OFFSET_NANOS;
   }
 

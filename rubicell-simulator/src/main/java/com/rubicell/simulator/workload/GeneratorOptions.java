@@ -7,7 +7,7 @@ public record GeneratorOptions(
   public static final int FULL_BATTERY_COUNT = 180_000;
 
   public GeneratorOptions {
-    checkRange("battery count", batteryCount, 1, 8_000_000);
+    checkRange("the battery count (180000 times the scale)", batteryCount, 1, 8_000_000);
     checkRange("instructions per minute", instructionsPerMinute, 1, 20_000);
     checkRange("duration in seconds", durationSeconds, 5, 86_400);
   }

@@ -11,10 +11,20 @@ import java.util.stream.Stream;
 /** A fleet, the instructions sent to it in order of offset, and the events that disturb it. */
 public record Workload(
     List<FleetRow> fleet, List<ScheduledInstruction> instructions, List<WorkloadEvent> events) {
+  private static final int TRAILING_MILLIS = 2_000;
 
   /** Returns the fleet's regions in order of first occurrence. */
   public List<String> listRegionIds() {
     return fleet.stream().map(FleetRow::regionId).distinct().toList();
+  }
+
+  /** Returns the offset at which batteries stop measuring: shortly after the last activity. */
+  public long computeEndMillis() {
+    long lastMillis = instructions.isEmpty() ? 0 : instructions.getLast().offsetMillis();
+    for (WorkloadEvent event : events) {
+      lastMillis = Math.max(lastMillis, event.offsetMillis() + event.durationMillis());
+    }
+    return lastMillis + TRAILING_MILLIS;
   }
 
   /** Returns the events of class {@code type}. */

@@ -8,6 +8,10 @@ import java.util.Map;
 public sealed interface WorkloadEvent {
   long offsetMillis();
 
+  default long durationMillis() {
+    return 0;
+  }
+
   /** What happens to a server process. */
   enum FaultKind {
     PAUSE,

@@ -1,0 +1,33 @@
+package com.rubicell.simulator.check;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The dispatch journal as an auditor receives it in bundles.
+ *
+ * @param offsetsByRow each fleet row's offset within the columns of its region
+ */
+public record PublishedJournal(
+    List<Decision> decisions, List<SetpointColumn> columns, int[] offsetsByRow) {
+
+  /** An entry that accepts or finally refuses an instruction. */
+  public record Decision(String instructionId, long index, String entryHash, boolean isAccepted) {}
+
+  /**
+   * The setpoints of one entry, an instruction or a re-split, for one region.
+   *
+   * @param initialWatts each battery's power at the first profile point
+   * @param peakTotalWatts the region's total at the profile point of largest magnitude
+   * @param applied the offsets that the journal records as applied
+   * @param notApplied the offsets that the journal records as certainly not applied
+   */
+  public record SetpointColumn(
+      long entryIndex,
+      long instructionIndex,
+      String regionId,
+      int[] initialWatts,
+      long peakTotalWatts,
+      BitSet applied,
+      BitSet notApplied) {}
+}

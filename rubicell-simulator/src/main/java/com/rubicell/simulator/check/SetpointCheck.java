@@ -1,0 +1,230 @@
+package com.rubicell.simulator.check;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.model.csv.FleetRow;
+import com.rubicell.simulator.check.RegionTimeline.ColumnState;
+import com.rubicell.simulator.check.Violations.Kind;
+import com.rubicell.simulator.history.BatteryHistoryReader;
+import com.rubicell.simulator.history.BatteryRecorder;
+import com.rubicell.simulator.history.InstructionRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks each setpoint that a battery received against the published journal (P1) and against the
+ * times at which the operator received acknowledgements (P2).
+ */
+final class SetpointCheck {
+  /** A simulated battery notices the expiry of its lease at its next reading. */
+  private static final long LEASE_MARGIN_NANOS = SECONDS.toNanos(2);
+
+  private final List<FleetRow> fleet;
+  private final CheckOptions options;
+  private final Violations violations;
+  private final int[] offsetsByRow;
+  private final Map<String, RegionTimeline> timelines;
+  private final RegionTimeline[] timelinesByRow;
+  private final @Nullable ColumnState[] activeColumns;
+  private final long[] lastAppliedIndexes;
+  private final boolean[] wasDispatched;
+  private final boolean[] wasDisconnected;
+
+  SetpointCheck(
+      List<FleetRow> fleet,
+      List<InstructionRecord> records,
+      PublishedJournal journal,
+      CheckOptions options,
+      Violations violations) {
+    this.fleet = fleet;
+    this.options = options;
+    this.violations = violations;
+    offsetsByRow = journal.offsetsByRow();
+    timelines = RegionTimeline.createTimelines(journal, records);
+    timelinesByRow =
+        fleet.stream()
+            .map(row -> timelines.computeIfAbsent(row.regionId(), _ -> new RegionTimeline()))
+            .toArray(RegionTimeline[]::new);
+    activeColumns = new ColumnState[fleet.size()];
+    lastAppliedIndexes = new long[fleet.size()];
+    wasDispatched = new boolean[fleet.size()];
+    wasDisconnected = new boolean[fleet.size()];
+  }
+
+  /** Checks the histories of a workload that ended at {@code endNanos}, and adds their figures. */
+  void checkHistories(Path historyDirectory, long endNanos, ObjectNode report) throws IOException {
+    if (timelines.values().stream().anyMatch(RegionTimeline::hasFutureStart)) {
+      BatteryHistoryReader.replayHistories(historyDirectory, FirstReceiptScan::new);
+    }
+    timelines.values().forEach(timeline -> timeline.computeSupersessionTimes(options));
+    List<HistoryScan> scans =
+        BatteryHistoryReader.replayHistories(historyDirectory, () -> new HistoryScan(endNanos));
+    for (int row = 0; row < fleet.size(); row++) {
+      scans.getFirst().recordIdle(row, endNanos);
+      if (wasDispatched[row] && !wasDisconnected[row]) {
+        timelinesByRow[row].markReachable();
+      }
+    }
+    timelines.values().forEach(timeline -> timeline.checkDelivery(endNanos, violations));
+
+    Latencies allDeliveries = mergeLatencies(scans, scan -> scan.deliveries);
+    report.set("delivery_ms", allDeliveries.toJson());
+    ObjectNode beyondLink = report.putObject("delivery_beyond_link_ms");
+    beyondLink.set("regional", mergeLatencies(scans, scan -> scan.regionalDeliveries).toJson());
+    beyondLink.set("fleet_wide", mergeLatencies(scans, scan -> scan.fleetWideDeliveries).toJson());
+    report
+        .putObject("setpoints")
+        .put("received", scans.stream().mapToLong(scan -> scan.receivedCount).sum())
+        .put("applied", scans.stream().mapToLong(scan -> scan.appliedCount).sum());
+    report.put(
+        "hold_overrun_ms",
+        scans.stream().mapToLong(scan -> scan.maxOverrunNanos).max().orElse(0) / 1_000_000);
+    report.put("slow_link_percent", computeUndispatchedPercent());
+  }
+
+  /**
+   * Returns the share of rated power, in dispatched regions, that never got a non-zero setpoint.
+   */
+  private double computeUndispatchedPercent() {
+    long totalWatts = 0;
+    long undispatchedWatts = 0;
+    for (int row = 0; row < fleet.size(); row++) {
+      if (timelinesByRow[row].wasInstructed()) {
+        totalWatts += fleet.get(row).maxDischargeWatts();
+        undispatchedWatts += wasDispatched[row] ? 0 : fleet.get(row).maxDischargeWatts();
+      }
+    }
+    return Math.round(1e4 * undispatchedWatts / Math.max(1, totalWatts)) / 100.0;
+  }
+
+  private static Latencies mergeLatencies(
+      List<HistoryScan> scans, Function<HistoryScan, Latencies> getter) {
+    Latencies merged = new Latencies();
+    scans.stream().map(getter).forEach(merged::addAll);
+    return merged;
+  }
+
+  private final class FirstReceiptScan implements BatteryRecorder {
+    @Override
+    public void recordSetpoint(
+        int row, long timeNanos, long entryIndex, int powerWatts, boolean isApplied) {
+      ColumnState state = timelinesByRow[row].findColumn(entryIndex);
+      if (state != null) {
+        state.firstReceiptNanos.accumulate(timeNanos);
+      }
+    }
+  }
+
+  /** Scans one history. Histories have disjoint rows, so scans share the per-row arrays. */
+  private final class HistoryScan implements BatteryRecorder {
+    private final long endNanos;
+    private final Latencies deliveries = new Latencies();
+    private final Latencies regionalDeliveries = new Latencies();
+    private final Latencies fleetWideDeliveries = new Latencies();
+    private long receivedCount;
+    private long appliedCount;
+    private long maxOverrunNanos;
+
+    HistoryScan(long endNanos) {
+      this.endNanos = endNanos;
+    }
+
+    @Override
+    public void recordDisconnected(int row, long timeNanos) {
+      wasDisconnected[row] |= timeNanos < endNanos;
+    }
+
+    @Override
+    public void recordSetpoint(
+        int row, long timeNanos, long entryIndex, int powerWatts, boolean isApplied) {
+      receivedCount++;
+      ColumnState state = timelinesByRow[row].findColumn(entryIndex);
+      int offset = offsetsByRow[row];
+      if (state == null
+          || offset >= state.applied.length
+          || state.column.initialWatts()[offset] != powerWatts) {
+        addViolation(
+            Kind.P1_SETPOINT_NOT_JOURNALED,
+            row,
+            "received " + powerWatts + " W as entry " + entryIndex);
+        return;
+      }
+      if (!isApplied) {
+        return;
+      }
+      if (timeNanos > state.supersededNanos) {
+        addViolation(
+            Kind.P2_STALE_START,
+            row,
+            "started entry "
+                + entryIndex
+                + " "
+                + (timeNanos - state.supersededNanos) / 1_000
+                + " us after it was superseded");
+      } else if (entryIndex < lastAppliedIndexes[row]) {
+        addViolation(
+            Kind.P2_STALE_START,
+            row,
+            "started entry " + entryIndex + " after entry " + lastAppliedIndexes[row]);
+      }
+      recordIdle(row, timeNanos);
+      activeColumns[row] = powerWatts == 0 ? null : state;
+      lastAppliedIndexes[row] = entryIndex;
+      wasDispatched[row] |= powerWatts != 0;
+      if (!state.applied[offset]) {
+        state.applied[offset] = true;
+        appliedCount++;
+        recordDelivery(row, timeNanos, state);
+      }
+    }
+
+    @Override
+    public void recordIdle(int row, long timeNanos) {
+      ColumnState state = activeColumns[row];
+      activeColumns[row] = null;
+      if (state == null || timeNanos <= state.supersededNanos) {
+        return;
+      }
+      long overrunNanos = timeNanos - state.supersededNanos;
+      maxOverrunNanos = Math.max(maxOverrunNanos, overrunNanos);
+      if (overrunNanos
+          > SECONDS.toNanos(options.settings().holdTimeoutSeconds()) + LEASE_MARGIN_NANOS) {
+        addViolation(
+            Kind.P2_LEASE_OVERRUN,
+            row,
+            "followed superseded entry "
+                + state.column.entryIndex()
+                + " for "
+                + overrunNanos / 1_000_000
+                + " ms");
+      }
+    }
+
+    private void recordDelivery(int row, long timeNanos, ColumnState state) {
+      InstructionRecord record = state.record;
+      if (record == null || !record.isMeasured() || state.isResplit() || state.hasFutureStart()) {
+        return;
+      }
+      long nanos = timeNanos - record.scheduledNanos();
+      long linkNanos =
+          options.hasLinkDelay()
+              ? MILLISECONDS.toNanos(fleet.get(row).linkRoundTripMillis()) / 2
+              : 0;
+      deliveries.recordNanos(nanos);
+      (record.instruction().regionIds().isEmpty() ? fleetWideDeliveries : regionalDeliveries)
+          .recordNanos(nanos - linkNanos);
+    }
+
+    private void addViolation(Kind kind, int row, String description) {
+      violations.add(
+          kind,
+          fleet.get(row).batteryId() + " in " + fleet.get(row).regionId() + " " + description);
+    }
+  }
+}

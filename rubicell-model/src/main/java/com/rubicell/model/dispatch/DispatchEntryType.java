@@ -1,0 +1,69 @@
+package com.rubicell.model.dispatch;
+
+import com.rubicell.protocol.RecordCodec;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The header type of each dispatch entry. A released number and its layout never change. */
+public enum DispatchEntryType {
+  GENESIS(16, Genesis.class),
+  EPOCH_CHANGE(17, EpochChange.class),
+  ENROLMENT(18, Enrolment.class),
+  BATTERY_MOVE(19, BatteryMove.class),
+  BATTERY_RETIREMENT(20, BatteryRetirement.class),
+  RATING_CHANGE(21, RatingChange.class),
+  BATTERY_EXCLUSION(22, BatteryExclusion.class),
+  FLEET_IMPORT_PART(23, FleetImportPart.class),
+  INSTRUCTION(24, Instruction.class),
+  RESPLIT(25, Resplit.class),
+  REFUSAL(26, Refusal.class),
+  REFUSED_ATTEMPTS(27, RefusedAttempts.class),
+  AVAILABILITY(28, AvailabilityEntry.class),
+  GATEWAY_REGISTRATION(29, GatewayRegistration.class),
+  DELIVERY(30, DeliveryEntry.class),
+  RULESET(31, RulesetEntry.class),
+  BASELINE(32, Baseline.class),
+  BID_OFFER_PRICES(33, BidOfferPrices.class),
+  SYSTEM_PRICE(34, SystemPrice.class),
+  SEAL(35, Seal.class),
+  STATEMENT_DIGEST(36, StatementDigest.class),
+  ARCHIVE_PROGRESS(37, ArchiveProgress.class),
+  KEY_ANNOUNCEMENT(38, KeyAnnouncement.class),
+  REVOCATION(39, Revocation.class),
+  SHARD_ADDITION(40, ShardAddition.class),
+  REVISION_REQUEST(41, RevisionRequest.class);
+
+  private static final Map<Integer, DispatchEntryType> BY_NUMBER =
+      Arrays.stream(values())
+          .collect(Collectors.toUnmodifiableMap(type -> type.number, type -> type));
+  private static final Map<Class<?>, DispatchEntryType> BY_CLASS =
+      Arrays.stream(values())
+          .collect(Collectors.toUnmodifiableMap(type -> type.payloadClass, type -> type));
+
+  private final int number;
+  private final Class<? extends DispatchEntry> payloadClass;
+
+  DispatchEntryType(int number, Class<? extends DispatchEntry> payloadClass) {
+    this.number = number;
+    this.payloadClass = payloadClass;
+  }
+
+  public static Optional<DispatchEntryType> findByNumber(int number) {
+    return Optional.ofNullable(BY_NUMBER.get(number));
+  }
+
+  static DispatchEntryType forPayload(DispatchEntry payload) {
+    return Objects.requireNonNull(BY_CLASS.get(payload.getClass()));
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  DispatchEntry decodePayload(byte[] payload) {
+    return RecordCodec.of(payloadClass).decode(payload);
+  }
+}

@@ -1,0 +1,41 @@
+package com.rubicell.model.dispatch;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Stages rows of a fleet import, without effect on the fleet or on settlement. Once the last part
+ * is committed, whichever replica leads turns all rows into {@link Enrolment}, {@link RatingChange}
+ * and {@link BatteryMove} entries. An import is therefore atomic although each entry is small.
+ *
+ * @param allowChanges whether a row may differ from the enrolled battery with its id
+ */
+public record FleetImportPart(
+    String caller,
+    long importId,
+    int partIndex,
+    int partCount,
+    Optional<Long> enrolledFromSecond,
+    boolean allowChanges,
+    List<Row> rows)
+    implements DispatchEntry {
+  public static final int MAX_ROW_COUNT = 2_000;
+  public static final int MAX_PART_COUNT = 2_500;
+
+  public FleetImportPart {
+    Fields.requireRange("partCount", partCount, 1, MAX_PART_COUNT);
+    Fields.requireRange("partIndex", partIndex, 0, partCount - 1L);
+    Fields.requireRange("rows.size", rows.size(), 1, MAX_ROW_COUNT);
+    enrolledFromSecond.ifPresent(
+        second ->
+            Fields.requireRange("enrolled_from", second, 0, Instruction.MAX_TIME_MILLIS / 1000));
+  }
+
+  /** One battery as the administrator described it. */
+  public record Row(String batteryId, String regionId, BatteryRating rating) {
+    public Row {
+      Fields.requireIdentifier("battery_id", batteryId);
+      Fields.requireIdentifier("region_id", regionId);
+    }
+  }
+}

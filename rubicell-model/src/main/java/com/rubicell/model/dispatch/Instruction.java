@@ -1,0 +1,68 @@
+package com.rubicell.model.dispatch;
+
+import com.rubicell.protocol.Digest;
+import java.util.List;
+
+/**
+ * An accepted instruction with all its setpoints. Power is linear between points. Constant power
+ * has two equal points, and a cease is an instruction of 0 W.
+ *
+ * @param startMillis the later of the requested start and the entry's time
+ * @param pointOffsetsMillis each point's time after the start: 0 first, never decreasing, the end
+ *     last. Equal times make a step.
+ * @param totalWatts the power at each point, which is the sum of the regions' levels
+ * @param regions in ascending order of region index
+ */
+public record Instruction(
+    String instructionId,
+    String caller,
+    Digest requestDigest,
+    long issuedAtMillis,
+    long price,
+    long startMillis,
+    int[] pointOffsetsMillis,
+    long[] totalWatts,
+    List<RegionSplit> regions)
+    implements DispatchEntry {
+  public static final int MAX_POINT_COUNT = 64;
+
+  /** The last millisecond of the year 9999. */
+  public static final long MAX_TIME_MILLIS = 253_402_300_799_999L;
+
+  public Instruction {
+    Fields.requireIdentifier("instruction_id", instructionId);
+    Fields.requireRange("startMillis", startMillis, 0, MAX_TIME_MILLIS);
+    requireValidOffsets(pointOffsetsMillis);
+    Fields.requireEqual("totalWatts.length", totalWatts.length, pointOffsetsMillis.length);
+    Fields.requireRange("regions.size", regions.size(), 1, Integer.MAX_VALUE);
+    long previousRegionIndex = -1;
+    for (RegionSplit region : regions) {
+      Fields.requireRange(
+          "regionIndex", region.regionIndex(), previousRegionIndex + 1, Integer.MAX_VALUE);
+      Fields.requireEqual("levelWatts.length", region.levelWatts().length, totalWatts.length);
+      previousRegionIndex = region.regionIndex();
+    }
+  }
+
+  public long getEndMillis() {
+    return startMillis + pointOffsetsMillis[pointOffsetsMillis.length - 1];
+  }
+
+  /** Requires 2 to 64 offsets that start at 0, never decrease and end after 0. */
+  public static void requireValidOffsets(int[] offsetsMillis) {
+    Fields.requireRange("the number of profile points", offsetsMillis.length, 2, MAX_POINT_COUNT);
+    Fields.requireEqual("the first profile offset (ms)", offsetsMillis[0], 0);
+    for (int i = 1; i < offsetsMillis.length; i++) {
+      Fields.requireRange(
+          "the next profile offset (ms)",
+          offsetsMillis[i],
+          offsetsMillis[i - 1],
+          Integer.MAX_VALUE);
+    }
+    Fields.requireRange(
+        "the last profile offset (ms)",
+        offsetsMillis[offsetsMillis.length - 1],
+        1,
+        Integer.MAX_VALUE);
+  }
+}

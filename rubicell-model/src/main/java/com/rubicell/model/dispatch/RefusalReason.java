@@ -1,0 +1,36 @@
+package com.rubicell.model.dispatch;
+
+import java.util.Locale;
+
+/** Why an instruction was refused. The ordinal is journaled, so new reasons go last. */
+public enum RefusalReason {
+  INSUFFICIENT_CAPACITY(true),
+  UNKNOWN_REGION(true),
+  EXPIRED(true),
+  ISSUED_IN_FUTURE(true),
+  OUT_OF_ORDER(true),
+  /** The id already has an entry with other content. */
+  ID_CONFLICT(true),
+  NO_QUORUM(false),
+  OVERLOADED(false),
+  INVALID(false);
+
+  private final boolean isFinal;
+
+  RefusalReason(boolean isFinal) {
+    this.isFinal = isFinal;
+  }
+
+  /**
+   * Returns true if the request can never take effect, and false if only this attempt entered no
+   * log.
+   */
+  public boolean isFinal() {
+    return isFinal;
+  }
+
+  /** Returns the name used in JSON, such as {@code no_quorum}. */
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

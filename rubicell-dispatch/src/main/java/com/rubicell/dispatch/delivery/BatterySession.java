@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.model.dispatch.RegionAvailability;
 import org.jspecify.annotations.Nullable;
 
 /** One battery's attachment to a gateway. */
@@ -67,15 +68,21 @@ public final class BatterySession {
 
   byte computeAvailability(long nowMillis, long journalTimeMillis) {
     if (!isReporting(nowMillis)) {
-      return Availability.OFFLINE;
+      return RegionAvailability.OFFLINE;
     }
     if (link.isSlow()) {
-      return Availability.SLOW_LINK;
+      return RegionAvailability.SLOW_LINK;
     }
     if (monitor.isExcluded(journalTimeMillis)) {
-      return Availability.NOT_DELIVERING;
+      return RegionAvailability.NOT_DELIVERING;
     }
-    return Availability.fromStateOfCharge(stateOfChargeWattHours, enrolment.capacityWattHours());
+    long level =
+        (long) RegionAvailability.CHARGE_LEVEL_COUNT
+            * stateOfChargeWattHours
+            / Math.max(1, enrolment.capacityWattHours());
+    return (byte)
+        (RegionAvailability.AVAILABLE
+            + Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
   }
 
   int getAttemptCount() {

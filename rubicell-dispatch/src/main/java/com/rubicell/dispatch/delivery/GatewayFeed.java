@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What the leader knows about one gateway incarnation, and the updates that it builds for it. */
 final class GatewayFeed {
@@ -20,6 +21,11 @@ final class GatewayFeed {
 
   /** The gateway's batteries in one region, by ascending offset. */
   record RegionRoster(byte[] packedOffsets, int[] offsets, byte[] states) {}
+
+  /**
+   * The union of a region's earlier rosters, which were in use up to the entry {@code lastIndex}.
+   */
+  private record FormerRosters(BitSet offsets, long lastIndex) {}
 
   private static final RegionRoster EMPTY_ROSTER =
       new RegionRoster(PackedOffsets.encode(new BitSet()), new int[0], new byte[0]);
@@ -37,6 +43,7 @@ final class GatewayFeed {
   private final FeedState state;
   private final DeliveryHost host;
   private final Map<Integer, RegionRoster> rosters = new TreeMap<>();
+  private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
   private long sentIndex;
   private long updateSequence;
   private long reportSequence;
@@ -58,13 +65,29 @@ final class GatewayFeed {
     reportSequence = report.sequence();
     reportedIndex = report.appliedIndex();
     summaries = report.regions();
-    for (GatewayReport.Roster roster : report.rosters()) {
-      rosters.put(
-          roster.regionIndex(),
-          new RegionRoster(
-              roster.offsets(), PackedOffsets.decode(roster.offsets()), roster.states()));
-    }
+    formerRosters
+        .entrySet()
+        .removeIf(
+            entry -> hasFinalResult(new DeliveryKey(entry.getKey(), entry.getValue().lastIndex())));
+    report.rosters().forEach(this::replaceRoster);
     return true;
+  }
+
+  /**
+   * Returns the offsets of every battery to which the gateway may have sent the delivery's
+   * setpoints.
+   */
+  int[] findPossibleRecipients(DeliveryKey delivery, int batteryCount) {
+    if (delivery.setpointIndex() <= feedId) {
+      // An earlier leader may have sent the setpoints, for rosters that this one has never seen.
+      return IntStream.range(0, batteryCount).toArray();
+    }
+    IntStream offsets = Arrays.stream(getRoster(delivery.regionIndex()).offsets());
+    FormerRosters former = formerRosters.get(delivery.regionIndex());
+    if (former != null && delivery.setpointIndex() <= former.lastIndex()) {
+      offsets = IntStream.concat(offsets, former.offsets().stream());
+    }
+    return offsets.toArray();
   }
 
   /** Returns whether the rosters are known. The first report to a leader holds all of them. */
@@ -124,6 +147,20 @@ final class GatewayFeed {
         state.findEnrolmentChangesAfter(previousIndex),
         grant,
         receipt);
+  }
+
+  private void replaceRoster(GatewayReport.Roster roster) {
+    int regionIndex = roster.regionIndex();
+    RegionRoster previous = getRoster(regionIndex);
+    int[] offsets = previous.offsets();
+    if (!Arrays.equals(previous.packedOffsets(), roster.offsets())) {
+      FormerRosters former = formerRosters.get(regionIndex);
+      BitSet formerOffsets = former == null ? new BitSet() : former.offsets();
+      Arrays.stream(offsets).forEach(formerOffsets::set);
+      formerRosters.put(regionIndex, new FormerRosters(formerOffsets, state.getAppliedIndex()));
+      offsets = PackedOffsets.decode(roster.offsets());
+    }
+    rosters.put(regionIndex, new RegionRoster(roster.offsets(), offsets, roster.states()));
   }
 
   private RegionFeed selectSetpoints(RegionSetpoints setpoints) {

@@ -1,0 +1,139 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.model.dispatch.DeliveryEntry;
+import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.RegionDelivery;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Merges the gateways' delivery results into the bitmaps that the leader journals. */
+final class DeliveryCollector {
+  /**
+   * Ticks between a change to an open delivery and its provisional record. Most deliveries close
+   * sooner.
+   */
+  private static final int PROVISIONAL_DELAY_TICKS = 10;
+
+  /**
+   * A delivery closes this long after it finished even if a registered gateway has not reported.
+   */
+  private static final long CLOSE_TIMEOUT_MILLIS = 30_000;
+
+  private static final class Bitmaps {
+    private final BitSet applied;
+    private final BitSet unconfirmed;
+    private long dueTick = Long.MAX_VALUE;
+
+    private Bitmaps(OpenDelivery delivery) {
+      applied = BitSet.valueOf(delivery.applied());
+      unconfirmed = BitSet.valueOf(delivery.unconfirmed());
+    }
+  }
+
+  private final DeliveryHost host;
+  private final DeliveryLedger ledger;
+  private final Map<DeliveryKey, Bitmaps> bitmapsByKey = new TreeMap<>();
+  private long tickCount;
+
+  DeliveryCollector(DeliveryHost host, DeliveryLedger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+  }
+
+  void addResult(GatewayReport.Result result) {
+    OpenDelivery delivery = ledger.findDelivery(result.key());
+    if (delivery != null) {
+      Bitmaps bitmaps = getBitmaps(delivery);
+      setBits(bitmaps.applied, PackedOffsets.decode(result.appliedOffsets()), delivery);
+      setBits(bitmaps.unconfirmed, PackedOffsets.decode(result.unconfirmedOffsets()), delivery);
+      bitmaps.dueTick = Math.min(bitmaps.dueTick, tickCount + PROVISIONAL_DELAY_TICKS);
+    }
+  }
+
+  /**
+   * Marks every setpoint that the gateway may have sent without reporting it as unconfirmed. What
+   * it did report becomes due too, because a later leader will not wait for this gateway to repeat
+   * it.
+   */
+  void abandonGateway(GatewayFeed feed) {
+    ledger.getOpenDeliveries().forEach(delivery -> markUnconfirmed(delivery, feed));
+    for (Bitmaps bitmaps : bitmapsByKey.values()) {
+      if (bitmaps.dueTick != Long.MAX_VALUE) {
+        bitmaps.dueTick = tickCount;
+      }
+    }
+  }
+
+  /** Returns the records that are due in this tick. The previous entry must have been applied. */
+  Optional<DeliveryEntry> createEntry(List<GatewayFeed> activeFeeds, long journalTimeMillis) {
+    tickCount++;
+    List<RegionDelivery> records = new ArrayList<>();
+    for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
+      long finishedMillis = journalTimeMillis - delivery.finishMillis();
+      if (finishedMillis >= CLOSE_TIMEOUT_MILLIS
+          || (finishedMillis >= 0
+              && activeFeeds.stream().allMatch(feed -> feed.hasFinalResult(delivery.key())))) {
+        activeFeeds.forEach(feed -> markUnconfirmed(delivery, feed));
+        records.add(createRecord(delivery, true));
+        bitmapsByKey.remove(delivery.key());
+      } else if (getBitmaps(delivery).dueTick <= tickCount) {
+        records.add(createRecord(delivery, false));
+      }
+    }
+    return records.isEmpty() ? Optional.empty() : Optional.of(new DeliveryEntry(records));
+  }
+
+  private void markUnconfirmed(OpenDelivery delivery, GatewayFeed feed) {
+    if (feed.hasFinalResult(delivery.key())) {
+      return;
+    }
+    Bitmaps bitmaps = getBitmaps(delivery);
+    setBits(
+        bitmaps.unconfirmed,
+        feed.findPossibleRecipients(delivery.key(), delivery.batteryCount()),
+        delivery);
+    bitmaps.dueTick = tickCount;
+  }
+
+  private RegionDelivery createRecord(OpenDelivery delivery, boolean isClosed) {
+    Bitmaps bitmaps = getBitmaps(delivery);
+    bitmaps.dueTick = Long.MAX_VALUE;
+    bitmaps.unconfirmed.andNot(bitmaps.applied);
+    BitSet superseded = new BitSet();
+    if (isClosed && delivery.isSuperseded()) {
+      byte[] states = host.getAvailability(delivery.key().regionIndex());
+      for (int offset = bitmaps.applied.nextClearBit(0);
+          offset < delivery.batteryCount();
+          offset = bitmaps.applied.nextClearBit(offset + 1)) {
+        if (!bitmaps.unconfirmed.get(offset)
+            && states[offset] != RegionAvailability.OFFLINE
+            && states[offset] != RegionAvailability.SLOW_LINK) {
+          superseded.set(offset);
+        }
+      }
+    }
+    return new RegionDelivery(
+        delivery.key().setpointIndex(),
+        delivery.key().regionIndex(),
+        isClosed,
+        bitmaps.applied.toByteArray(),
+        bitmaps.unconfirmed.toByteArray(),
+        superseded.toByteArray());
+  }
+
+  private Bitmaps getBitmaps(OpenDelivery delivery) {
+    return bitmapsByKey.computeIfAbsent(delivery.key(), _ -> new Bitmaps(delivery));
+  }
+
+  private static void setBits(BitSet bitmap, int[] offsets, OpenDelivery delivery) {
+    for (int offset : offsets) {
+      if (offset < delivery.batteryCount()) {
+        bitmap.set(offset);
+      }
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.consensus.Admission;
+import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.GatewayRegistration;
+import com.rubicell.protocol.Cancellable;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Serves gateways during one leadership: registers them, grants, feeds setpoints, and journals what
+ * they report. Nothing here is replicated; gateways repeat their reports to the next leader.
+ */
+final class DeliveryLeader {
+  private static final int TICK_MILLIS = 100;
+  private static final int MIN_SILENCE_TIMEOUT_MILLIS = 500;
+
+  /**
+   * A silent gateway's batteries stay available this long after its deregistration, so that a short
+   * pause causes no re-split.
+   */
+  private static final int ROSTER_RETENTION_TICKS = 2500 / TICK_MILLIS;
+
+  /** Grant requests that arrive within this time share one round of leadership confirmation. */
+  private static final long GRANT_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  /** Requests that may be granted once {@code commitIndex} is applied. */
+  private record ConfirmedRequests(
+      long commitIndex, Map<GatewayKey, Long> requestMillisByGateway) {}
+
+  private final Environment environment;
+  private final ReplicatedJournal journal;
+  private final DeliveryHost host;
+  private final FeedState state;
+  private final DeliveryLedger ledger;
+  private final DeliveryCollector deliveryCollector;
+  private final AvailabilityCollector availabilityCollector;
+  private final int silenceTimeoutTicks;
+  private final Cancellable tickTimer;
+  private final NavigableMap<GatewayKey, GatewayFeed> feeds = new TreeMap<>();
+  private final ArrayDeque<ConfirmedRequests> confirmedRequests = new ArrayDeque<>();
+  private Map<GatewayKey, Long> unconfirmedRequests = new TreeMap<>();
+  private long lastAppendedIndex;
+  private boolean isUpdateScheduled;
+  private boolean isStopped;
+
+  DeliveryLeader(
+      Environment environment,
+      ClusterSettings settings,
+      ReplicatedJournal journal,
+      DeliveryHost host,
+      FeedState state,
+      DeliveryLedger ledger) {
+    this.environment = environment;
+    this.journal = journal;
+    this.host = host;
+    this.state = state;
+    this.ledger = ledger;
+    this.deliveryCollector = new DeliveryCollector(host, ledger);
+    this.availabilityCollector = new AvailabilityCollector(host);
+    this.silenceTimeoutTicks =
+        Math.max(MIN_SILENCE_TIMEOUT_MILLIS, 2 * settings.deliveryWindowMillis()) / TICK_MILLIS + 1;
+    this.tickTimer =
+        environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
+  }
+
+  void stop() {
+    isStopped = true;
+    tickTimer.cancel();
+  }
+
+  void handleRegistrationApplied(GatewayKey key, boolean isRegistered) {
+    getFeed(key).registration =
+        isRegistered ? GatewayFeed.Registration.REGISTERED : GatewayFeed.Registration.DEREGISTERED;
+    scheduleUpdates();
+  }
+
+  /**
+   * Sends every gateway the applied state, once all entries that committed together are applied.
+   */
+  void scheduleUpdates() {
+    if (!isUpdateScheduled) {
+      isUpdateScheduled = true;
+      environment.execute(this::sendUpdates);
+    }
+  }
+
+  void handleGrantRequest(GatewayKey key, GrantRequest request) {
+    GatewayFeed feed = getFeed(key);
+    feed.silentTickCount = 0;
+    if (request.hasGap()) {
+      feed.rewindTo(request.appliedIndex());
+      scheduleUpdates();
+    }
+    if (feed.registration == GatewayFeed.Registration.REGISTERED) {
+      if (unconfirmedRequests.isEmpty()) {
+        environment.schedule(GRANT_BATCH_NANOS, this::confirmRequests);
+      }
+      unconfirmedRequests.merge(key, request.requestMillis(), Math::max);
+    } else if (feed.registration == GatewayFeed.Registration.DEREGISTERED && canAppend()) {
+      feed.registration = GatewayFeed.Registration.REGISTERING;
+      appendEntry(new GatewayRegistration(key.gatewayIndex(), key.incarnation(), true));
+    }
+  }
+
+  void sendConfirmedGrants() {
+    while (!confirmedRequests.isEmpty()
+        && confirmedRequests.getFirst().commitIndex() <= state.getAppliedIndex()) {
+      confirmedRequests.removeFirst().requestMillisByGateway().forEach(this::sendGrant);
+    }
+  }
+
+  void handleReport(GatewayKey key, GatewayReport report) {
+    GatewayFeed feed = feeds.get(key);
+    if (feed == null || !feed.acceptReport(report)) {
+      return;
+    }
+    BitSet requestedRegions = new BitSet();
+    for (GatewayReport.Roster roster : report.rosters()) {
+      availabilityCollector.invalidateRegion(roster.regionIndex());
+      requestedRegions.set(roster.regionIndex(), roster.needsSetpoints());
+    }
+    report.results().forEach(deliveryCollector::addResult);
+    var receipt =
+        new GatewayUpdate.ReportReceipt(
+            report.sequence(), ledger.computeClosedBelowIndexes(state.getAppliedIndex()));
+    environment.send(
+        key.getNodeId(),
+        feed.createUpdate(requestedRegions, Optional.empty(), Optional.of(receipt)));
+  }
+
+  List<RegionTelemetry> getRegionTelemetry() {
+    List<RegionTelemetry> telemetry = new ArrayList<>();
+    for (int regionIndex = 0; regionIndex < host.getRegionCount(); regionIndex++) {
+      long meteredWatts = 0;
+      int batteryCount = 0;
+      for (GatewayFeed feed : feeds.values()) {
+        GatewayReport.RegionSummary summary = feed.getSummary(regionIndex);
+        meteredWatts += summary.meteredWatts();
+        batteryCount += summary.reportingBatteryCount();
+      }
+      telemetry.add(new RegionTelemetry(regionIndex, meteredWatts, batteryCount));
+    }
+    return telemetry;
+  }
+
+  private GatewayFeed getFeed(GatewayKey key) {
+    return feeds.computeIfAbsent(key, _ -> new GatewayFeed(key, state, host));
+  }
+
+  private void sendUpdates() {
+    isUpdateScheduled = false;
+    for (GatewayFeed feed : feeds.values()) {
+      if (!isStopped
+          && feed.registration == GatewayFeed.Registration.REGISTERED
+          && feed.isBehind()) {
+        environment.send(
+            feed.key.getNodeId(),
+            feed.createUpdate(new BitSet(), Optional.empty(), Optional.empty()));
+      }
+    }
+  }
+
+  private void confirmRequests() {
+    if (isStopped) {
+      return;
+    }
+    Map<GatewayKey, Long> requests = unconfirmedRequests;
+    unconfirmedRequests = new TreeMap<>();
+    journal.confirmCommitIndex(
+        commitIndex -> {
+          confirmedRequests.addLast(new ConfirmedRequests(commitIndex, requests));
+          sendConfirmedGrants();
+        });
+  }
+
+  private void sendGrant(GatewayKey key, long requestMillis) {
+    GatewayFeed feed = feeds.get(key);
+    if (feed != null && feed.registration == GatewayFeed.Registration.REGISTERED) {
+      var grant = new GatewayUpdate.Grant(requestMillis, journal.getNextEntryTimeMillis());
+      environment.send(
+          key.getNodeId(), feed.createUpdate(new BitSet(), Optional.of(grant), Optional.empty()));
+    }
+  }
+
+  private void handleTick() {
+    feeds.values().forEach(feed -> feed.silentTickCount++);
+    // The collectors compare with committed state, so their previous entries must be applied first.
+    if (!canAppend() || lastAppendedIndex > state.getAppliedIndex()) {
+      return;
+    }
+    if (feeds.values().removeIf(this::isRosterExpired)) {
+      availabilityCollector.invalidateAllRegions();
+    }
+    List<GatewayFeed> activeFeeds = new ArrayList<>();
+    List<GatewayFeed> silentFeeds = new ArrayList<>();
+    for (GatewayFeed feed : feeds.values()) {
+      if (feed.registration == GatewayFeed.Registration.REGISTERED) {
+        (feed.silentTickCount < silenceTimeoutTicks ? activeFeeds : silentFeeds).add(feed);
+      }
+    }
+    // A gateway's unconfirmed setpoints precede its deregistration in the journal, so that a later
+    // leader cannot close them as undelivered.
+    silentFeeds.forEach(deliveryCollector::abandonGateway);
+    deliveryCollector
+        .createEntry(activeFeeds, journal.getNextEntryTimeMillis())
+        .ifPresent(this::appendEntry);
+    for (GatewayFeed feed : silentFeeds) {
+      feed.registration = GatewayFeed.Registration.DEREGISTERING;
+      appendEntry(new GatewayRegistration(feed.key.gatewayIndex(), feed.key.incarnation(), false));
+    }
+    availabilityCollector.createEntry(feeds.values()).ifPresent(this::appendEntry);
+  }
+
+  private boolean isRosterExpired(GatewayFeed feed) {
+    return feed.registration == GatewayFeed.Registration.DEREGISTERED
+        && feed.silentTickCount >= silenceTimeoutTicks + ROSTER_RETENTION_TICKS;
+  }
+
+  private boolean canAppend() {
+    return journal.getAdmission() == Admission.OPEN;
+  }
+
+  private void appendEntry(DispatchEntry entry) {
+    lastAppendedIndex =
+        journal.append(entry.getType(), entry.getHeaderPeriod(), entry.encode()).index();
+  }
+}

@@ -1,0 +1,126 @@
+package com.rubicell.dispatch.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class BarrierTest {
+  private final DeliveryCluster cluster = new DeliveryCluster(1, 10, 40);
+
+  @Test
+  void waitsOnlyForGatewaysWhenNoOlderSetpointIsInFlight() {
+    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
+
+    assertTrue(waitMillis <= 1, "waitMillis=" + waitMillis);
+    cluster.runForMillis(45);
+    cluster.assertRegionFollows(0, 1000);
+  }
+
+  @Test
+  void waitsForOlderSetpointsOnlyInTheSameRegion() {
+    startFanOut();
+
+    assertTrue(cluster.awaitAcknowledgement(cluster.submitInstruction(1, 500)) <= 1);
+    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000));
+    assertTrue(waitMillis > 50 && waitMillis <= 80, "waitMillis=" + waitMillis);
+  }
+
+  @Test
+  void sendsNewSetpointsBeforeTheBarrierPasses() {
+    startFanOut();
+    cluster.submitInstruction(0, 2000);
+    cluster.runForMillis(50);
+
+    cluster.assertRegionFollows(0, 2000);
+  }
+
+  @Test
+  void closedConnectionCountsUntilTheBatteryDeadline() {
+    for (int i = 0; i < 20; i++) {
+      cluster.submitInstruction(0, i);
+      cluster.runForMillis(100);
+    }
+    startFanOut();
+    cluster.batteries.forEach(TestBattery::disconnect);
+
+    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000));
+
+    assertTrue(waitMillis > 80 && waitMillis < 130, "waitMillis=" + waitMillis);
+  }
+
+  @Test
+  void pausedGatewayCostsOneWindowUntilItIsDeregistered() {
+    cluster.gateways.get(0).environment.pause();
+    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
+    assertTrue(waitMillis >= 250 && waitMillis <= 253, "waitMillis=" + waitMillis);
+
+    cluster.runForMillis(800);
+    assertTrue(cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000)) <= 1);
+
+    cluster.gateways.get(0).environment.resume();
+    cluster.runForMillis(300);
+    cluster.assertRegionFollows(0, 2000);
+  }
+
+  @Test
+  void gatewayWithoutGrantSendsNothing() {
+    startFanOut();
+    cluster.runForMillis(200);
+    cluster
+        .simulation
+        .getNetwork()
+        .isolateNodes(
+            List.of(
+                cluster.gateways.get(0).environment.getNodeId(),
+                cluster.awaitLeader().environment.getNodeId()));
+    cluster.runForMillis(DeliveryCluster.WINDOW_MILLIS);
+    TestBattery battery = cluster.batteries.get(0);
+    battery.reboot();
+    cluster.runForMillis(3000);
+
+    assertEquals(1, battery.receivedSetpointCount);
+  }
+
+  @Test
+  void newLeaderDeliversAndAcknowledgesWithoutWaitingForTheWindow() {
+    cluster.awaitLeader().environment.pause();
+
+    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
+
+    assertTrue(waitMillis <= 3, "waitMillis=" + waitMillis);
+    cluster.runForMillis(45);
+    cluster.assertRegionFollows(0, 1000);
+  }
+
+  @Test
+  void waitsForSetpointInFlightToMovedBattery() {
+    startFanOut();
+    cluster.moveFirstBattery();
+
+    assertTrue(cluster.awaitAcknowledgement(cluster.submitInstruction(1, 3000)) > 40);
+    cluster.runForMillis(500);
+    assertEquals(3010, cluster.batteries.get(0).getPowerWatts());
+  }
+
+  @Test
+  void restoredReplicaWaitsForGatewaysThatItsSnapshotOmits() {
+    var barrier =
+        new AcknowledgementBarrier(cluster.replicas.get(0).environment, DeliveryCluster.SETTINGS);
+    List<Long> waitsMicros = new ArrayList<>();
+    barrier.restoreSnapshot(new DeliverySnapshot(7, 0, 0, List.of(), List.of()));
+    barrier.awaitEntry(7, new int[] {0}, waitsMicros::add);
+
+    cluster.runForMillis(DeliveryCluster.WINDOW_MILLIS);
+    assertEquals(List.of(), waitsMicros);
+    cluster.runForMillis(3);
+    assertEquals(1, waitsMicros.size());
+  }
+
+  private void startFanOut() {
+    cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
+    cluster.runForMillis(1);
+  }
+}

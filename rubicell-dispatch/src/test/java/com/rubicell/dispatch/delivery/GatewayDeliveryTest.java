@@ -1,0 +1,189 @@
+package com.rubicell.dispatch.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class GatewayDeliveryTest {
+  private static final byte HALF_CHARGED = 16 + 8;
+
+  private final DeliveryCluster cluster = new DeliveryCluster(1, 10, 5);
+  private final TestBattery battery = cluster.batteries.get(0);
+
+  @Test
+  void burstCollapsesToItsLastSetpointOnShortLink() {
+    for (int watts = 1000; watts <= 1020; watts++) {
+      cluster.submitInstruction(0, watts);
+      cluster.runForMillis(1);
+    }
+    cluster.runForMillis(30);
+
+    cluster.assertRegionFollows(0, 1020);
+    assertTrue(battery.receivedSetpointCount <= 4, "received " + battery.receivedSetpointCount);
+  }
+
+  @Test
+  void renewsLeasesWithoutResendingSetpoints() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(40_000);
+
+    cluster.assertRegionFollows(0, 1000);
+    assertEquals(1, battery.receivedSetpointCount);
+  }
+
+  @Test
+  void leasesExpireGraduallyWithoutGrantAndResumeWithOne() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(100);
+    cluster.simulation.getNetwork().isolateNodes(DeliveryCluster.SETTINGS.getDispatchReplicas());
+
+    cluster.runForMillis(11_500);
+    assertEquals(10, countActiveBatteries());
+    cluster.runForMillis(1900);
+    assertTrue(countActiveBatteries() >= 3 && countActiveBatteries() <= 7);
+    cluster.runForMillis(1500);
+    assertEquals(0, countActiveBatteries());
+
+    cluster.simulation.getNetwork().unblockAllLinks();
+    cluster.runForMillis(1500);
+    cluster.assertRegionFollows(0, 1000);
+  }
+
+  @Test
+  void restartedGatewaySendsCurrentAndNextSetpoint() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(100);
+    TestGateway restarted = new TestGateway(cluster, 0);
+    cluster.batteries.forEach(TestBattery::reboot);
+    cluster.batteries.forEach(each -> each.connectTo(restarted));
+
+    cluster.runForMillis(500);
+    cluster.assertRegionFollows(0, 1000);
+    cluster.submitInstruction(0, 2000);
+    cluster.runForMillis(20);
+    cluster.assertRegionFollows(0, 2000);
+  }
+
+  @Test
+  void resendsExpiredSetpointWithLongerWindow() {
+    battery.delayMillis = 80;
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(600);
+
+    assertEquals(1000, battery.getPowerWatts());
+    assertEquals(1, cluster.gateways.get(0).delivery.getStatistics().expiredCount());
+  }
+
+  @Test
+  void doesNotSendEndedSetpoint() {
+    battery.disconnect();
+    cluster.awaitLeader().appendCommand(new TestReplica.Instruct(0, 1000, 1000));
+    cluster.runForMillis(1000);
+    assertEquals(0, countActiveBatteries());
+
+    battery.connectTo(cluster.gateways.get(1));
+    cluster.runForMillis(2000);
+    assertEquals(0, battery.receivedSetpointCount);
+  }
+
+  @Test
+  void journalsStateOfChargeAndDisconnection() {
+    assertEquals(HALF_CHARGED, cluster.getAvailability(0));
+    battery.stateOfChargeWattHours = 2500;
+    cluster.runForMillis(2300);
+    assertEquals(16 + 2, cluster.getAvailability(0));
+
+    battery.disconnect();
+    cluster.runForMillis(250);
+    assertEquals(RegionAvailability.OFFLINE, cluster.getAvailability(0));
+  }
+
+  @Test
+  void silentBatteryBecomesOffline() {
+    battery.isReachable = false;
+    cluster.runForMillis(6300);
+
+    assertEquals(RegionAvailability.OFFLINE, cluster.getAvailability(0));
+  }
+
+  @Test
+  void batteriesStayAvailableThroughElectionAndShortGatewayPause() {
+    cluster.gateways.get(0).environment.pause();
+    cluster.awaitLeader().environment.pause();
+
+    cluster.runForMillis(2500);
+    assertEquals(HALF_CHARGED, cluster.getAvailability(0));
+    cluster.runForMillis(1000);
+    assertEquals(RegionAvailability.OFFLINE, cluster.getAvailability(0));
+    assertEquals(HALF_CHARGED, cluster.getAvailability(1));
+  }
+
+  @Test
+  void slowLinkIsExcludedUntilItRecovers() {
+    battery.delayMillis = 300;
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(6000);
+    assertEquals(RegionAvailability.SLOW_LINK, cluster.getAvailability(0));
+    assertEquals(0, battery.getPowerWatts());
+
+    battery.delayMillis = 5;
+    cluster.runForMillis(3500);
+    assertEquals(HALF_CHARGED, cluster.getAvailability(0));
+    assertEquals(1000, battery.getPowerWatts());
+  }
+
+  @Test
+  void detectsNonDeliveryWhileSetpointsChange() {
+    battery.deliveredPercent = 20;
+    cluster.batteries.get(1).deliveredPercent = -100;
+    cluster.batteries.get(2).deliveredPercent = 90;
+    for (int i = 0; i < 30; i++) {
+      cluster.submitInstruction(0, 1000 + 500 * (i % 3));
+      cluster.runForMillis(500);
+    }
+
+    assertEquals(RegionAvailability.NOT_DELIVERING, cluster.getAvailability(0));
+    assertEquals(RegionAvailability.NOT_DELIVERING, cluster.getAvailability(1));
+    assertEquals(HALF_CHARGED, cluster.getAvailability(2));
+  }
+
+  @Test
+  void alternatingDirectionIsNoEvidenceOfNonDelivery() {
+    battery.deliveredPercent = 0;
+    for (int i = 0; i < 40; i++) {
+      cluster.submitInstruction(0, i % 2 == 0 ? 2000 : -2000);
+      cluster.runForMillis(500);
+    }
+
+    assertEquals(HALF_CHARGED, cluster.getAvailability(0));
+  }
+
+  @Test
+  void reportsMeteredPowerByRegion() {
+    cluster.submitInstruction(1, 1000);
+    cluster.runForMillis(2500);
+
+    assertEquals(
+        List.of(new RegionTelemetry(0, 0, 10), new RegionTelemetry(1, 10_045, 10)),
+        cluster.awaitLeader().coordinator.getRegionTelemetry());
+  }
+
+  @Test
+  void revocationsReachRunningAndNewGateways() {
+    cluster.awaitLeader().appendCommand(new TestReplica.Revoke("0a1b"));
+    cluster.runForMillis(20);
+    assertEquals(List.of("0a1b"), cluster.gateways.get(0).revokedSerialNumbers);
+
+    TestGateway added = new TestGateway(cluster, 2);
+    cluster.simulation.runUntil(added.delivery::isReady, Duration.ofSeconds(1));
+    assertEquals(List.of("0a1b"), added.revokedSerialNumbers);
+  }
+
+  private long countActiveBatteries() {
+    return cluster.batteries.stream().filter(each -> each.getPowerWatts() != 0).count();
+  }
+}

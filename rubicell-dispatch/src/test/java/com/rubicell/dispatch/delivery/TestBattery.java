@@ -1,0 +1,146 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.model.battery.BatteryState;
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.SetpointView;
+
+/**
+ * A battery that checks P2 whenever it starts a setpoint. Commands in flight survive a
+ * disconnection.
+ */
+final class TestBattery {
+  int delayMillis = 1;
+  int driftPpm;
+  int stateOfChargeWattHours = 8000;
+  int deliveredPercent = 100;
+  boolean isReachable = true;
+  int receivedSetpointCount;
+  private final DeliveryCluster cluster;
+  private final int batteryIndex;
+  private BatteryState state;
+  private long bootNanos;
+  private TestGateway gateway;
+  private BatterySession session;
+
+  TestBattery(DeliveryCluster cluster, int batteryIndex) {
+    this.cluster = cluster;
+    this.batteryIndex = batteryIndex;
+    reboot();
+    cluster.scheduleTask(cluster.simulation.getRandom().nextInt(1000), this::sendReadings);
+  }
+
+  void reboot() {
+    state = new BatteryState(cluster.simulation.getRandom().nextLong());
+    bootNanos = cluster.simulation.getElapsedNanos();
+  }
+
+  void connectTo(TestGateway target) {
+    disconnect();
+    target.environment.execute(
+        () ->
+            target.delivery.lookUpBattery(
+                Integer.toString(batteryIndex),
+                enrolment -> {
+                  disconnect();
+                  session = target.delivery.attach(enrolment.orElseThrow(), batteryIndex);
+                  gateway = target;
+                  sendStatus();
+                }));
+  }
+
+  void disconnect() {
+    if (session != null) {
+      TestGateway target = gateway;
+      BatterySession closedSession = session;
+      target.environment.execute(() -> target.delivery.detach(closedSession));
+      session = null;
+    }
+  }
+
+  void handleClosed(TestGateway source, BatterySession closedSession) {
+    if (closedSession.equals(session)) {
+      connectTo(source);
+    }
+  }
+
+  int getPowerWatts() {
+    return state.getPowerWatts(getUptimeMillis());
+  }
+
+  void transmitSetpoint(TestGateway source, BatterySession sourceSession, SetpointView setpoint) {
+    transmit(
+        () -> {
+          receivedSetpointCount++;
+          ConfirmationResult result = state.applySetpoint(setpoint, getUptimeMillis());
+          if (result == ConfirmationResult.APPLIED) {
+            cluster.checkStart(batteryIndex, setpoint.instructionIndex());
+          }
+          transmitTo(
+              source,
+              () ->
+                  source.delivery.recordConfirmation(
+                      sourceSession,
+                      setpoint.bootId(),
+                      setpoint.setpointIndex(),
+                      setpoint.applyByUptimeMillis(),
+                      result));
+        });
+  }
+
+  void transmitRenewal(TestGateway source, BatterySession sourceSession, LeaseRenewal renewal) {
+    transmit(
+        () -> {
+          if (!state.renewLease(renewal, getUptimeMillis())) {
+            transmitTo(
+                source,
+                () ->
+                    source.delivery.recordConfirmation(
+                        sourceSession,
+                        renewal.bootId(),
+                        renewal.setpointIndex(),
+                        renewal.holdUntilUptimeMillis(),
+                        ConfirmationResult.EXPIRED));
+          }
+        });
+  }
+
+  private void sendReadings() {
+    cluster.scheduleTask(1000, this::sendReadings);
+    if (session != null) {
+      sendStatus();
+      TestGateway target = gateway;
+      BatterySession targetSession = session;
+      long second = cluster.simulation.getTimeMillis() / 1000 - 1;
+      int joules = getPowerWatts() * deliveredPercent / 100;
+      transmitTo(target, () -> target.delivery.recordReading(targetSession, second, joules));
+    }
+  }
+
+  private void sendStatus() {
+    TestGateway target = gateway;
+    BatterySession targetSession = session;
+    long bootId = state.getBootId();
+    long uptimeMillis = getUptimeMillis();
+    transmitTo(
+        target,
+        () ->
+            target.delivery.recordStatus(
+                targetSession, bootId, uptimeMillis, stateOfChargeWattHours));
+  }
+
+  private void transmitTo(TestGateway target, Runnable handler) {
+    transmit(() -> target.environment.execute(handler));
+  }
+
+  private void transmit(Runnable handler) {
+    if (isReachable) {
+      cluster.scheduleTask(delayMillis, handler);
+    }
+  }
+
+  private long getUptimeMillis() {
+    long elapsedNanos = cluster.simulation.getElapsedNanos() - bootNanos;
+    return (elapsedNanos + elapsedNanos * driftPpm / 1_000_000) / 1_000_000;
+  }
+}

@@ -1,0 +1,63 @@
+package com.rubicell.dispatch.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.MutableSetpoint;
+import com.rubicell.model.battery.SetpointView;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.SimulatedEnvironment;
+import java.util.List;
+
+/** One run of a gateway, whose connections are calls to {@link TestBattery}. */
+final class TestGateway implements BatterySink {
+  static final int SLICE_SIZE = 4;
+
+  final SimulatedEnvironment environment;
+  final GatewayDelivery delivery;
+  List<String> revokedSerialNumbers = List.of();
+  private final DeliveryCluster cluster;
+  private int unflushedCount;
+
+  TestGateway(DeliveryCluster cluster, int gatewayIndex) {
+    this.cluster = cluster;
+    environment = cluster.simulation.startNode(NodeId.of(NodeRole.GATEWAY, gatewayIndex));
+    delivery =
+        new GatewayDelivery(
+            environment,
+            DeliveryCluster.SETTINGS,
+            new LeaderTracker(environment, DeliveryCluster.SETTINGS),
+            this);
+  }
+
+  @Override
+  public boolean sendSetpoint(BatterySession session, SetpointView setpoint) {
+    assertTrue(unflushedCount < SLICE_SIZE, "the sender continued a full slice");
+    MutableSetpoint copy = new MutableSetpoint();
+    copy.copyFrom(setpoint);
+    cluster.batteries.get(session.getHandle()).transmitSetpoint(this, session, copy);
+    return ++unflushedCount < SLICE_SIZE;
+  }
+
+  @Override
+  public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
+    cluster.batteries.get(session.getHandle()).transmitRenewal(this, session, renewal);
+  }
+
+  @Override
+  public void flush() {
+    unflushedCount = 0;
+  }
+
+  @Override
+  public void closeSession(BatterySession session, String reason) {
+    cluster.batteries.get(session.getHandle()).handleClosed(this, session);
+  }
+
+  @Override
+  public void setRevokedSerialNumbers(List<String> serialNumbers) {
+    revokedSerialNumbers = serialNumbers;
+  }
+}

@@ -1,0 +1,200 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.ReplicaOptions;
+import com.rubicell.consensus.StateMachine;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.DeliveryEntry;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.GatewayRegistration;
+import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.RecordCodec;
+import com.rubicell.testkit.SimulatedDisk;
+import com.rubicell.testkit.SimulatedEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * A dispatch replica reduced to what delivery needs. An instruction gives each battery its base
+ * power plus its offset.
+ */
+final class TestReplica implements StateMachine, DeliveryHost {
+  static final int REGION_COUNT = 2;
+  static final int CAPACITY_WATT_HOURS = 16_000;
+  private static final int COMMAND_TYPE = 63;
+
+  sealed interface Command permits Instruct, Move, Revoke {}
+
+  record Instruct(int regionIndex, int baseWatts, int durationMillis) implements Command {}
+
+  /** Moves one battery to the spare offset at the end of region 1. */
+  record Move(int batteryIndex) implements Command {}
+
+  record Revoke(String serialNumber) implements Command {}
+
+  final SimulatedEnvironment environment;
+  final JournalReplica journal;
+  final DeliveryCoordinator coordinator;
+  private final DeliveryCluster cluster;
+  private final byte[][] availability;
+  private final Map<Long, DeliveryCounts> closedCounts = new TreeMap<>();
+  private final List<String> revokedSerialNumbers = new ArrayList<>();
+  private int movedBatteryIndex = -1;
+
+  TestReplica(DeliveryCluster cluster, NodeId nodeId) {
+    this.cluster = cluster;
+    availability = new byte[REGION_COUNT][cluster.regionSize + 1];
+    environment = cluster.simulation.startNode(nodeId);
+    SimulatedDisk disk = new SimulatedDisk(cluster.simulation);
+    JournalReplica.format(disk, DeliveryCluster.SETTINGS, nodeId);
+    disk.attach(environment);
+    journal =
+        new JournalReplica(
+            environment,
+            DeliveryCluster.SETTINGS,
+            ReplicaOptions.createDefault(DeliveryCluster.SETTINGS, JournalIds.DISPATCH),
+            disk);
+    coordinator = new DeliveryCoordinator(environment, DeliveryCluster.SETTINGS, journal, this);
+    journal.start(this);
+  }
+
+  long appendCommand(Command command) {
+    return journal
+        .append(COMMAND_TYPE, EntryHeader.NO_PERIOD, RecordCodec.of(Command.class).encode(command))
+        .index();
+  }
+
+  DeliveryCounts getDelivery(long instructionIndex) {
+    return closedCounts
+        .getOrDefault(instructionIndex, DeliveryCounts.ZERO)
+        .add(coordinator.getOpenDelivery(instructionIndex));
+  }
+
+  @Override
+  public void applyEntry(Entry entry) {
+    EntryHeader header = entry.header();
+    coordinator.beginEntry(header);
+    if (header.type() == COMMAND_TYPE) {
+      applyCommand(header, RecordCodec.of(Command.class).decode(entry.payload()));
+    } else if (entry.payload().length > 0) {
+      switch (DispatchEntry.decode(entry).orElseThrow()) {
+        case GatewayRegistration registration -> coordinator.applyRegistration(registration);
+        case DeliveryEntry delivery -> coordinator.applyDelivery(delivery);
+        case AvailabilityEntry changes -> changes.regions().forEach(this::applyAvailability);
+        default -> throw new AssertionError("unexpected entry type " + header.type());
+      }
+    }
+    coordinator.endEntry();
+  }
+
+  private void applyAvailability(RegionAvailability region) {
+    for (int i = 0; i < region.offsets().length; i++) {
+      availability[region.regionIndex()][region.offsets()[i]] = region.states()[i];
+    }
+  }
+
+  private void applyCommand(EntryHeader header, Command command) {
+    long index = header.index();
+    switch (command) {
+      case Instruct(int regionIndex, int baseWatts, int durationMillis) -> {
+        int[] watts =
+            IntStream.range(baseWatts, baseWatts + getBatteryCount(regionIndex)).toArray();
+        coordinator.setCurrentSetpoints(
+            new RegionSetpoints(
+                regionIndex,
+                index,
+                index,
+                header.timeMillis(),
+                new int[] {0, durationMillis},
+                watts.length,
+                _ -> watts));
+        coordinator.awaitBarrier(
+            index,
+            new int[] {regionIndex},
+            waitMicros -> cluster.recordAcknowledgement(regionIndex, index, waitMicros));
+      }
+      case Move(int batteryIndex) -> {
+        movedBatteryIndex = batteryIndex;
+        coordinator.invalidateBatteries(new int[] {batteryIndex});
+      }
+      case Revoke(String serialNumber) -> {
+        revokedSerialNumbers.add(serialNumber);
+        coordinator.invalidateRevocations();
+      }
+    }
+  }
+
+  @Override
+  public void handleLeadershipGained(long term) {
+    coordinator.onLeadershipGained();
+  }
+
+  @Override
+  public void handleLeadershipLost() {
+    coordinator.onLeadershipLost();
+  }
+
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    throw new AssertionError("the journal reached its snapshot threshold");
+  }
+
+  @Override
+  public void restoreSnapshot(EntryHeader lastHeader, byte[] snapshot) {
+    throw new AssertionError("no snapshot was captured");
+  }
+
+  @Override
+  public Optional<BatteryEnrolment> findBattery(String batteryId) {
+    int index = Integer.parseInt(batteryId);
+    if (index >= REGION_COUNT * cluster.regionSize) {
+      return Optional.empty();
+    }
+    boolean isMoved = index == movedBatteryIndex;
+    return Optional.of(
+        new BatteryEnrolment(
+            index,
+            isMoved ? 1 : index / cluster.regionSize,
+            isMoved ? cluster.regionSize : index % cluster.regionSize,
+            0,
+            5000,
+            5000,
+            CAPACITY_WATT_HOURS,
+            0,
+            ""));
+  }
+
+  @Override
+  public int getRegionCount() {
+    return REGION_COUNT;
+  }
+
+  @Override
+  public int getBatteryCount(int regionIndex) {
+    return cluster.regionSize + (regionIndex == 1 && movedBatteryIndex >= 0 ? 1 : 0);
+  }
+
+  @Override
+  public byte[] getAvailability(int regionIndex) {
+    return availability[regionIndex];
+  }
+
+  @Override
+  public List<String> getRevokedSerialNumbers() {
+    return revokedSerialNumbers;
+  }
+
+  @Override
+  public void addClosedDelivery(long instructionIndex, DeliveryCounts counts) {
+    closedCounts.merge(instructionIndex, counts, DeliveryCounts::add);
+  }
+}

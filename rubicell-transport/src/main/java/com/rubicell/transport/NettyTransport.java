@@ -50,9 +50,14 @@ public final class NettyTransport {
    */
   static void listen(EventLoopGroup group, InetSocketAddress address, Consumer<Channel> initializer)
       throws IOException {
+    listen(new ServerBootstrap().group(group), address, initializer);
+  }
+
+  /** Listens with the groups and options of {@code bootstrap}, and returns the server channel. */
+  public static Channel listen(ServerBootstrap bootstrap, InetSocketAddress address, Consumer<Channel> initializer)
+      throws IOException {
     var binding =
-        new ServerBootstrap()
-            .group(group)
+        bootstrap
             .channel(getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(createInitializer(initializer))
@@ -62,9 +67,10 @@ public final class NettyTransport {
       throw new IOException(
           "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
+    return binding.channel();
   }
 
-  static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+  public static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {

@@ -1,0 +1,145 @@
+package com.rubicell.gateway;
+
+import com.rubicell.dispatch.delivery.BatteryEnrolment;
+import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Identity;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of one hub connection, or the single slot of a battery that connects itself.
+ *
+ * <p>All connections of such a battery share one device, because command-line MQTT clients
+ * subscribe and publish on separate connections. Commands go to the latest subscriber.
+ */
+final class Device {
+  final int index;
+  final Identity identity;
+  final boolean isHub;
+
+  private final Gateway gateway;
+  private final Int2IntMap slotsByBatteryIndex;
+  private @Nullable BatterySession[] sessions = new BatterySession[1];
+
+  /** The battery id that is being looked up for each slot. */
+  private @Nullable String[] pendingBatteryIds = new String[1];
+
+  private @Nullable DeviceConnection subscriber;
+  private int sessionCount;
+
+  Device(Gateway gateway, int index, Identity identity) {
+    this.gateway = gateway;
+    this.index = index;
+    this.identity = identity;
+    isHub = identity.role() == AccessRole.HUB;
+    slotsByBatteryIndex = isHub ? new Int2IntOpenHashMap() : Int2IntMaps.EMPTY_MAP;
+  }
+
+  @Nullable BatterySession findSession(int slot) {
+    return slot < sessions.length ? sessions[slot] : null;
+  }
+
+  /** Returns the slot that the battery has, or last had. */
+  int getSlot(int batteryIndex) {
+    return slotsByBatteryIndex.getOrDefault(batteryIndex, 0);
+  }
+
+  int getSessionCount() {
+    return sessionCount;
+  }
+
+  @Nullable DeviceConnection findSubscriber() {
+    return subscriber;
+  }
+
+  void setSubscriber(DeviceConnection connection) {
+    if (subscriber != null && !subscriber.equals(connection)) {
+      subscriber.terminate(Disconnect.SESSION_TAKEN_OVER, "another connection subscribed to the battery's commands");
+    }
+    subscriber = connection;
+  }
+
+  void removeSubscriber(DeviceConnection connection) {
+    if (connection.equals(subscriber)) {
+      subscriber = null;
+    }
+  }
+
+  /** Attaches a battery that connects itself. Call it from the callback of its lookup. */
+  void attachSelf(BatteryEnrolment enrolment) {
+    if (sessions[0] == null) {
+      startSession(0, enrolment);
+    }
+  }
+
+  /** Starts to attach a hub's battery. The hub gets an attached or a detached record. */
+  void requestAttachment(int slot, String batteryId) {
+    detachSlot(slot);
+    if (slot >= sessions.length) {
+      sessions = Arrays.copyOf(sessions, 2 * Integer.highestOneBit(slot));
+      pendingBatteryIds = Arrays.copyOf(pendingBatteryIds, sessions.length);
+    }
+    pendingBatteryIds[slot] = batteryId;
+    if (!gateway.delivery.lookUpBattery(batteryId, enrolment -> completeAttachment(slot, batteryId, enrolment))) {
+      closeSlot(slot, "the gateway is overloaded");
+    }
+  }
+
+  void detachSlot(int slot) {
+    if (slot < sessions.length) {
+      BatterySession session = sessions[slot];
+      sessions[slot] = null;
+      pendingBatteryIds[slot] = null;
+      if (session != null) {
+        sessionCount--;
+        gateway.delivery.detach(session);
+      }
+    }
+  }
+
+  void detachAll() {
+    for (int slot = 0; slot < sessions.length; slot++) {
+      detachSlot(slot);
+    }
+  }
+
+  /** Detaches a slot and tells the client why. */
+  void closeSlot(int slot, String reason) {
+    detachSlot(slot);
+    if (!isHub) {
+      gateway.devices.terminateConnections(identity, reason);
+    } else if (subscriber != null) {
+      subscriber.prepareCommand().writeDetached(slot, reason);
+      gateway.writes.scheduleFlush(subscriber);
+    }
+  }
+
+  private void completeAttachment(int slot, String batteryId, Optional<BatteryEnrolment> enrolment) {
+    if (!batteryId.equals(pendingBatteryIds[slot])) {
+      return;
+    }
+    pendingBatteryIds[slot] = null;
+    if (enrolment.isEmpty() || !enrolment.get().hubId().equals(identity.name())) {
+      closeSlot(slot, "battery_id " + batteryId + " is not enrolled to hub " + identity.name());
+      return;
+    }
+    startSession(slot, enrolment.get());
+    slotsByBatteryIndex.put(enrolment.get().batteryIndex(), slot);
+    if (subscriber != null) {
+      subscriber.prepareCommand().writeAttached(slot);
+      gateway.writes.scheduleFlush(subscriber);
+    }
+  }
+
+  private void startSession(int slot, BatteryEnrolment enrolment) {
+    BatterySession session = gateway.delivery.attach(enrolment, DeviceRegistry.createHandle(this, slot));
+    sessions[slot] = session;
+    sessionCount++;
+  }
+}

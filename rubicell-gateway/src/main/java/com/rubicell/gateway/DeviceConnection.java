@@ -1,0 +1,399 @@
+package com.rubicell.gateway;
+
+import com.rubicell.dispatch.delivery.BatteryEnrolment;
+import com.rubicell.model.battery.CommandWriter;
+import com.rubicell.model.battery.PayloadFormat;
+import com.rubicell.model.battery.ProtocolLimits;
+import com.rubicell.model.battery.Topic;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.mqtt.MqttConnection;
+import com.rubicell.transport.mqtt.MqttProtocolException;
+import com.rubicell.transport.mqtt.TopicTable;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.SubAck;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.io.IOException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The gateway's end of one MQTT connection. */
+final class DeviceConnection extends MqttConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeviceConnection.class);
+  private static final TopicTable TOPICS = new TopicTable(Topic.NAMES);
+  private static final int SUBSCRIBABLE_TOPICS = TOPICS.matchFilter("+/+/command") | TOPICS.matchFilter("+/+/reply");
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final int TIME_INTERVAL_MILLIS = 60_000;
+
+  /** A client that leaves this much output unread is disconnected. */
+  private static final WriteBufferWaterMark BATTERY_OUTPUT_LIMIT = new WriteBufferWaterMark(1 << 19, 1 << 19);
+
+  private static final WriteBufferWaterMark HUB_OUTPUT_LIMIT = new WriteBufferWaterMark(1 << 24, 1 << 24);
+
+  /** The input that each command, and each reading of a credit, entitles the client to send. */
+  private static final int SOLICITED_BYTES = 512;
+
+  final int id;
+
+  // Owned by WriteScheduler.
+  boolean isInSlice;
+  boolean isInFlushQueue;
+
+  private final Gateway gateway;
+  private final @Nullable X509Certificate certificate;
+  private final InputLimiter limiter = new InputLimiter();
+  private @Nullable ConnectRequest request;
+  private @Nullable Device device;
+  private CommandWriter commands = new CommandWriter(PayloadFormat.BINARY);
+
+  /** The first refusal in each unacknowledged message that has one, by packet id. */
+  private @Nullable Int2ObjectMap<String> refusals;
+
+  private int subscribedTopics;
+  private int maxCommandBytes;
+  private int unacknowledgedCount;
+  private boolean hasOutput;
+  private long inputMillis;
+  private long timeSentMillis;
+
+  DeviceConnection(Gateway gateway, Channel channel, int id, Optional<X509Certificate> certificate) {
+    super(channel, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
+    this.gateway = gateway;
+    this.id = id;
+    this.certificate = certificate.orElse(null);
+    inputMillis = gateway.getTickMillis();
+  }
+
+  Device getDevice() {
+    if (device == null) {
+      throw new MqttProtocolException(Disconnect.PROTOCOL_ERROR, "the first packet must be CONNECT");
+    }
+    return device;
+  }
+
+  String getClientId() {
+    return request == null || request.clientId().isEmpty() ? "rubicell-" + id : request.clientId();
+  }
+
+  /** Returns the time of the last received packet. */
+  long getInputMillis() {
+    return inputMillis;
+  }
+
+  /** Returns the writer for one more command, which leaves with the next {@link #flushOutput}. */
+  CommandWriter prepareCommand() {
+    if (commands.getLength() > maxCommandBytes) {
+      publishCommands();
+    }
+    hasOutput = true;
+    limiter.addAllowance(SOLICITED_BYTES);
+    return commands;
+  }
+
+  void flushOutput() {
+    if (!hasOutput || isClosed()) {
+      return;
+    }
+    hasOutput = false;
+    publishCommands();
+    flushPackets();
+    gateway.counters.incrementLocal(GatewayCounter.SOCKET_WRITES);
+    if (isSubscriber()) {
+      gateway.writes.cancelDeferredFlush(getDevice());
+    }
+    if (!getChannel().isWritable()) {
+      terminate(Disconnect.QUOTA_EXCEEDED, "the client does not read its messages");
+    }
+  }
+
+  void sendCredit(int readingCount) {
+    prepareCommand().writeCredit(readingCount);
+    limiter.addAllowance((long) SOLICITED_BYTES * readingCount);
+    scheduleFlush();
+  }
+
+  /** Writes a PUBACK, which may wait up to {@code delayMillis} to share a setpoint's write. */
+  void acknowledgeMessage(int packetId, long delayMillis) {
+    if (packetId == NO_PACKET_ID) {
+      return;
+    }
+    String refusal = refusals == null ? null : refusals.remove(packetId);
+    if (refusal != null) {
+      sendRejection(packetId, PubAck.IMPLEMENTATION_SPECIFIC_ERROR, refusal);
+      return;
+    }
+    unacknowledgedCount--;
+    writeAcknowledgement(packetId);
+    if (delayMillis > 0 && isSubscriber() && !getDevice().isHub) {
+      hasOutput = true;
+      gateway.writes.deferFlush(getDevice(), delayMillis);
+    } else {
+      scheduleFlush();
+    }
+  }
+
+  void refuseReading(int packetId, int slot, long second, String reason) {
+    sendReply(reply -> reply.writeReadingRefused(slot, second, reason));
+    if (packetId != NO_PACKET_ID) {
+      if (refusals == null) {
+        refusals = new Int2ObjectArrayMap<>();
+      }
+      refusals.putIfAbsent(packetId, "the reading of slot " + slot + " for second " + second + " was refused: " + reason);
+    }
+  }
+
+  /** Answers a message of which no reading was taken. The connection stays open. */
+  void rejectMessage(int packetId, PubAck reason, String message) {
+    gateway.counters.incrementLocal(GatewayCounter.MESSAGES_REJECTED);
+    sendReply(reply -> reply.writeError(ServerPackets.sanitizeMessage(message)));
+    if (packetId != NO_PACKET_ID) {
+      sendRejection(packetId, reason, message);
+    }
+  }
+
+  /** Tells the client why, and closes the connection. The device is released in a later task. */
+  void terminate(Disconnect reason, String message) {
+    if (!isClosed()) {
+      LOGGER.debug("closing {}: {}", getChannel(), message);
+      gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_TERMINATED);
+      writeControlPacket(device == null ? ServerPackets.createRefusal(reason, message) : ServerPackets.createDisconnect(reason, message));
+      closeConnection();
+    }
+  }
+
+  void checkCertificate() {
+    if (certificate != null && gateway.revocations.isRevoked(certificate)) {
+      terminate(Disconnect.NOT_AUTHORIZED, "the certificate is revoked");
+    }
+  }
+
+  void checkTimers(long nowMillis) {
+    long timeoutMillis = request == null || device == null ? CONNECT_TIMEOUT_MILLIS : request.keepAliveSeconds() * 1500L;
+    if (nowMillis - inputMillis > timeoutMillis) {
+      if (request != null && device == null) {
+        terminate(Disconnect.SERVER_BUSY, "the dispatch journal did not answer in " + timeoutMillis + " ms");
+      } else {
+        terminate(Disconnect.KEEP_ALIVE_TIMEOUT, "no packet arrived in " + timeoutMillis + " ms");
+      }
+    } else if (nowMillis - timeSentMillis >= TIME_INTERVAL_MILLIS && isSubscriber()) {
+      sendTime();
+    }
+  }
+
+  @Override
+  protected void recordPacket(int byteCount) {
+    inputMillis = gateway.getTickMillis();
+    if (device != null) {
+      limiter.admitPacket(byteCount, device, inputMillis);
+    }
+  }
+
+  @Override
+  protected void handlePublish(int topicIndex, int packetId, byte[] bytes, int offset, int length) {
+    Topic topic = Topic.ALL.get(topicIndex);
+    if (topic.isFromGateway()) {
+      handleUnknownTopic(topic.getName(), packetId);
+    } else {
+      admitMessage(packetId);
+      gateway.reports.processMessage(this, topic, packetId, bytes, offset, length);
+    }
+  }
+
+  @Override
+  protected void handleUnknownTopic(String topic, int packetId) {
+    admitMessage(packetId);
+    rejectMessage(packetId, PubAck.TOPIC_NAME_INVALID, "the topic must be v1/{binary,json}/{report,backlog}, but was " + topic);
+  }
+
+  @Override
+  protected void handleAcknowledgement(int packetId, byte reasonCode) {
+    throw new MqttProtocolException(Disconnect.PROTOCOL_ERROR, "unexpected PUBACK: the gateway publishes at QoS 0");
+  }
+
+  @Override
+  protected void handleControlPacket(MqttMessage message) {
+    if (request == null && message instanceof MqttConnectMessage connect) {
+      handleConnect(connect);
+      return;
+    }
+    Device connected = getDevice();
+    switch (message.fixedHeader().messageType()) {
+      case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message, connected);
+      case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
+      case PINGREQ -> sendPacket(MqttMessage.PINGRESP);
+      case DISCONNECT -> closeConnection();
+      default -> throw new MqttProtocolException(Disconnect.PROTOCOL_ERROR, "unexpected " + message.fixedHeader().messageType());
+    }
+  }
+
+  @Override
+  protected void handleClosed() {
+    gateway.removeConnection(this);
+    if (device != null) {
+      gateway.devices.removeConnection(this);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof MqttProtocolException violation) {
+      terminate(violation.getReason(), String.valueOf(violation.getMessage()));
+      return;
+    }
+    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
+      LOGGER.error("closing {} after an unexpected failure", getChannel(), cause);
+    }
+    closeConnection();
+  }
+
+  private void handleConnect(MqttConnectMessage message) {
+    ConnectRequest parsed = ConnectRequest.parsePacket(message, certificate);
+    request = parsed;
+    checkCertificate();
+    if (isClosed()) {
+      return;
+    }
+    if (!gateway.delivery.isReady()) {
+      terminate(Disconnect.SERVER_BUSY, "the gateway has not registered with the dispatch journal yet");
+    } else if (parsed.identity().role() == AccessRole.HUB) {
+      acceptConnection(parsed);
+    } else if (gateway.delivery.lookUpBattery(parsed.identity().name(), enrolment -> completeLookup(parsed, enrolment))) {
+      pauseInput();
+    } else {
+      terminate(Disconnect.SERVER_BUSY, "too many batteries are connecting");
+    }
+  }
+
+  private void completeLookup(ConnectRequest parsed, Optional<BatteryEnrolment> enrolment) {
+    if (enrolment.isEmpty()) {
+      terminate(Disconnect.NOT_AUTHORIZED, "battery " + parsed.identity().name() + " is not enrolled");
+    } else if (!isClosed()) {
+      acceptConnection(parsed);
+      getDevice().attachSelf(enrolment.get());
+      resumeInput();
+    }
+  }
+
+  private void acceptConnection(ConnectRequest parsed) {
+    device = gateway.devices.addConnection(gateway, parsed.identity(), this);
+    maxCommandBytes = parsed.maxPacketBytes() - ProtocolLimits.MAX_RECORD_BYTES;
+    getChannel().config().setWriteBufferWaterMark(device.isHub ? HUB_OUTPUT_LIMIT : BATTERY_OUTPUT_LIMIT);
+    gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_ACCEPTED);
+    sendPacket(
+        ServerPackets.createAcceptance(
+            parsed.keepAliveSeconds(), parsed.clientId().isEmpty() ? Optional.of(getClientId()) : Optional.empty()));
+  }
+
+  private void handleSubscribe(MqttSubscribeMessage message, Device connected) {
+    var subscriptions = message.payload().topicSubscriptions();
+    int[] reasonCodes = new int[subscriptions.size()];
+    for (int index = 0; index < reasonCodes.length; index++) {
+      int topics = TOPICS.matchFilter(subscriptions.get(index).topicFilter()) & SUBSCRIBABLE_TOPICS;
+      subscribedTopics |= topics;
+      reasonCodes[index] = Byte.toUnsignedInt((topics == 0 ? SubAck.NOT_AUTHORIZED : SubAck.GRANTED_QOS_0).byteValue());
+    }
+    sendPacket(ServerPackets.createSubscriptionResult(message.variableHeader().messageId(), reasonCodes));
+    updateSubscriber(connected);
+  }
+
+  private void handleUnsubscribe(MqttUnsubscribeMessage message, Device connected) {
+    var result = MqttMessageBuilders.unsubAck().packetId(message.variableHeader().messageId());
+    for (String filter : message.payload().topics()) {
+      subscribedTopics &= ~TOPICS.matchFilter(filter);
+      result.addReasonCode((short) 0);
+    }
+    sendPacket(result.build());
+    updateSubscriber(connected);
+  }
+
+  private void updateSubscriber(Device connected) {
+    PayloadFormat format = findSubscribedFormat(Topic.Kind.COMMAND);
+    if (format == null) {
+      commands.clear();
+      connected.removeSubscriber(this);
+    } else if (format != commands.getFormat() || !isSubscriber()) {
+      commands = new CommandWriter(format);
+      connected.setSubscriber(this);
+      sendTime();
+    }
+  }
+
+  /** A client that subscribes to both formats, as with {@code #}, gets JSON. */
+  private @Nullable PayloadFormat findSubscribedFormat(Topic.Kind kind) {
+    PayloadFormat subscribed = null;
+    for (PayloadFormat format : PayloadFormat.values()) {
+      if ((subscribedTopics & (1 << Topic.computeIndex(format, kind))) != 0) {
+        subscribed = format;
+      }
+    }
+    return subscribed;
+  }
+
+  private boolean isSubscriber() {
+    return device != null && equals(device.findSubscriber());
+  }
+
+  private void admitMessage(int packetId) {
+    Device connected = getDevice();
+    if (packetId != NO_PACKET_ID && ++unacknowledgedCount > ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
+      throw new MqttProtocolException(
+          Disconnect.RECEIVE_MAXIMUM_EXCEEDED,
+          connected.identity + " has more than " + ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT + " unacknowledged messages");
+    }
+  }
+
+  private void sendTime() {
+    timeSentMillis = gateway.getTickMillis();
+    prepareCommand().writeTime(gateway.delivery.getJournalTimeMillis());
+    scheduleFlush();
+  }
+
+  private void sendReply(Consumer<CommandWriter> recordWriter) {
+    PayloadFormat format = findSubscribedFormat(Topic.Kind.REPLY);
+    DeviceConnection subscriber = getDevice().findSubscriber();
+    if (format != null) {
+      var reply = new CommandWriter(format);
+      recordWriter.accept(reply);
+      writePublish(Topic.computeIndex(format, Topic.Kind.REPLY), NO_PACKET_ID, reply.getBytes(), reply.getLength());
+      scheduleFlush();
+    } else if (subscriber != null && !isSubscriber()) {
+      subscriber.sendReply(recordWriter);
+    }
+  }
+
+  private void sendRejection(int packetId, PubAck reason, String message) {
+    unacknowledgedCount--;
+    boolean acceptsReasonStrings = request != null && request.acceptsReasonStrings();
+    sendPacket(ServerPackets.createRejection(packetId, reason, acceptsReasonStrings ? Optional.of(message) : Optional.empty()));
+  }
+
+  private void sendPacket(MqttMessage message) {
+    writeControlPacket(message);
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    hasOutput = true;
+    gateway.writes.scheduleFlush(this);
+  }
+
+  private void publishCommands() {
+    if (commands.getLength() > 0) {
+      writePublish(Topic.computeIndex(commands.getFormat(), Topic.Kind.COMMAND), NO_PACKET_ID, commands.getBytes(), commands.getLength());
+      commands.clear();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package com.rubicell.gateway;
+
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.delivery.GatewayDelivery;
+import com.rubicell.metering.ReadingUploader;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.transport.Revocations;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.security.cert.X509Certificate;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The MQTT server of a gateway, joined to setpoint delivery and the upload of readings.
+ *
+ * <p>Everything runs on the node thread, socket I/O included: a setpoint goes from the dispatch feed
+ * to its socket without a queue, a lock or a thread switch. Capacity grows by adding processes.
+ */
+public final class Gateway {
+  private static final int TICK_MILLIS = 20;
+
+  /** Each connection's timeouts are checked once in this many ticks. */
+  private static final int TICKS_PER_SWEEP = 250;
+
+  final GatewayCounters counters = new GatewayCounters();
+  final Revocations revocations;
+  final DeviceRegistry devices;
+  final WriteScheduler writes;
+  final CreditScheduler credits;
+  final ReportProcessor reports;
+  final GatewayDelivery delivery;
+  final ReadingUploader uploader;
+
+  private final Environment environment;
+  private final long originNanos;
+  private final Int2ObjectOpenHashMap<DeviceConnection> connectionsById = new Int2ObjectOpenHashMap<>();
+  private final ArrayDeque<DeviceConnection> sweepQueue = new ArrayDeque<>();
+  private int nextConnectionId;
+  private long tickMillis;
+  private boolean hasNewRevocation;
+
+  public Gateway(Environment environment, ClusterSettings settings, Revocations revocations) {
+    this.environment = environment;
+    this.revocations = revocations;
+    originNanos = environment.getMonotonicNanos();
+    devices = new DeviceRegistry();
+    writes = new WriteScheduler(environment, devices, revocations);
+    credits = new CreditScheduler();
+    reports = new ReportProcessor(this);
+    var leaderTracker = new LeaderTracker(environment, settings);
+    delivery = new GatewayDelivery(environment, settings, leaderTracker, writes);
+    uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, reports);
+    environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
+    revocations.addListener(() -> environment.execute(() -> hasNewRevocation = true));
+  }
+
+  /**
+   * Serves a channel that is registered with the node thread.
+   *
+   * @param certificate the peer's validated certificate; empty for plaintext
+   */
+  public void acceptChannel(Channel channel, Optional<X509Certificate> certificate) {
+    while (connectionsById.containsKey(nextConnectionId)) {
+      nextConnectionId++;
+    }
+    var connection = new DeviceConnection(this, channel, nextConnectionId++, certificate);
+    connectionsById.put(connection.id, connection);
+    sweepQueue.addLast(connection);
+    channel.pipeline().addLast(connection);
+  }
+
+  /** Tells every client to move to another gateway. */
+  public void disconnectClients() {
+    sweepQueue.forEach(connection -> connection.terminate(Disconnect.SERVER_SHUTTING_DOWN, "the gateway is stopping"));
+  }
+
+  public GatewayDelivery getDelivery() {
+    return delivery;
+  }
+
+  public ReadingUploader getUploader() {
+    return uploader;
+  }
+
+  public GatewayCounters getCounters() {
+    return counters;
+  }
+
+  /** Returns the monotonic time of the last tick, which is precise enough for timeouts. */
+  long getTickMillis() {
+    return tickMillis;
+  }
+
+  @Nullable DeviceConnection findConnection(int connectionId) {
+    return connectionsById.get(connectionId);
+  }
+
+  void removeConnection(DeviceConnection connection) {
+    connectionsById.remove(connection.id);
+    credits.cancelCredit(connection);
+  }
+
+  private void handleTick() {
+    tickMillis = TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - originNanos);
+    if (hasNewRevocation) {
+      hasNewRevocation = false;
+      sweepQueue.forEach(DeviceConnection::checkCertificate);
+    }
+    for (int count = Math.ceilDiv(sweepQueue.size(), TICKS_PER_SWEEP); count > 0; count--) {
+      DeviceConnection connection = sweepQueue.removeFirst();
+      if (!connection.isClosed()) {
+        connection.checkTimers(tickMillis);
+        sweepQueue.addLast(connection);
+      }
+    }
+    credits.grantCredit(uploader.getBacklogCredit(), tickMillis);
+    writes.flushDeferred(tickMillis);
+  }
+}

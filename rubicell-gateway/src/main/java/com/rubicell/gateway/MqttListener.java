@@ -1,0 +1,85 @@
+package com.rubicell.gateway;
+
+import com.rubicell.transport.Identity;
+import com.rubicell.transport.NettyTransport;
+import com.rubicell.transport.mqtt.TlsHandoff;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** Accepts connections and completes their TLS handshakes, then gives them to the node thread. */
+public final class MqttListener implements AutoCloseable {
+  /** Handshakes that are in progress for longer than this are abandoned. */
+  private static final int HANDSHAKE_TIMEOUT_SECONDS = 20;
+
+  private final Gateway gateway;
+  private final EventLoop nodeLoop;
+  private final Optional<Supplier<SslContext>> tlsContext;
+  private final int maxConnectionCount;
+  private final EventLoopGroup handshakeGroup;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  /** {@code tlsContext} is empty for plaintext. */
+  public MqttListener(
+      Gateway gateway, EventLoop nodeLoop, Optional<Supplier<SslContext>> tlsContext, GatewayOptions options) {
+    this.gateway = gateway;
+    this.nodeLoop = nodeLoop;
+    this.tlsContext = tlsContext;
+    this.maxConnectionCount = options.maxConnections();
+    this.handshakeGroup = NettyTransport.createEventLoopGroup("handshake", options.handshakeThreads());
+  }
+
+  /** Starts to accept connections and returns the bound address. */
+  public InetSocketAddress bindAddress(InetSocketAddress address) throws IOException {
+    var bootstrap =
+        new ServerBootstrap()
+            .group(handshakeGroup, tlsContext.isPresent() ? handshakeGroup : nodeLoop)
+            .option(ChannelOption.SO_BACKLOG, maxConnectionCount);
+    return (InetSocketAddress) NettyTransport.listen(bootstrap, address, this::acceptChannel).localAddress();
+  }
+
+  /** Returns the number of open connections, including those in a handshake. Thread-safe. */
+  public int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  /** Stops accepting. Established connections stay open. */
+  @Override
+  public void close() {
+    handshakeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  private void acceptChannel(Channel channel) {
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    if (connectionCount.incrementAndGet() > maxConnectionCount) {
+      gateway.counters.incrementShared(GatewayCounter.CONNECTIONS_OVER_LIMIT);
+      var _ = channel.close();
+    } else if (tlsContext.isEmpty()) {
+      gateway.acceptChannel(channel, Optional.empty());
+    } else {
+      SslHandler tls = tlsContext.get().get().newHandler(channel.alloc());
+      tls.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      TlsHandoff.startHandshake(
+              channel,
+              tls,
+              nodeLoop,
+              _ -> gateway.acceptChannel(channel, Optional.of(Identity.getPeerCertificate(tls.engine().getSession()))))
+          .addListener(
+              handshake -> {
+                if (!handshake.isSuccess()) {
+                  gateway.counters.incrementShared(GatewayCounter.HANDSHAKES_FAILED);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package com.rubicell.gateway;
+
+import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.dispatch.delivery.BatterySink;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.SetpointView;
+import com.rubicell.protocol.Environment;
+import com.rubicell.transport.Revocations;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides when each connection's buffered output is written to its socket.
+ *
+ * <p>A socket write is the gateway's main cost, whatever its size. Setpoints are written at the end
+ * of their slice. Acknowledgements and renewals are deferred, and usually leave with a setpoint
+ * before their deadline. No task makes more than one slice of writes, so input is never held up.
+ */
+final class WriteScheduler implements BatterySink {
+  private static final int SLICE_CONNECTION_COUNT = 96;
+  private static final int RENEWAL_DELAY_MILLIS = 1000;
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private final Environment environment;
+  private final DeviceRegistry devices;
+  private final Revocations revocations;
+  private final List<DeviceConnection> slice = new ArrayList<>();
+  private final ArrayDeque<DeviceConnection> flushQueue = new ArrayDeque<>();
+
+  /** By device index. Scanning this array costs less than keeping a timer for each device. */
+  private long[] deadlinesMillis = new long[0];
+
+  private long tickMillis;
+
+  WriteScheduler(Environment environment, DeviceRegistry devices, Revocations revocations) {
+    this.environment = environment;
+    this.devices = devices;
+    this.revocations = revocations;
+  }
+
+  @Override
+  public boolean sendSetpoint(BatterySession session, SetpointView setpoint) {
+    DeviceConnection connection = devices.getDeviceByHandle(session.getHandle()).findSubscriber();
+    if (connection != null) {
+      connection.prepareCommand().writeSetpoint(DeviceRegistry.getSlot(session.getHandle()), setpoint);
+      addToSlice(connection);
+    }
+    return slice.size() < SLICE_CONNECTION_COUNT;
+  }
+
+  @Override
+  public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
+    Device device = devices.getDeviceByHandle(session.getHandle());
+    DeviceConnection connection = device.findSubscriber();
+    if (connection != null) {
+      connection.prepareCommand().writeRenewal(DeviceRegistry.getSlot(session.getHandle()), renewal);
+      if (isUrgent) {
+        addToSlice(connection);
+      } else {
+        deferFlush(device, RENEWAL_DELAY_MILLIS);
+      }
+    }
+  }
+
+  @Override
+  public void flush() {
+    for (DeviceConnection connection : slice) {
+      connection.isInSlice = false;
+      connection.flushOutput();
+    }
+    slice.clear();
+  }
+
+  @Override
+  public void closeSession(BatterySession session, String reason) {
+    devices.getDeviceByHandle(session.getHandle()).closeSlot(DeviceRegistry.getSlot(session.getHandle()), reason);
+  }
+
+  @Override
+  public void setRevokedSerialNumbers(List<String> serialNumbers) {
+    serialNumbers.forEach(revocations::revoke);
+  }
+
+  /** Writes the connection's output once the current input has been handled. */
+  void scheduleFlush(DeviceConnection connection) {
+    if (!connection.isInFlushQueue) {
+      connection.isInFlushQueue = true;
+      if (flushQueue.isEmpty()) {
+        environment.schedule(0, this::flushQueued);
+      }
+      flushQueue.addLast(connection);
+    }
+  }
+
+  /** Writes the output of the device's subscriber after at most {@code delayMillis}. */
+  void deferFlush(Device device, long delayMillis) {
+    int length = deadlinesMillis.length;
+    if (device.index >= length) {
+      deadlinesMillis = Arrays.copyOf(deadlinesMillis, device.index + 1024);
+      Arrays.fill(deadlinesMillis, length, deadlinesMillis.length, NO_DEADLINE);
+    }
+    deadlinesMillis[device.index] = Math.min(deadlinesMillis[device.index], tickMillis + delayMillis);
+  }
+
+  void cancelDeferredFlush(Device device) {
+    if (device.index < deadlinesMillis.length) {
+      deadlinesMillis[device.index] = NO_DEADLINE;
+    }
+  }
+
+  void flushDeferred(long nowMillis) {
+    tickMillis = nowMillis;
+    for (int index = 0; index < deadlinesMillis.length; index++) {
+      if (deadlinesMillis[index] <= nowMillis) {
+        deadlinesMillis[index] = NO_DEADLINE;
+        Device device = devices.findDevice(index);
+        DeviceConnection connection = device == null ? null : device.findSubscriber();
+        if (connection != null) {
+          scheduleFlush(connection);
+        }
+      }
+    }
+  }
+
+  private void flushQueued() {
+    // A quarter of a slice, so that a fan-out in progress keeps most of the thread.
+    for (int count = 0; count < SLICE_CONNECTION_COUNT / 4 && !flushQueue.isEmpty(); count++) {
+      DeviceConnection connection = flushQueue.removeFirst();
+      connection.isInFlushQueue = false;
+      connection.flushOutput();
+    }
+    if (!flushQueue.isEmpty()) {
+      environment.schedule(0, this::flushQueued);
+    }
+  }
+}

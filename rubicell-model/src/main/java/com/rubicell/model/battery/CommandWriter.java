@@ -1,0 +1,67 @@
+package com.rubicell.model.battery;
+
+/** Encodes the records that a gateway sends. {@link CommandHandler} describes them. */
+public final class CommandWriter extends PayloadWriter {
+  public CommandWriter(PayloadFormat format) {
+    super(format);
+  }
+
+  public void writeSetpoint(int slot, SetpointView setpoint) {
+    fields.beginRecordForSlot(RecordType.SETPOINT, slot);
+    writeLease(setpoint.bootId(), setpoint.epoch(), setpoint.setpointIndex(), setpoint.holdUntilUptimeMillis());
+    fields.writeInteger("instruction_index", Long.BYTES, setpoint.instructionIndex());
+    fields.writeInteger("apply_by_ms", Long.BYTES, setpoint.applyByUptimeMillis());
+    fields.writeInteger("start_ms", Long.BYTES, setpoint.startUptimeMillis());
+    fields.writeProfile(setpoint);
+    fields.endRecord();
+  }
+
+  public void writeRenewal(int slot, LeaseRenewal renewal) {
+    fields.beginRecordForSlot(RecordType.RENEWAL, slot);
+    writeLease(renewal.bootId(), renewal.epoch(), renewal.setpointIndex(), renewal.holdUntilUptimeMillis());
+    fields.endRecord();
+  }
+
+  public void writeTime(long unixMillis) {
+    fields.beginRecord(RecordType.TIME);
+    fields.writeInteger("unix_ms", Long.BYTES, unixMillis);
+    fields.endRecord();
+  }
+
+  public void writeCredit(int readingCount) {
+    fields.beginRecord(RecordType.CREDIT);
+    fields.writeInteger("reading_count", Integer.BYTES, readingCount);
+    fields.endRecord();
+  }
+
+  public void writeAttached(int slot) {
+    fields.beginRecordForSlot(RecordType.ATTACHED, slot);
+    fields.endRecord();
+  }
+
+  public void writeDetached(int slot, String reason) {
+    fields.beginRecordForSlot(RecordType.DETACHED, slot);
+    fields.writeText("reason", reason);
+    fields.endRecord();
+  }
+
+  public void writeReadingRefused(int slot, long second, String reason) {
+    fields.beginRecordForSlot(RecordType.READING_REFUSED, slot);
+    fields.writeInteger("second", Integer.BYTES, second);
+    fields.writeText("reason", reason);
+    fields.endRecord();
+  }
+
+  public void writeError(String message) {
+    fields.beginRecord(RecordType.ERROR);
+    fields.writeText("message", message);
+    fields.endRecord();
+  }
+
+  private void writeLease(long bootId, int epoch, long setpointIndex, long holdUntilUptimeMillis) {
+    fields.writeInteger("boot_id", Long.BYTES, bootId);
+    fields.writeInteger("epoch", Integer.BYTES, epoch);
+    fields.writeInteger("setpoint_index", Long.BYTES, setpointIndex);
+    fields.writeInteger("hold_until_ms", Long.BYTES, holdUntilUptimeMillis);
+  }
+}

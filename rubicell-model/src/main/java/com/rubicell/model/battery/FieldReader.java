@@ -1,0 +1,81 @@
+package com.rubicell.model.battery;
+
+import com.rubicell.protocol.FormatException;
+import java.util.List;
+import java.util.Locale;
+
+/** Reads the records of one payload. Every method throws {@link FormatException} on bad input. */
+abstract sealed class FieldReader permits BinaryFieldReader, JsonFieldReader {
+  /** Bounds times and indexes, so that sums cannot overflow and JSON numbers stay exact. */
+  static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+
+  static final List<RecordType> RECORD_TYPES = List.of(RecordType.values());
+
+  /** The one-based number of the current record. */
+  int recordNumber;
+
+  static String getLabel(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  abstract boolean hasRecord();
+
+  abstract RecordType beginRecord();
+
+  /** Checks that the record has no other fields than those read. */
+  abstract void endRecord();
+
+  /**
+   * Reads an integer whose binary form has {@code byteCount} bytes, and is signed if {@code
+   * minimum} is negative.
+   */
+  abstract long readInteger(String name, int byteCount, long minimum, long maximum);
+
+  abstract <E extends Enum<E>> E readEnum(String name, List<E> values);
+
+  abstract String readText(String name);
+
+  abstract void readProfile(MutableSetpoint setpoint);
+
+  int readSlot() {
+    return (int) readInteger("slot", Short.BYTES, 0, ProtocolLimits.MAX_SLOT_COUNT - 1);
+  }
+
+  final long readBootId() {
+    return readInteger("boot_id", Long.BYTES, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  final long readSignedLong(String name) {
+    return readInteger(name, Long.BYTES, -MAX_SAFE_INTEGER, MAX_SAFE_INTEGER);
+  }
+
+  final long readNonNegativeLong(String name) {
+    return readInteger(name, Long.BYTES, 0, MAX_SAFE_INTEGER);
+  }
+
+  final int readSignedInt(String name) {
+    return (int) readInteger(name, Integer.BYTES, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  final int readNonNegativeInt(String name) {
+    return (int) readInteger(name, Integer.BYTES, 0, Integer.MAX_VALUE);
+  }
+
+  final void readPoint(MutableSetpoint setpoint, int point) {
+    long offsetMillis =
+        point == 0
+            ? readInteger("offset_ms", Integer.BYTES, 0, 0)
+            : readInteger(
+                "offset_ms", Integer.BYTES, setpoint.pointOffsetMillis(point - 1), Integer.MAX_VALUE);
+    setpoint.setPoint(point, (int) offsetMillis, readSignedInt("power_w"));
+  }
+
+  final FormatException createRangeError(String name, long minimum, long maximum, String actual) {
+    return createError(
+        name + " must be an integer from " + minimum + " to " + maximum + ", but was " + actual);
+  }
+
+  final FormatException createError(String message) {
+    return new FormatException("record " + recordNumber + ": " + message);
+  }
+}

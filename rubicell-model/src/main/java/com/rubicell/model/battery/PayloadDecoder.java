@@ -1,0 +1,143 @@
+package com.rubicell.model.battery;
+
+import com.rubicell.protocol.FormatException;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Decodes payloads. A handler sees only complete, valid records. The first invalid record throws
+ * {@link FormatException}, after the records before it have been handled.
+ */
+public final class PayloadDecoder {
+  private static final List<ConfirmationResult> RESULTS = List.of(ConfirmationResult.values());
+  private static final Pattern BATTERY_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+  private static final long MAX_SECOND = 0xFFFF_FFFFL;
+
+  private PayloadDecoder() {}
+
+  public static void decodeReports(
+      PayloadFormat format, byte[] bytes, int offset, int length, ReportHandler handler) {
+    FieldReader fields = format.createReader(bytes, offset, length);
+    while (fields.hasRecord()) {
+      RecordType type = fields.beginRecord();
+      switch (type) {
+        case STATUS -> decodeStatus(fields, handler);
+        case READING -> decodeReading(fields, handler);
+        case CONFIRMATION -> decodeConfirmation(fields, handler);
+        case CREDIT_REQUEST -> handler.handleCreditRequest(decodeReadingCount(fields));
+        case ATTACH -> decodeAttach(fields, handler);
+        case DETACH -> handler.handleDetach(decodeSlot(fields));
+        default -> throw fields.createError("only a gateway sends type " + FieldReader.getLabel(type));
+      }
+    }
+  }
+
+  /** Decodes commands and replies. Each setpoint is decoded into {@code setpoint}. */
+  public static void decodeCommands(
+      PayloadFormat format, byte[] bytes, int offset, int length, MutableSetpoint setpoint, CommandHandler handler) {
+    FieldReader fields = format.createReader(bytes, offset, length);
+    while (fields.hasRecord()) {
+      RecordType type = fields.beginRecord();
+      switch (type) {
+        case SETPOINT -> decodeSetpoint(fields, setpoint, handler);
+        case RENEWAL -> {
+          int slot = fields.readSlot();
+          LeaseRenewal renewal = readLease(fields);
+          fields.endRecord();
+          handler.handleRenewal(slot, renewal);
+        }
+        case TIME -> {
+          long unixMillis = fields.readNonNegativeLong("unix_ms");
+          fields.endRecord();
+          handler.handleTime(unixMillis);
+        }
+        case CREDIT -> handler.handleCredit(decodeReadingCount(fields));
+        case ATTACHED -> handler.handleAttached(decodeSlot(fields));
+        case DETACHED -> handler.handleDetached(fields.readSlot(), readLastText(fields, "reason"));
+        case READING_REFUSED ->
+            handler.handleReadingRefused(fields.readSlot(), readSecond(fields), readLastText(fields, "reason"));
+        case ERROR -> handler.handleError(readLastText(fields, "message"));
+        default -> throw fields.createError("a gateway never sends type " + FieldReader.getLabel(type));
+      }
+    }
+  }
+
+  private static void decodeStatus(FieldReader fields, ReportHandler handler) {
+    int slot = fields.readSlot();
+    long bootId = fields.readBootId();
+    long uptimeMillis = fields.readNonNegativeLong("uptime_ms");
+    int stateOfChargeWattHours = fields.readNonNegativeInt("soc_wh");
+    fields.endRecord();
+    handler.handleStatus(slot, bootId, uptimeMillis, stateOfChargeWattHours);
+  }
+
+  private static void decodeReading(FieldReader fields, ReportHandler handler) {
+    int slot = fields.readSlot();
+    long second = readSecond(fields);
+    int energyJoules = fields.readSignedInt("energy_j");
+    long instructionIndex = fields.readNonNegativeLong("instruction_index");
+    fields.endRecord();
+    handler.handleReading(slot, second, energyJoules, instructionIndex);
+  }
+
+  private static void decodeConfirmation(FieldReader fields, ReportHandler handler) {
+    int slot = fields.readSlot();
+    long bootId = fields.readBootId();
+    long setpointIndex = fields.readNonNegativeLong("setpoint_index");
+    long deadlineUptimeMillis = fields.readSignedLong("deadline_ms");
+    ConfirmationResult result = fields.readEnum("result", RESULTS);
+    fields.endRecord();
+    handler.handleConfirmation(slot, bootId, setpointIndex, deadlineUptimeMillis, result);
+  }
+
+  private static void decodeAttach(FieldReader fields, ReportHandler handler) {
+    int slot = fields.readSlot();
+    String batteryId = readLastText(fields, "battery_id");
+    if (!BATTERY_ID.matcher(batteryId).matches()) {
+      throw fields.createError("battery_id must match " + BATTERY_ID + ", but was " + batteryId);
+    }
+    handler.handleAttach(slot, batteryId);
+  }
+
+  private static void decodeSetpoint(FieldReader fields, MutableSetpoint setpoint, CommandHandler handler) {
+    int slot = fields.readSlot();
+    LeaseRenewal lease = readLease(fields);
+    setpoint.setSource(lease.epoch(), lease.setpointIndex(), fields.readNonNegativeLong("instruction_index"));
+    long applyByUptimeMillis = fields.readSignedLong("apply_by_ms");
+    long startUptimeMillis = fields.readSignedLong("start_ms");
+    setpoint.setTimes(lease.bootId(), startUptimeMillis, applyByUptimeMillis, lease.holdUntilUptimeMillis());
+    fields.readProfile(setpoint);
+    fields.endRecord();
+    handler.handleSetpoint(slot, setpoint);
+  }
+
+  private static LeaseRenewal readLease(FieldReader fields) {
+    return new LeaseRenewal(
+        fields.readBootId(),
+        fields.readNonNegativeInt("epoch"),
+        fields.readNonNegativeLong("setpoint_index"),
+        fields.readSignedLong("hold_until_ms"));
+  }
+
+  private static int decodeSlot(FieldReader fields) {
+    int slot = fields.readSlot();
+    fields.endRecord();
+    return slot;
+  }
+
+  private static int decodeReadingCount(FieldReader fields) {
+    int readingCount = fields.readNonNegativeInt("reading_count");
+    fields.endRecord();
+    return readingCount;
+  }
+
+  private static long readSecond(FieldReader fields) {
+    return fields.readInteger("second", Integer.BYTES, 0, MAX_SECOND);
+  }
+
+  private static String readLastText(FieldReader fields, String name) {
+    String text = fields.readText(name);
+    fields.endRecord();
+    return text;
+  }
+}

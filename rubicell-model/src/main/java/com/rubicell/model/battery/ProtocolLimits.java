@@ -1,0 +1,21 @@
+package com.rubicell.model.battery;
+
+/** Limits of the battery protocol that both ends rely on. */
+public final class ProtocolLimits {
+  /** The batteries that one hub connection may serve. */
+  public static final int MAX_SLOT_COUNT = 1 << 14;
+
+  /** The largest MQTT packet, fixed header included. */
+  public static final int MAX_PACKET_BYTES = 256 * 1024;
+
+  /** No record, with the header of its packet, is larger than this in either format. */
+  public static final int MAX_RECORD_BYTES = 1024;
+
+  /** The QoS 1 messages that a connection may have unacknowledged: MQTT's Receive Maximum. */
+  public static final int MAX_UNACKNOWLEDGED_COUNT = 256;
+
+  /** The most readings that one credit allows. They fit one packet in either format. */
+  public static final int MAX_CREDIT = 2000;
+
+  private ProtocolLimits() {}
+}

@@ -1,0 +1,51 @@
+package com.rubicell.model.battery;
+
+/** Encodes the records that a battery or hub sends. {@link ReportHandler} describes them. */
+public final class ReportWriter extends PayloadWriter {
+  public ReportWriter(PayloadFormat format) {
+    super(format);
+  }
+
+  public void writeStatus(int slot, long bootId, long uptimeMillis, int stateOfChargeWattHours) {
+    fields.beginRecordForSlot(RecordType.STATUS, slot);
+    fields.writeInteger("boot_id", Long.BYTES, bootId);
+    fields.writeInteger("uptime_ms", Long.BYTES, uptimeMillis);
+    fields.writeInteger("soc_wh", Integer.BYTES, stateOfChargeWattHours);
+    fields.endRecord();
+  }
+
+  public void writeReading(int slot, long second, int energyJoules, long instructionIndex) {
+    fields.beginRecordForSlot(RecordType.READING, slot);
+    fields.writeInteger("second", Integer.BYTES, second);
+    fields.writeInteger("energy_j", Integer.BYTES, energyJoules);
+    fields.writeInteger("instruction_index", Long.BYTES, instructionIndex);
+    fields.endRecord();
+  }
+
+  public void writeConfirmation(
+      int slot, long bootId, long setpointIndex, long deadlineUptimeMillis, ConfirmationResult result) {
+    fields.beginRecordForSlot(RecordType.CONFIRMATION, slot);
+    fields.writeInteger("boot_id", Long.BYTES, bootId);
+    fields.writeInteger("setpoint_index", Long.BYTES, setpointIndex);
+    fields.writeInteger("deadline_ms", Long.BYTES, deadlineUptimeMillis);
+    fields.writeEnum("result", result);
+    fields.endRecord();
+  }
+
+  public void writeCreditRequest(int readingCount) {
+    fields.beginRecord(RecordType.CREDIT_REQUEST);
+    fields.writeInteger("reading_count", Integer.BYTES, readingCount);
+    fields.endRecord();
+  }
+
+  public void writeAttach(int slot, String batteryId) {
+    fields.beginRecordForSlot(RecordType.ATTACH, slot);
+    fields.writeText("battery_id", batteryId);
+    fields.endRecord();
+  }
+
+  public void writeDetach(int slot) {
+    fields.beginRecordForSlot(RecordType.DETACH, slot);
+    fields.endRecord();
+  }
+}

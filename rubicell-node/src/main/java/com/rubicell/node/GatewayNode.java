@@ -1,0 +1,109 @@
+package com.rubicell.node;
+
+import com.rubicell.dispatch.delivery.DeliveryStatistics;
+import com.rubicell.gateway.Gateway;
+import com.rubicell.gateway.GatewayCounter;
+import com.rubicell.gateway.GatewayOptions;
+import com.rubicell.gateway.MqttListener;
+import com.rubicell.metering.UploadStatistics;
+import com.rubicell.transport.NodeContext;
+import com.rubicell.transport.NodeStatus;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Assembles a gateway process. */
+final class GatewayNode {
+  private final Gateway gateway;
+  private final MeterRegistry registry;
+
+  /** Every value is both a status detail and a metric. */
+  private final Map<String, LongSupplier> values = new LinkedHashMap<>();
+
+  // Copied from the node thread once a second, because metrics are read on another thread.
+  private volatile DeliveryStatistics deliveryStatistics;
+  private volatile UploadStatistics uploadStatistics;
+  private volatile boolean hasGrant;
+
+  private GatewayNode(Gateway gateway, MeterRegistry registry) {
+    this.gateway = gateway;
+    this.registry = registry;
+    copyStatistics();
+  }
+
+  static void start(NodeContext context) throws IOException {
+    var gateway = new Gateway(context.getEnvironment(), context.getSettings(), context.getRevocations());
+    var listener =
+        new MqttListener(
+            gateway,
+            context.getEventLoop(),
+            context.getTlsProvider().map(tls -> tls::getServerContext),
+            context.getSection("gateway", GatewayOptions.class));
+    listener.bindAddress(context.getServiceAddress());
+
+    var node = new GatewayNode(gateway, context.getMeterRegistry());
+    node.registerValues(listener);
+    context.getEnvironment().scheduleRepeating(TimeUnit.SECONDS.toNanos(1), node::copyStatistics);
+    context.setStatusSource(node::getStatus);
+    context.addShutdownTask(
+        () -> {
+          listener.close();
+          context.getEventLoop().submit(gateway::disconnectClients).awaitUninterruptibly(2, TimeUnit.SECONDS);
+        });
+  }
+
+  private void copyStatistics() {
+    deliveryStatistics = gateway.getDelivery().getStatistics();
+    uploadStatistics = gateway.getUploader().getStatistics();
+    hasGrant = gateway.getDelivery().hasGrant();
+  }
+
+  private void registerValues(MqttListener listener) {
+    registerGauge("connections", listener::getConnectionCount);
+    registerGauge("has_grant", () -> hasGrant ? 1 : 0);
+    registerGauge("readings_pending", () -> uploadStatistics.pendingCount());
+    registerCounter("readings_committed", () -> uploadStatistics.committedCount());
+    registerCounter("readings_duplicate", () -> uploadStatistics.duplicateCount());
+    registerCounter("readings_refused", () -> uploadStatistics.refusedCount());
+    registerCounter("setpoints_sent", () -> deliveryStatistics.sentCount());
+    registerCounter("setpoints_applied", () -> deliveryStatistics.appliedCount());
+    registerCounter("setpoints_expired", () -> deliveryStatistics.expiredCount());
+    for (GatewayCounter counter : GatewayCounter.values()) {
+      registerCounter(counter.getLabel(), () -> gateway.getCounters().getCount(counter));
+    }
+  }
+
+  private void registerGauge(String key, LongSupplier value) {
+    values.put(key, value);
+    Gauge.builder(formatMetricName(key), value::getAsLong).register(registry);
+  }
+
+  private void registerCounter(String key, LongSupplier value) {
+    values.put(key, value);
+    FunctionCounter.builder(formatMetricName(key), value, LongSupplier::getAsLong).register(registry);
+  }
+
+  private NodeStatus getStatus() {
+    copyStatistics();
+    Map<String, Object> details = new LinkedHashMap<>();
+    details.put("applied_index", gateway.getDelivery().getAppliedIndex());
+    values.forEach((key, value) -> details.put(key, value.getAsLong()));
+    details.put("most_duplicates", describeCounts(uploadStatistics.mostDuplicates()));
+    details.put("most_skewed", describeCounts(uploadStatistics.mostSkewed()));
+    return new NodeStatus(hasGrant, details);
+  }
+
+  private static List<?> describeCounts(List<UploadStatistics.BatteryCount> counts) {
+    return counts.stream().map(count -> Map.of("battery_index", count.batteryIndex(), "reading_count", count.readingCount())).toList();
+  }
+
+  private static String formatMetricName(String key) {
+    return "rubicell.gateway." + key.replace('_', '.');
+  }
+}

@@ -17,33 +17,49 @@ import org.jspecify.annotations.Nullable;
  * @param acceptsReasonStrings whether a PUBACK may carry a reason string
  */
 record ConnectRequest(
-    Identity identity, String clientId, int keepAliveSeconds, int maxPacketBytes, boolean acceptsReasonStrings) {
+    Identity identity,
+    String clientId,
+    int keepAliveSeconds,
+    int maxPacketBytes,
+    boolean acceptsReasonStrings) {
   private static final int MAX_KEEP_ALIVE_SECONDS = 60;
 
   /** Without a certificate, on a plaintext loopback cluster, the user name gives the identity. */
-  static ConnectRequest parsePacket(MqttConnectMessage message, @Nullable X509Certificate certificate) {
+  static ConnectRequest parsePacket(
+      MqttConnectMessage message, @Nullable X509Certificate certificate) {
     Identity identity;
     try {
-      identity = certificate != null ? Identity.fromCertificate(certificate) : parseUserName(message.payload().userName());
+      identity =
+          certificate != null
+              ? Identity.fromCertificate(certificate)
+              : parseUserName(message.payload().userName());
     } catch (IllegalArgumentException e) {
       throw new MqttProtocolException(Disconnect.NOT_AUTHORIZED, String.valueOf(e.getMessage()));
     }
     if (identity.role() != AccessRole.BATTERY && identity.role() != AccessRole.HUB) {
-      throw new MqttProtocolException(Disconnect.NOT_AUTHORIZED, "the identity must be a battery or a hub, but was " + identity);
+      throw new MqttProtocolException(
+          Disconnect.NOT_AUTHORIZED,
+          "the identity must be a battery or a hub, but was " + identity);
     }
     MqttProperties properties = message.variableHeader().properties();
     long maxPacketBytes =
-        Integer.toUnsignedLong(getInteger(properties, MqttProperties.MAXIMUM_PACKET_SIZE, Integer.MAX_VALUE));
+        Integer.toUnsignedLong(
+            getInteger(properties, MqttProperties.MAXIMUM_PACKET_SIZE, Integer.MAX_VALUE));
     if (maxPacketBytes < ProtocolLimits.MAX_RECORD_BYTES) {
       throw new MqttProtocolException(
           Disconnect.PROTOCOL_ERROR,
-          "Maximum Packet Size must be at least " + ProtocolLimits.MAX_RECORD_BYTES + ", but was " + maxPacketBytes);
+          "Maximum Packet Size must be at least "
+              + ProtocolLimits.MAX_RECORD_BYTES
+              + ", but was "
+              + maxPacketBytes);
     }
     int keepAliveSeconds = message.variableHeader().keepAliveTimeSeconds();
     return new ConnectRequest(
         identity,
         message.payload().clientIdentifier(),
-        keepAliveSeconds == 0 ? MAX_KEEP_ALIVE_SECONDS : Math.min(keepAliveSeconds, MAX_KEEP_ALIVE_SECONDS),
+        keepAliveSeconds == 0
+            ? MAX_KEEP_ALIVE_SECONDS
+            : Math.min(keepAliveSeconds, MAX_KEEP_ALIVE_SECONDS),
         (int) Math.min(maxPacketBytes, ProtocolLimits.MAX_PACKET_BYTES),
         getInteger(properties, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) != 0);
   }
@@ -51,12 +67,15 @@ record ConnectRequest(
   private static Identity parseUserName(@Nullable String userName) {
     String[] parts = String.valueOf(userName).split(":", 2);
     if (parts.length != 2) {
-      throw new IllegalArgumentException("without TLS the user name must be battery:ID or hub:ID, but was " + userName);
+      throw new IllegalArgumentException(
+          "without TLS the user name must be battery:ID or hub:ID, but was " + userName);
     }
     return new Identity(AccessRole.parse(parts[0]), parts[1]);
   }
 
   private static int getInteger(MqttProperties properties, int propertyId, int defaultValue) {
-    return properties.getProperty(propertyId) instanceof MqttProperties.IntegerProperty property ? property.value() : defaultValue;
+    return properties.getProperty(propertyId) instanceof MqttProperties.IntegerProperty property
+        ? property.value()
+        : defaultValue;
   }
 }

@@ -52,7 +52,8 @@ final class CreditScheduler {
     int limit = Math.min(capacity, outstandingCount + MAX_READINGS_PER_TICK);
     while (!requests.isEmpty() && outstandingCount + requests.firstEntry().getValue() <= limit) {
       Map.Entry<DeviceConnection, Integer> request = requests.pollFirstEntry();
-      credits.put(request.getKey(), new Credit(request.getValue(), nowMillis + CREDIT_TIMEOUT_MILLIS));
+      credits.put(
+          request.getKey(), new Credit(request.getValue(), nowMillis + CREDIT_TIMEOUT_MILLIS));
       outstandingCount += request.getValue();
       request.getKey().sendCredit(request.getValue());
     }

@@ -60,7 +60,8 @@ final class Device {
 
   void setSubscriber(DeviceConnection connection) {
     if (subscriber != null && !subscriber.equals(connection)) {
-      subscriber.terminate(Disconnect.SESSION_TAKEN_OVER, "another connection subscribed to the battery's commands");
+      subscriber.terminate(
+          Disconnect.SESSION_TAKEN_OVER, "another connection subscribed to the battery's commands");
     }
     subscriber = connection;
   }
@@ -86,7 +87,8 @@ final class Device {
       pendingBatteryIds = Arrays.copyOf(pendingBatteryIds, sessions.length);
     }
     pendingBatteryIds[slot] = batteryId;
-    if (!gateway.delivery.lookUpBattery(batteryId, enrolment -> completeAttachment(slot, batteryId, enrolment))) {
+    if (!gateway.delivery.lookUpBattery(
+        batteryId, enrolment -> completeAttachment(slot, batteryId, enrolment))) {
       closeSlot(slot, "the gateway is overloaded");
     }
   }
@@ -120,7 +122,8 @@ final class Device {
     }
   }
 
-  private void completeAttachment(int slot, String batteryId, Optional<BatteryEnrolment> enrolment) {
+  private void completeAttachment(
+      int slot, String batteryId, Optional<BatteryEnrolment> enrolment) {
     if (!batteryId.equals(pendingBatteryIds[slot])) {
       return;
     }
@@ -138,7 +141,8 @@ final class Device {
   }
 
   private void startSession(int slot, BatteryEnrolment enrolment) {
-    BatterySession session = gateway.delivery.attach(enrolment, DeviceRegistry.createHandle(this, slot));
+    BatterySession session =
+        gateway.delivery.attach(enrolment, DeviceRegistry.createHandle(this, slot));
     sessions[slot] = session;
     sessionCount++;
   }

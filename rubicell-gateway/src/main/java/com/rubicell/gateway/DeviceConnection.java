@@ -34,14 +34,17 @@ import org.slf4j.LoggerFactory;
 final class DeviceConnection extends MqttConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeviceConnection.class);
   private static final TopicTable TOPICS = new TopicTable(Topic.NAMES);
-  private static final int SUBSCRIBABLE_TOPICS = TOPICS.matchFilter("+/+/command") | TOPICS.matchFilter("+/+/reply");
+  private static final int SUBSCRIBABLE_TOPICS =
+      TOPICS.matchFilter("+/+/command") | TOPICS.matchFilter("+/+/reply");
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int TIME_INTERVAL_MILLIS = 60_000;
 
   /** A client that leaves this much output unread is disconnected. */
-  private static final WriteBufferWaterMark BATTERY_OUTPUT_LIMIT = new WriteBufferWaterMark(1 << 19, 1 << 19);
+  private static final WriteBufferWaterMark BATTERY_OUTPUT_LIMIT =
+      new WriteBufferWaterMark(1 << 19, 1 << 19);
 
-  private static final WriteBufferWaterMark HUB_OUTPUT_LIMIT = new WriteBufferWaterMark(1 << 24, 1 << 24);
+  private static final WriteBufferWaterMark HUB_OUTPUT_LIMIT =
+      new WriteBufferWaterMark(1 << 24, 1 << 24);
 
   /** The input that each command, and each reading of a credit, entitles the client to send. */
   private static final int SOLICITED_BYTES = 512;
@@ -69,7 +72,8 @@ final class DeviceConnection extends MqttConnection {
   private long inputMillis;
   private long timeSentMillis;
 
-  DeviceConnection(Gateway gateway, Channel channel, int id, Optional<X509Certificate> certificate) {
+  DeviceConnection(
+      Gateway gateway, Channel channel, int id, Optional<X509Certificate> certificate) {
     super(channel, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
     this.gateway = gateway;
     this.id = id;
@@ -79,7 +83,8 @@ final class DeviceConnection extends MqttConnection {
 
   Device getDevice() {
     if (device == null) {
-      throw new MqttProtocolException(Disconnect.PROTOCOL_ERROR, "the first packet must be CONNECT");
+      throw new MqttProtocolException(
+          Disconnect.PROTOCOL_ERROR, "the first packet must be CONNECT");
     }
     return device;
   }
@@ -151,7 +156,9 @@ final class DeviceConnection extends MqttConnection {
       if (refusals == null) {
         refusals = new Int2ObjectArrayMap<>();
       }
-      refusals.putIfAbsent(packetId, "the reading of slot " + slot + " for second " + second + " was refused: " + reason);
+      refusals.putIfAbsent(
+          packetId,
+          "the reading of slot " + slot + " for second " + second + " was refused: " + reason);
     }
   }
 
@@ -169,7 +176,10 @@ final class DeviceConnection extends MqttConnection {
     if (!isClosed()) {
       LOGGER.debug("closing {}: {}", getChannel(), message);
       gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_TERMINATED);
-      writeControlPacket(device == null ? ServerPackets.createRefusal(reason, message) : ServerPackets.createDisconnect(reason, message));
+      writeControlPacket(
+          device == null
+              ? ServerPackets.createRefusal(reason, message)
+              : ServerPackets.createDisconnect(reason, message));
       closeConnection();
     }
   }
@@ -181,10 +191,15 @@ final class DeviceConnection extends MqttConnection {
   }
 
   void checkTimers(long nowMillis) {
-    long timeoutMillis = request == null || device == null ? CONNECT_TIMEOUT_MILLIS : request.keepAliveSeconds() * 1500L;
+    long timeoutMillis =
+        request == null || device == null
+            ? CONNECT_TIMEOUT_MILLIS
+            : request.keepAliveSeconds() * 1500L;
     if (nowMillis - inputMillis > timeoutMillis) {
       if (request != null && device == null) {
-        terminate(Disconnect.SERVER_BUSY, "the dispatch journal did not answer in " + timeoutMillis + " ms");
+        terminate(
+            Disconnect.SERVER_BUSY,
+            "the dispatch journal did not answer in " + timeoutMillis + " ms");
       } else {
         terminate(Disconnect.KEEP_ALIVE_TIMEOUT, "no packet arrived in " + timeoutMillis + " ms");
       }
@@ -195,6 +210,7 @@ final class DeviceConnection extends MqttConnection {
 
   @Override
   protected void recordPacket(int byteCount) {
+    gateway.counters.incrementLocal(GatewayCounter.PACKETS_RECEIVED);
     inputMillis = gateway.getTickMillis();
     if (device != null) {
       limiter.admitPacket(byteCount, device, inputMillis);
@@ -215,12 +231,16 @@ final class DeviceConnection extends MqttConnection {
   @Override
   protected void handleUnknownTopic(String topic, int packetId) {
     admitMessage(packetId);
-    rejectMessage(packetId, PubAck.TOPIC_NAME_INVALID, "the topic must be v1/{binary,json}/{report,backlog}, but was " + topic);
+    rejectMessage(
+        packetId,
+        PubAck.TOPIC_NAME_INVALID,
+        "the topic must be v1/{binary,json}/{report,backlog}, but was " + topic);
   }
 
   @Override
   protected void handleAcknowledgement(int packetId, byte reasonCode) {
-    throw new MqttProtocolException(Disconnect.PROTOCOL_ERROR, "unexpected PUBACK: the gateway publishes at QoS 0");
+    throw new MqttProtocolException(
+        Disconnect.PROTOCOL_ERROR, "unexpected PUBACK: the gateway publishes at QoS 0");
   }
 
   @Override
@@ -235,7 +255,9 @@ final class DeviceConnection extends MqttConnection {
       case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
       case PINGREQ -> sendPacket(MqttMessage.PINGRESP);
       case DISCONNECT -> closeConnection();
-      default -> throw new MqttProtocolException(Disconnect.PROTOCOL_ERROR, "unexpected " + message.fixedHeader().messageType());
+      default ->
+          throw new MqttProtocolException(
+              Disconnect.PROTOCOL_ERROR, "unexpected " + message.fixedHeader().messageType());
     }
   }
 
@@ -267,10 +289,12 @@ final class DeviceConnection extends MqttConnection {
       return;
     }
     if (!gateway.delivery.isReady()) {
-      terminate(Disconnect.SERVER_BUSY, "the gateway has not registered with the dispatch journal yet");
+      terminate(
+          Disconnect.SERVER_BUSY, "the gateway has not registered with the dispatch journal yet");
     } else if (parsed.identity().role() == AccessRole.HUB) {
       acceptConnection(parsed);
-    } else if (gateway.delivery.lookUpBattery(parsed.identity().name(), enrolment -> completeLookup(parsed, enrolment))) {
+    } else if (gateway.delivery.lookUpBattery(
+        parsed.identity().name(), enrolment -> completeLookup(parsed, enrolment))) {
       pauseInput();
     } else {
       terminate(Disconnect.SERVER_BUSY, "too many batteries are connecting");
@@ -279,7 +303,8 @@ final class DeviceConnection extends MqttConnection {
 
   private void completeLookup(ConnectRequest parsed, Optional<BatteryEnrolment> enrolment) {
     if (enrolment.isEmpty()) {
-      terminate(Disconnect.NOT_AUTHORIZED, "battery " + parsed.identity().name() + " is not enrolled");
+      terminate(
+          Disconnect.NOT_AUTHORIZED, "battery " + parsed.identity().name() + " is not enrolled");
     } else if (!isClosed()) {
       acceptConnection(parsed);
       getDevice().attachSelf(enrolment.get());
@@ -290,11 +315,14 @@ final class DeviceConnection extends MqttConnection {
   private void acceptConnection(ConnectRequest parsed) {
     device = gateway.devices.addConnection(gateway, parsed.identity(), this);
     maxCommandBytes = parsed.maxPacketBytes() - ProtocolLimits.MAX_RECORD_BYTES;
-    getChannel().config().setWriteBufferWaterMark(device.isHub ? HUB_OUTPUT_LIMIT : BATTERY_OUTPUT_LIMIT);
+    getChannel()
+        .config()
+        .setWriteBufferWaterMark(device.isHub ? HUB_OUTPUT_LIMIT : BATTERY_OUTPUT_LIMIT);
     gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_ACCEPTED);
     sendPacket(
         ServerPackets.createAcceptance(
-            parsed.keepAliveSeconds(), parsed.clientId().isEmpty() ? Optional.of(getClientId()) : Optional.empty()));
+            parsed.keepAliveSeconds(),
+            parsed.clientId().isEmpty() ? Optional.of(getClientId()) : Optional.empty()));
   }
 
   private void handleSubscribe(MqttSubscribeMessage message, Device connected) {
@@ -303,9 +331,12 @@ final class DeviceConnection extends MqttConnection {
     for (int index = 0; index < reasonCodes.length; index++) {
       int topics = TOPICS.matchFilter(subscriptions.get(index).topicFilter()) & SUBSCRIBABLE_TOPICS;
       subscribedTopics |= topics;
-      reasonCodes[index] = Byte.toUnsignedInt((topics == 0 ? SubAck.NOT_AUTHORIZED : SubAck.GRANTED_QOS_0).byteValue());
+      reasonCodes[index] =
+          Byte.toUnsignedInt(
+              (topics == 0 ? SubAck.NOT_AUTHORIZED : SubAck.GRANTED_QOS_0).byteValue());
     }
-    sendPacket(ServerPackets.createSubscriptionResult(message.variableHeader().messageId(), reasonCodes));
+    sendPacket(
+        ServerPackets.createSubscriptionResult(message.variableHeader().messageId(), reasonCodes));
     updateSubscriber(connected);
   }
 
@@ -348,10 +379,14 @@ final class DeviceConnection extends MqttConnection {
 
   private void admitMessage(int packetId) {
     Device connected = getDevice();
-    if (packetId != NO_PACKET_ID && ++unacknowledgedCount > ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
+    if (packetId != NO_PACKET_ID
+        && ++unacknowledgedCount > ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
       throw new MqttProtocolException(
           Disconnect.RECEIVE_MAXIMUM_EXCEEDED,
-          connected.identity + " has more than " + ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT + " unacknowledged messages");
+          connected.identity
+              + " has more than "
+              + ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT
+              + " unacknowledged messages");
     }
   }
 
@@ -367,7 +402,11 @@ final class DeviceConnection extends MqttConnection {
     if (format != null) {
       var reply = new CommandWriter(format);
       recordWriter.accept(reply);
-      writePublish(Topic.computeIndex(format, Topic.Kind.REPLY), NO_PACKET_ID, reply.getBytes(), reply.getLength());
+      writePublish(
+          Topic.computeIndex(format, Topic.Kind.REPLY),
+          NO_PACKET_ID,
+          reply.getBytes(),
+          reply.getLength());
       scheduleFlush();
     } else if (subscriber != null && !isSubscriber()) {
       subscriber.sendReply(recordWriter);
@@ -377,7 +416,9 @@ final class DeviceConnection extends MqttConnection {
   private void sendRejection(int packetId, PubAck reason, String message) {
     unacknowledgedCount--;
     boolean acceptsReasonStrings = request != null && request.acceptsReasonStrings();
-    sendPacket(ServerPackets.createRejection(packetId, reason, acceptsReasonStrings ? Optional.of(message) : Optional.empty()));
+    sendPacket(
+        ServerPackets.createRejection(
+            packetId, reason, acceptsReasonStrings ? Optional.of(message) : Optional.empty()));
   }
 
   private void sendPacket(MqttMessage message) {
@@ -392,7 +433,11 @@ final class DeviceConnection extends MqttConnection {
 
   private void publishCommands() {
     if (commands.getLength() > 0) {
-      writePublish(Topic.computeIndex(commands.getFormat(), Topic.Kind.COMMAND), NO_PACKET_ID, commands.getBytes(), commands.getLength());
+      writePublish(
+          Topic.computeIndex(commands.getFormat(), Topic.Kind.COMMAND),
+          NO_PACKET_ID,
+          commands.getBytes(),
+          commands.getLength());
       commands.clear();
     }
   }

@@ -33,7 +33,8 @@ final class DeviceRegistry {
   }
 
   Device getDeviceByHandle(int handle) {
-    return Objects.requireNonNull(findDevice(Integer.divideUnsigned(handle, ProtocolLimits.MAX_SLOT_COUNT)));
+    return Objects.requireNonNull(
+        findDevice(Integer.divideUnsigned(handle, ProtocolLimits.MAX_SLOT_COUNT)));
   }
 
   @Nullable Device findDevice(int index) {
@@ -45,7 +46,8 @@ final class DeviceRegistry {
    * client id or, at the limit, the one that has been silent longest: that is usually a dead link.
    */
   Device addConnection(Gateway gateway, Identity identity, DeviceConnection connection) {
-    List<DeviceConnection> connections = connectionsByIdentity.computeIfAbsent(identity, _ -> new ArrayList<>(1));
+    List<DeviceConnection> connections =
+        connectionsByIdentity.computeIfAbsent(identity, _ -> new ArrayList<>(1));
     boolean isHub = identity.role() == AccessRole.HUB;
     int maxCount = isHub ? MAX_HUB_CONNECTION_COUNT : MAX_BATTERY_CONNECTION_COUNT;
     int openCount = 0;
@@ -61,9 +63,13 @@ final class DeviceRegistry {
       }
     }
     if (leastRecent != null && openCount >= maxCount) {
-      leastRecent.terminate(Disconnect.QUOTA_EXCEEDED, identity + " opened more than " + maxCount + " connections");
+      leastRecent.terminate(
+          Disconnect.QUOTA_EXCEEDED, identity + " opened more than " + maxCount + " connections");
     }
-    Device device = isHub || connections.isEmpty() ? createDevice(gateway, identity) : connections.getFirst().getDevice();
+    Device device =
+        isHub || connections.isEmpty()
+            ? createDevice(gateway, identity)
+            : connections.getFirst().getDevice();
     connections.add(connection);
     return device;
   }
@@ -71,7 +77,8 @@ final class DeviceRegistry {
   void removeConnection(DeviceConnection connection) {
     Device device = connection.getDevice();
     device.removeSubscriber(connection);
-    List<DeviceConnection> connections = Objects.requireNonNull(connectionsByIdentity.get(device.identity));
+    List<DeviceConnection> connections =
+        Objects.requireNonNull(connectionsByIdentity.get(device.identity));
     connections.remove(connection);
     if (connections.isEmpty()) {
       connectionsByIdentity.remove(device.identity);

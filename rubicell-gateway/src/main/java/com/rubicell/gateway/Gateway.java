@@ -11,7 +11,6 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The MQTT server of a gateway, joined to setpoint delivery and the upload of readings.
  *
- * <p>Everything runs on the node thread, socket I/O included: a setpoint goes from the dispatch feed
- * to its socket without a queue, a lock or a thread switch. Capacity grows by adding processes.
+ * <p>Everything runs on the node thread, socket I/O included: a setpoint goes from the dispatch
+ * feed to its socket without a queue, a lock or a thread switch. Capacity grows by adding
+ * processes.
  */
 public final class Gateway {
   private static final int TICK_MILLIS = 20;
@@ -39,7 +39,8 @@ public final class Gateway {
 
   private final Environment environment;
   private final long originNanos;
-  private final Int2ObjectOpenHashMap<DeviceConnection> connectionsById = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<DeviceConnection> connectionsById =
+      new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<DeviceConnection> sweepQueue = new ArrayDeque<>();
   private int nextConnectionId;
   private long tickMillis;
@@ -77,7 +78,9 @@ public final class Gateway {
 
   /** Tells every client to move to another gateway. */
   public void disconnectClients() {
-    sweepQueue.forEach(connection -> connection.terminate(Disconnect.SERVER_SHUTTING_DOWN, "the gateway is stopping"));
+    sweepQueue.forEach(
+        connection ->
+            connection.terminate(Disconnect.SERVER_SHUTTING_DOWN, "the gateway is stopping"));
   }
 
   public GatewayDelivery getDelivery() {

@@ -21,13 +21,17 @@ public record GatewayOptions(int maxConnections, int handshakeThreads) {
 
   private static int computeConnectionLimit() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? Math.clamp(system.getMaxFileDescriptorCount() - RESERVED_FILE_COUNT, 1, DeviceRegistry.MAX_DEVICE_COUNT)
+        ? Math.clamp(
+            system.getMaxFileDescriptorCount() - RESERVED_FILE_COUNT,
+            1,
+            DeviceRegistry.MAX_DEVICE_COUNT)
         : DeviceRegistry.MAX_DEVICE_COUNT;
   }
 
   private static void checkRange(String key, int value, int maximum) {
     if (value < 0 || value > maximum) {
-      throw new IllegalArgumentException(key + " must be from 1 to " + maximum + ", but was " + value);
+      throw new IllegalArgumentException(
+          key + " must be from 1 to " + maximum + ", but was " + value);
     }
   }
 }

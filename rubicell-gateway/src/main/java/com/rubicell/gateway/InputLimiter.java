@@ -27,17 +27,26 @@ final class InputLimiter {
 
   void admitPacket(int byteCount, Device device, long nowMillis) {
     long bytesPerSecond =
-        device.isHub ? HUB_BYTES_PER_SECOND + (long) SLOT_BYTES_PER_SECOND * device.getSessionCount() : BATTERY_BYTES_PER_SECOND;
+        device.isHub
+            ? HUB_BYTES_PER_SECOND + (long) SLOT_BYTES_PER_SECOND * device.getSessionCount()
+            : BATTERY_BYTES_PER_SECOND;
     long burstBytes = bytesPerSecond * BURST_SECONDS;
     long costBytes = (long) byteCount + PACKET_COST_BYTES;
     long freeBytes = Math.min(costBytes, allowanceBytes);
     allowanceBytes = Math.min(allowanceBytes - freeBytes, burstBytes);
-    levelBytes = Math.max(0, levelBytes - (nowMillis - leakMillis) * bytesPerSecond / 1000) + costBytes - freeBytes;
+    levelBytes =
+        Math.max(0, levelBytes - (nowMillis - leakMillis) * bytesPerSecond / 1000)
+            + costBytes
+            - freeBytes;
     leakMillis = nowMillis;
     if (levelBytes > burstBytes) {
       throw new MqttProtocolException(
           Disconnect.MESSAGE_RATE_TOO_HIGH,
-          "input exceeded " + bytesPerSecond + " bytes a second, counting " + PACKET_COST_BYTES + " more for each packet");
+          "input exceeded "
+              + bytesPerSecond
+              + " bytes a second, counting "
+              + PACKET_COST_BYTES
+              + " more for each packet");
     }
   }
 }

@@ -31,12 +31,16 @@ public final class MqttListener implements AutoCloseable {
 
   /** {@code tlsContext} is empty for plaintext. */
   public MqttListener(
-      Gateway gateway, EventLoop nodeLoop, Optional<Supplier<SslContext>> tlsContext, GatewayOptions options) {
+      Gateway gateway,
+      EventLoop nodeLoop,
+      Optional<Supplier<SslContext>> tlsContext,
+      GatewayOptions options) {
     this.gateway = gateway;
     this.nodeLoop = nodeLoop;
     this.tlsContext = tlsContext;
     this.maxConnectionCount = options.maxConnections();
-    this.handshakeGroup = NettyTransport.createEventLoopGroup("handshake", options.handshakeThreads());
+    this.handshakeGroup =
+        NettyTransport.createEventLoopGroup("handshake", options.handshakeThreads());
   }
 
   /** Starts to accept connections and returns the bound address. */
@@ -45,7 +49,8 @@ public final class MqttListener implements AutoCloseable {
         new ServerBootstrap()
             .group(handshakeGroup, tlsContext.isPresent() ? handshakeGroup : nodeLoop)
             .option(ChannelOption.SO_BACKLOG, maxConnectionCount);
-    return (InetSocketAddress) NettyTransport.listen(bootstrap, address, this::acceptChannel).localAddress();
+    return (InetSocketAddress)
+        NettyTransport.listen(bootstrap, address, this::acceptChannel).localAddress();
   }
 
   /** Returns the number of open connections, including those in a handshake. Thread-safe. */
@@ -56,7 +61,9 @@ public final class MqttListener implements AutoCloseable {
   /** Stops accepting. Established connections stay open. */
   @Override
   public void close() {
-    handshakeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    handshakeGroup
+        .shutdownGracefully(0, 1, TimeUnit.SECONDS)
+        .awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
   private void acceptChannel(Channel channel) {
@@ -73,7 +80,9 @@ public final class MqttListener implements AutoCloseable {
               channel,
               tls,
               nodeLoop,
-              _ -> gateway.acceptChannel(channel, Optional.of(Identity.getPeerCertificate(tls.engine().getSession()))))
+              _ ->
+                  gateway.acceptChannel(
+                      channel, Optional.of(Identity.getPeerCertificate(tls.engine().getSession()))))
           .addListener(
               handshake -> {
                 if (!handshake.isSuccess()) {

@@ -49,7 +49,13 @@ final class ReportProcessor implements ReportHandler, UploadListener {
     this.gateway = gateway;
   }
 
-  void processMessage(DeviceConnection connection, Topic topic, int packetId, byte[] bytes, int offset, int length) {
+  void processMessage(
+      DeviceConnection connection,
+      Topic topic,
+      int packetId,
+      byte[] bytes,
+      int offset,
+      int length) {
     source = connection;
     isBacklog = topic.kind() == Topic.Kind.BACKLOG;
     oldestSecond = Long.MAX_VALUE;
@@ -61,12 +67,15 @@ final class ReportProcessor implements ReportHandler, UploadListener {
     try {
       PayloadDecoder.decodeReports(topic.format(), bytes, offset, length, this);
     } catch (FormatException e) {
-      connection.rejectMessage(packetId, PubAck.PAYLOAD_FORMAT_INVALID, topic.getName() + ": " + e.getMessage());
+      connection.rejectMessage(
+          packetId, PubAck.PAYLOAD_FORMAT_INVALID, topic.getName() + ": " + e.getMessage());
       return;
     }
     if (unattachedSlot != NO_SLOT) {
       connection.rejectMessage(
-          packetId, PubAck.NOT_AUTHORIZED, "a reading names slot " + unattachedSlot + ", which is not attached");
+          packetId,
+          PubAck.NOT_AUTHORIZED,
+          "a reading names slot " + unattachedSlot + ", which is not attached");
     } else if (readings.getReadingCount() == 0) {
       connection.acknowledgeMessage(packetId, 0);
     } else {
@@ -76,7 +85,10 @@ final class ReportProcessor implements ReportHandler, UploadListener {
               | (isBacklog ? BACKLOG_FLAG : 0)
               | packetId;
       if (!gateway.uploader.submitReadings(token, isBacklog, readings)) {
-        connection.rejectMessage(packetId, PubAck.QUOTA_EXCEEDED, "the gateway's upload queue is full; retry under credit");
+        connection.rejectMessage(
+            packetId,
+            PubAck.QUOTA_EXCEEDED,
+            "the gateway's upload queue is full; retry under credit");
       }
     }
   }
@@ -98,7 +110,8 @@ final class ReportProcessor implements ReportHandler, UploadListener {
       unattachedSlot = slot;
       return;
     }
-    readings.addReading(session.getEnrolment().batteryIndex(), second, energyJoules, instructionIndex);
+    readings.addReading(
+        session.getEnrolment().batteryIndex(), second, energyJoules, instructionIndex);
     if (!isBacklog) {
       oldestSecond = Math.min(oldestSecond, second);
       gateway.delivery.recordReading(session, second, energyJoules);
@@ -107,10 +120,15 @@ final class ReportProcessor implements ReportHandler, UploadListener {
 
   @Override
   public void handleConfirmation(
-      int slot, long bootId, long setpointIndex, long deadlineUptimeMillis, ConfirmationResult result) {
+      int slot,
+      long bootId,
+      long setpointIndex,
+      long deadlineUptimeMillis,
+      ConfirmationResult result) {
     BatterySession session = getSource().getDevice().findSession(slot);
     if (session != null) {
-      gateway.delivery.recordConfirmation(session, bootId, setpointIndex, deadlineUptimeMillis, result);
+      gateway.delivery.recordConfirmation(
+          session, bootId, setpointIndex, deadlineUptimeMillis, result);
     }
   }
 
@@ -130,11 +148,15 @@ final class ReportProcessor implements ReportHandler, UploadListener {
   }
 
   @Override
-  public void handleReadingRefused(long token, int batteryIndex, long second, ReadingRefusal reason) {
+  public void handleReadingRefused(
+      long token, int batteryIndex, long second, ReadingRefusal reason) {
     DeviceConnection connection = findConnection(token);
     if (connection != null) {
       connection.refuseReading(
-          (int) token & PACKET_ID_MASK, connection.getDevice().getSlot(batteryIndex), second, reason.getLabel());
+          (int) token & PACKET_ID_MASK,
+          connection.getDevice().getSlot(batteryIndex),
+          second,
+          reason.getLabel());
     }
   }
 
@@ -143,7 +165,8 @@ final class ReportProcessor implements ReportHandler, UploadListener {
     DeviceConnection connection = findConnection(token);
     if (connection != null) {
       connection.acknowledgeMessage(
-          (int) token & PACKET_ID_MASK, (token & BACKLOG_FLAG) == 0 ? computeDelayMillis(token, connection) : 0);
+          (int) token & PACKET_ID_MASK,
+          (token & BACKLOG_FLAG) == 0 ? computeDelayMillis(token, connection) : 0);
     }
   }
 
@@ -152,7 +175,8 @@ final class ReportProcessor implements ReportHandler, UploadListener {
     long elapsedSeconds = (nowMillis / 1000 - (token >>> SECOND_SHIFT)) & SECOND_MASK;
     long ageMillis = Math.max(0, (elapsedSeconds - 1) * 1000 + nowMillis % 1000);
     return MIN_ACKNOWLEDGEMENT_AGE_MILLIS
-        + Math.floorMod(connection.id, MAX_ACKNOWLEDGEMENT_AGE_MILLIS - MIN_ACKNOWLEDGEMENT_AGE_MILLIS)
+        + Math.floorMod(
+            connection.id, MAX_ACKNOWLEDGEMENT_AGE_MILLIS - MIN_ACKNOWLEDGEMENT_AGE_MILLIS)
         - ageMillis;
   }
 
@@ -167,7 +191,8 @@ final class ReportProcessor implements ReportHandler, UploadListener {
   private DeviceConnection requireSubscriber(String recordType) {
     DeviceConnection subscriber = getSource().getDevice().findSubscriber();
     if (subscriber == null) {
-      throw new FormatException("type " + recordType + " needs a subscription to the command topic");
+      throw new FormatException(
+          "type " + recordType + " needs a subscription to the command topic");
     }
     return subscriber;
   }

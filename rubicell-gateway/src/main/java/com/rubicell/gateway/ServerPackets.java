@@ -27,21 +27,33 @@ final class ServerPackets {
     var properties = new MqttProperties();
     properties.add(new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 0));
     properties.add(new IntegerProperty(MqttProperties.SERVER_KEEP_ALIVE, keepAliveSeconds));
-    properties.add(new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT));
-    properties.add(new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, ProtocolLimits.MAX_PACKET_BYTES));
+    properties.add(
+        new IntegerProperty(
+            MqttProperties.RECEIVE_MAXIMUM, ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT));
+    properties.add(
+        new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, ProtocolLimits.MAX_PACKET_BYTES));
     properties.add(new IntegerProperty(MqttProperties.MAXIMUM_QOS, 1));
     properties.add(new IntegerProperty(MqttProperties.RETAIN_AVAILABLE, 0));
     properties.add(new IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER_AVAILABLE, 0));
     properties.add(new IntegerProperty(MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE, 0));
-    assignedClientId.ifPresent(id -> properties.add(new StringProperty(MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, id)));
-    return MqttMessageBuilders.connAck().returnCode(MqttConnectReturnCode.CONNECTION_ACCEPTED).properties(properties).build();
+    assignedClientId.ifPresent(
+        id -> properties.add(new StringProperty(MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, id)));
+    return MqttMessageBuilders.connAck()
+        .returnCode(MqttConnectReturnCode.CONNECTION_ACCEPTED)
+        .properties(properties)
+        .build();
   }
 
   /** Returns the CONNACK that takes the place of a DISCONNECT before a connection is accepted. */
   static MqttMessage createRefusal(Disconnect reason, String message) {
     MqttConnectReturnCode code =
         switch (reason) {
-          case MALFORMED_PACKET, PROTOCOL_ERROR, NOT_AUTHORIZED, SERVER_BUSY, PACKET_TOO_LARGE, QUOTA_EXCEEDED ->
+          case MALFORMED_PACKET,
+              PROTOCOL_ERROR,
+              NOT_AUTHORIZED,
+              SERVER_BUSY,
+              PACKET_TOO_LARGE,
+              QUOTA_EXCEEDED ->
               MqttConnectReturnCode.valueOf(reason.byteValue());
           default -> MqttConnectReturnCode.CONNECTION_REFUSED_UNSPECIFIED_ERROR;
         };
@@ -49,7 +61,10 @@ final class ServerPackets {
   }
 
   static MqttMessage createDisconnect(Disconnect reason, String message) {
-    return MqttMessageBuilders.disconnect().reasonCode(reason.byteValue()).properties(createReason(message)).build();
+    return MqttMessageBuilders.disconnect()
+        .reasonCode(reason.byteValue())
+        .properties(createReason(message))
+        .build();
   }
 
   static MqttMessage createRejection(int packetId, PubAck reason, Optional<String> message) {
@@ -69,7 +84,9 @@ final class ServerPackets {
 
   /** Messages quote client input, and MQTT forbids control characters in strings. */
   static String sanitizeMessage(String message) {
-    return message.substring(0, Math.min(message.length(), MAX_REASON_LENGTH)).replaceAll("[^ -~]", "?");
+    return message
+        .substring(0, Math.min(message.length(), MAX_REASON_LENGTH))
+        .replaceAll("[^ -~]", "?");
   }
 
   private static MqttProperties createReason(String message) {

@@ -44,7 +44,9 @@ final class WriteScheduler implements BatterySink {
   public boolean sendSetpoint(BatterySession session, SetpointView setpoint) {
     DeviceConnection connection = devices.getDeviceByHandle(session.getHandle()).findSubscriber();
     if (connection != null) {
-      connection.prepareCommand().writeSetpoint(DeviceRegistry.getSlot(session.getHandle()), setpoint);
+      connection
+          .prepareCommand()
+          .writeSetpoint(DeviceRegistry.getSlot(session.getHandle()), setpoint);
       addToSlice(connection);
     }
     return slice.size() < SLICE_CONNECTION_COUNT;
@@ -55,7 +57,9 @@ final class WriteScheduler implements BatterySink {
     Device device = devices.getDeviceByHandle(session.getHandle());
     DeviceConnection connection = device.findSubscriber();
     if (connection != null) {
-      connection.prepareCommand().writeRenewal(DeviceRegistry.getSlot(session.getHandle()), renewal);
+      connection
+          .prepareCommand()
+          .writeRenewal(DeviceRegistry.getSlot(session.getHandle()), renewal);
       if (isUrgent) {
         addToSlice(connection);
       } else {
@@ -75,7 +79,9 @@ final class WriteScheduler implements BatterySink {
 
   @Override
   public void closeSession(BatterySession session, String reason) {
-    devices.getDeviceByHandle(session.getHandle()).closeSlot(DeviceRegistry.getSlot(session.getHandle()), reason);
+    devices
+        .getDeviceByHandle(session.getHandle())
+        .closeSlot(DeviceRegistry.getSlot(session.getHandle()), reason);
   }
 
   @Override
@@ -101,7 +107,8 @@ final class WriteScheduler implements BatterySink {
       deadlinesMillis = Arrays.copyOf(deadlinesMillis, device.index + 1024);
       Arrays.fill(deadlinesMillis, length, deadlinesMillis.length, NO_DEADLINE);
     }
-    deadlinesMillis[device.index] = Math.min(deadlinesMillis[device.index], tickMillis + delayMillis);
+    deadlinesMillis[device.index] =
+        Math.min(deadlinesMillis[device.index], tickMillis + delayMillis);
   }
 
   void cancelDeferredFlush(Device device) {
@@ -121,6 +128,13 @@ final class WriteScheduler implements BatterySink {
           scheduleFlush(connection);
         }
       }
+    }
+  }
+
+  private void addToSlice(DeviceConnection connection) {
+    if (!connection.isInSlice) {
+      connection.isInSlice = true;
+      slice.add(connection);
     }
   }
 

@@ -38,7 +38,8 @@ final class GatewayNode {
   }
 
   static void start(NodeContext context) throws IOException {
-    var gateway = new Gateway(context.getEnvironment(), context.getSettings(), context.getRevocations());
+    var gateway =
+        new Gateway(context.getEnvironment(), context.getSettings(), context.getRevocations());
     var listener =
         new MqttListener(
             gateway,
@@ -54,7 +55,10 @@ final class GatewayNode {
     context.addShutdownTask(
         () -> {
           listener.close();
-          context.getEventLoop().submit(gateway::disconnectClients).awaitUninterruptibly(2, TimeUnit.SECONDS);
+          context
+              .getEventLoop()
+              .submit(gateway::disconnectClients)
+              .awaitUninterruptibly(2, TimeUnit.SECONDS);
         });
   }
 
@@ -86,7 +90,8 @@ final class GatewayNode {
 
   private void registerCounter(String key, LongSupplier value) {
     values.put(key, value);
-    FunctionCounter.builder(formatMetricName(key), value, LongSupplier::getAsLong).register(registry);
+    FunctionCounter.builder(formatMetricName(key), value, LongSupplier::getAsLong)
+        .register(registry);
   }
 
   private NodeStatus getStatus() {
@@ -100,7 +105,12 @@ final class GatewayNode {
   }
 
   private static List<?> describeCounts(List<UploadStatistics.BatteryCount> counts) {
-    return counts.stream().map(count -> Map.of("battery_index", count.batteryIndex(), "reading_count", count.readingCount())).toList();
+    return counts.stream()
+        .map(
+            count ->
+                Map.of(
+                    "battery_index", count.batteryIndex(), "reading_count", count.readingCount()))
+        .toList();
   }
 
   private static String formatMetricName(String key) {

@@ -54,7 +54,8 @@ public final class NettyTransport {
   }
 
   /** Listens with the groups and options of {@code bootstrap}, and returns the server channel. */
-  public static Channel listen(ServerBootstrap bootstrap, InetSocketAddress address, Consumer<Channel> initializer)
+  public static Channel listen(
+      ServerBootstrap bootstrap, InetSocketAddress address, Consumer<Channel> initializer)
       throws IOException {
     var binding =
         bootstrap

@@ -80,7 +80,8 @@ final class BinaryFieldReader extends FieldReader {
   private int consumeBytes(String name, int byteCount) {
     int offset = position;
     if (byteCount > limit - offset) {
-      throw createError(name + " needs " + byteCount + " bytes, but " + (limit - offset) + " remain");
+      throw createError(
+          name + " needs " + byteCount + " bytes, but " + (limit - offset) + " remain");
     }
     position += byteCount;
     return offset;

@@ -8,7 +8,11 @@ public final class CommandWriter extends PayloadWriter {
 
   public void writeSetpoint(int slot, SetpointView setpoint) {
     fields.beginRecordForSlot(RecordType.SETPOINT, slot);
-    writeLease(setpoint.bootId(), setpoint.epoch(), setpoint.setpointIndex(), setpoint.holdUntilUptimeMillis());
+    writeLease(
+        setpoint.bootId(),
+        setpoint.epoch(),
+        setpoint.setpointIndex(),
+        setpoint.holdUntilUptimeMillis());
     fields.writeInteger("instruction_index", Long.BYTES, setpoint.instructionIndex());
     fields.writeInteger("apply_by_ms", Long.BYTES, setpoint.applyByUptimeMillis());
     fields.writeInteger("start_ms", Long.BYTES, setpoint.startUptimeMillis());
@@ -18,7 +22,11 @@ public final class CommandWriter extends PayloadWriter {
 
   public void writeRenewal(int slot, LeaseRenewal renewal) {
     fields.beginRecordForSlot(RecordType.RENEWAL, slot);
-    writeLease(renewal.bootId(), renewal.epoch(), renewal.setpointIndex(), renewal.holdUntilUptimeMillis());
+    writeLease(
+        renewal.bootId(),
+        renewal.epoch(),
+        renewal.setpointIndex(),
+        renewal.holdUntilUptimeMillis());
     fields.endRecord();
   }
 

@@ -66,7 +66,10 @@ abstract sealed class FieldReader permits BinaryFieldReader, JsonFieldReader {
         point == 0
             ? readInteger("offset_ms", Integer.BYTES, 0, 0)
             : readInteger(
-                "offset_ms", Integer.BYTES, setpoint.pointOffsetMillis(point - 1), Integer.MAX_VALUE);
+                "offset_ms",
+                Integer.BYTES,
+                setpoint.pointOffsetMillis(point - 1),
+                Integer.MAX_VALUE);
     setpoint.setPoint(point, (int) offsetMillis, readSignedInt("power_w"));
   }
 

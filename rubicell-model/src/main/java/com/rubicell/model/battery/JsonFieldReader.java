@@ -34,7 +34,8 @@ final class JsonFieldReader extends FieldReader {
       JsonNode document = MAPPER.readTree(bytes, offset, length);
       records = document.isArray() ? document.iterator() : List.of(document).iterator();
     } catch (IOException e) {
-      String cause = e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage();
+      String cause =
+          e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage();
       throw new FormatException("the payload is not valid JSON: " + cause, e);
     }
   }
@@ -99,7 +100,8 @@ final class JsonFieldReader extends FieldReader {
   void readProfile(MutableSetpoint setpoint) {
     JsonNode points = takeField("profile");
     if (!points.isArray() || points.size() < 2 || points.size() > SetpointView.MAX_POINT_COUNT) {
-      throw createTypeError("profile", "an array of 2 to " + SetpointView.MAX_POINT_COUNT + " points", points);
+      throw createTypeError(
+          "profile", "an array of 2 to " + SetpointView.MAX_POINT_COUNT + " points", points);
     }
     ObjectNode recordFields = unreadFields;
     for (int point = 0; point < points.size(); point++) {
@@ -120,7 +122,8 @@ final class JsonFieldReader extends FieldReader {
   private JsonNode takeField(String name) {
     JsonNode value = unreadFields.remove(name);
     if (value == null) {
-      throw createError(name + " is missing; the remaining fields are " + truncateText(unreadFields.toString()));
+      throw createError(
+          name + " is missing; the remaining fields are " + truncateText(unreadFields.toString()));
     }
     return value;
   }

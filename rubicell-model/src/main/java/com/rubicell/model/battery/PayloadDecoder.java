@@ -27,14 +27,20 @@ public final class PayloadDecoder {
         case CREDIT_REQUEST -> handler.handleCreditRequest(decodeReadingCount(fields));
         case ATTACH -> decodeAttach(fields, handler);
         case DETACH -> handler.handleDetach(decodeSlot(fields));
-        default -> throw fields.createError("only a gateway sends type " + FieldReader.getLabel(type));
+        default ->
+            throw fields.createError("only a gateway sends type " + FieldReader.getLabel(type));
       }
     }
   }
 
   /** Decodes commands and replies. Each setpoint is decoded into {@code setpoint}. */
   public static void decodeCommands(
-      PayloadFormat format, byte[] bytes, int offset, int length, MutableSetpoint setpoint, CommandHandler handler) {
+      PayloadFormat format,
+      byte[] bytes,
+      int offset,
+      int length,
+      MutableSetpoint setpoint,
+      CommandHandler handler) {
     FieldReader fields = format.createReader(bytes, offset, length);
     while (fields.hasRecord()) {
       RecordType type = fields.beginRecord();
@@ -55,9 +61,11 @@ public final class PayloadDecoder {
         case ATTACHED -> handler.handleAttached(decodeSlot(fields));
         case DETACHED -> handler.handleDetached(fields.readSlot(), readLastText(fields, "reason"));
         case READING_REFUSED ->
-            handler.handleReadingRefused(fields.readSlot(), readSecond(fields), readLastText(fields, "reason"));
+            handler.handleReadingRefused(
+                fields.readSlot(), readSecond(fields), readLastText(fields, "reason"));
         case ERROR -> handler.handleError(readLastText(fields, "message"));
-        default -> throw fields.createError("a gateway never sends type " + FieldReader.getLabel(type));
+        default ->
+            throw fields.createError("a gateway never sends type " + FieldReader.getLabel(type));
       }
     }
   }
@@ -99,13 +107,16 @@ public final class PayloadDecoder {
     handler.handleAttach(slot, batteryId);
   }
 
-  private static void decodeSetpoint(FieldReader fields, MutableSetpoint setpoint, CommandHandler handler) {
+  private static void decodeSetpoint(
+      FieldReader fields, MutableSetpoint setpoint, CommandHandler handler) {
     int slot = fields.readSlot();
     LeaseRenewal lease = readLease(fields);
-    setpoint.setSource(lease.epoch(), lease.setpointIndex(), fields.readNonNegativeLong("instruction_index"));
+    setpoint.setSource(
+        lease.epoch(), lease.setpointIndex(), fields.readNonNegativeLong("instruction_index"));
     long applyByUptimeMillis = fields.readSignedLong("apply_by_ms");
     long startUptimeMillis = fields.readSignedLong("start_ms");
-    setpoint.setTimes(lease.bootId(), startUptimeMillis, applyByUptimeMillis, lease.holdUntilUptimeMillis());
+    setpoint.setTimes(
+        lease.bootId(), startUptimeMillis, applyByUptimeMillis, lease.holdUntilUptimeMillis());
     fields.readProfile(setpoint);
     fields.endRecord();
     handler.handleSetpoint(slot, setpoint);

@@ -13,7 +13,11 @@ public interface ReportHandler {
 
   /** The answer to a setpoint or renewal, whose boot id, index and deadline it repeats. */
   void handleConfirmation(
-      int slot, long bootId, long setpointIndex, long deadlineUptimeMillis, ConfirmationResult result);
+      int slot,
+      long bootId,
+      long setpointIndex,
+      long deadlineUptimeMillis,
+      ConfirmationResult result);
 
   /** The sender holds a backlog of {@code readingCount} readings. */
   void handleCreditRequest(int readingCount);

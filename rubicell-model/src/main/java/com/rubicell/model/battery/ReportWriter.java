@@ -23,7 +23,11 @@ public final class ReportWriter extends PayloadWriter {
   }
 
   public void writeConfirmation(
-      int slot, long bootId, long setpointIndex, long deadlineUptimeMillis, ConfirmationResult result) {
+      int slot,
+      long bootId,
+      long setpointIndex,
+      long deadlineUptimeMillis,
+      ConfirmationResult result) {
     fields.beginRecordForSlot(RecordType.CONFIRMATION, slot);
     fields.writeInteger("boot_id", Long.BYTES, bootId);
     fields.writeInteger("setpoint_index", Long.BYTES, setpointIndex);

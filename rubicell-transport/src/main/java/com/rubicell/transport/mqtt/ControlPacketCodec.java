@@ -50,7 +50,8 @@ final class ControlPacketCodec {
   private static EmbeddedChannel createChannel() {
     var channel = new EmbeddedChannel(new MqttDecoder(), MqttEncoder.INSTANCE);
     // The codec takes its protocol version from the first CONNECT that passes through it.
-    channel.writeOutbound(MqttMessageBuilders.connect().protocolVersion(MqttVersion.MQTT_5).clientId("").build());
+    channel.writeOutbound(
+        MqttMessageBuilders.connect().protocolVersion(MqttVersion.MQTT_5).clientId("").build());
     channel.releaseOutbound();
     return channel;
   }

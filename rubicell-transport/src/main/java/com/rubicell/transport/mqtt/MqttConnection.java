@@ -30,6 +30,7 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
   private static final int RETAIN_FLAG = 0x01;
   private static final int QOS_1_FLAG = 0x02;
   private static final int QOS_2_FLAG = 0x04;
+  private static final int NO_PROPERTIES = 0;
   private static final int MAX_HEADER_BYTES = 5;
   private static final int VERSION_OFFSET = 6;
   private static final int VERSION = 5;
@@ -56,7 +57,8 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
   protected abstract void recordPacket(int byteCount);
 
   /** {@code bytes} is valid only during the call. */
-  protected abstract void handlePublish(int topicIndex, int packetId, byte[] bytes, int offset, int length);
+  protected abstract void handlePublish(
+      int topicIndex, int packetId, byte[] bytes, int offset, int length);
 
   protected abstract void handleUnknownTopic(String topic, int packetId);
 
@@ -89,7 +91,8 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
     }
     byte[] topic = topics.getEncodedName(topicIndex);
     boolean hasPacketId = packetId != NO_PACKET_ID;
-    int remainingLength = Short.BYTES + topic.length + (hasPacketId ? Short.BYTES : 0) + length;
+    int remainingLength =
+        Short.BYTES + topic.length + (hasPacketId ? Short.BYTES : 0) + Byte.BYTES + length;
     ByteBuf buffer = reserveOutput(MAX_HEADER_BYTES + remainingLength);
     buffer.writeByte(hasPacketId ? PUBLISH_HEADER | QOS_1_FLAG : PUBLISH_HEADER);
     for (; remainingLength >= 0x80; remainingLength >>>= 7) {
@@ -99,7 +102,7 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
     if (hasPacketId) {
       buffer.writeShort(packetId);
     }
-    buffer.writeBytes(payload, 0, length);
+    buffer.writeByte(NO_PROPERTIES).writeBytes(payload, 0, length);
   }
 
   /** Writes a PUBACK that reports success. */
@@ -162,7 +165,8 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
       input.skipBytes(input.readableBytes());
     } else if (input.readableBytes() > maxPacketBytes) {
       throw new MqttProtocolException(
-          Disconnect.QUOTA_EXCEEDED, "more than " + maxPacketBytes + " bytes were sent before CONNACK");
+          Disconnect.QUOTA_EXCEEDED,
+          "more than " + maxPacketBytes + " bytes were sent before CONNACK");
     }
   }
 
@@ -173,7 +177,8 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
     byte lengthByte;
     do {
       if (headerLength == MAX_HEADER_BYTES) {
-        throw new MqttProtocolException(Disconnect.MALFORMED_PACKET, "the remaining length has more than 4 bytes");
+        throw new MqttProtocolException(
+            Disconnect.MALFORMED_PACKET, "the remaining length has more than 4 bytes");
       }
       if (headerLength >= input.readableBytes()) {
         return false;
@@ -185,7 +190,8 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
     int length = headerLength + remainingLength;
     if (length > maxPacketBytes) {
       throw new MqttProtocolException(
-          Disconnect.PACKET_TOO_LARGE, "a packet may have at most " + maxPacketBytes + " bytes, but had " + length);
+          Disconnect.PACKET_TOO_LARGE,
+          "a packet may have at most " + maxPacketBytes + " bytes, but had " + length);
     }
     if (length > input.readableBytes()) {
       return false;
@@ -206,7 +212,8 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
       decodePublish(bytes, offset, limit);
     } else if (bytes[0] == PUBACK_HEADER) {
       int reasonOffset = offset + Short.BYTES;
-      handleAcknowledgement(readUnsignedShort(bytes, offset, limit), reasonOffset < limit ? bytes[reasonOffset] : 0);
+      handleAcknowledgement(
+          readUnsignedShort(bytes, offset, limit), reasonOffset < limit ? bytes[reasonOffset] : 0);
     } else if (bytes[0] == CONNECT_HEADER
         && (offset + VERSION_OFFSET >= limit || bytes[offset + VERSION_OFFSET] != VERSION)) {
       reserveOutput(Integer.BYTES).writeInt(VERSION_REFUSAL);
@@ -232,15 +239,34 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
       packetId = readUnsignedShort(bytes, payloadOffset, limit);
       payloadOffset += Short.BYTES;
       if (packetId == NO_PACKET_ID) {
-        throw new MqttProtocolException(Disconnect.PROTOCOL_ERROR, "the packet id must not be 0 at QoS 1");
+        throw new MqttProtocolException(
+            Disconnect.PROTOCOL_ERROR, "the packet id must not be 0 at QoS 1");
       }
     }
+    payloadOffset = skipProperties(bytes, payloadOffset, limit);
     int topicIndex = topics.findIndex(bytes, topicOffset, topicLength);
     if (topicIndex < 0) {
-      handleUnknownTopic(new String(bytes, topicOffset, topicLength, StandardCharsets.UTF_8), packetId);
+      handleUnknownTopic(
+          new String(bytes, topicOffset, topicLength, StandardCharsets.UTF_8), packetId);
     } else {
       handlePublish(topicIndex, packetId, bytes, payloadOffset, limit - payloadOffset);
     }
+  }
+
+  /** Returns the offset after a PUBLISH's properties, none of which has a meaning here. */
+  private static int skipProperties(byte[] bytes, int offset, int limit) {
+    int propertyLength = 0;
+    for (int count = 0; count < Integer.BYTES; count++) {
+      int nextOffset = offset + count + 1;
+      checkLength(nextOffset, limit);
+      propertyLength |= (bytes[offset + count] & 0x7F) << (7 * count);
+      if (bytes[offset + count] >= 0) {
+        checkLength(nextOffset + propertyLength, limit);
+        return nextOffset + propertyLength;
+      }
+    }
+    throw new MqttProtocolException(
+        Disconnect.MALFORMED_PACKET, "the property length has more than 4 bytes");
   }
 
   private ByteBuf reserveOutput(int byteCount) {
@@ -259,7 +285,8 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
   private static void checkLength(int requiredLength, int actualLength) {
     if (requiredLength > actualLength) {
       throw new MqttProtocolException(
-          Disconnect.MALFORMED_PACKET, "the packet needs " + requiredLength + " bytes, but has " + actualLength);
+          Disconnect.MALFORMED_PACKET,
+          "the packet needs " + requiredLength + " bytes, but has " + actualLength);
     }
   }
 }

@@ -44,7 +44,10 @@ public final class TlsHandoff extends ByteToMessageDecoder {
         .addListener(
             handshake -> {
               if (handshake.isSuccess()) {
-                channel.deregister().addListener(_ -> targetLoop.register(channel).addListener(_ -> finishMove.run()));
+                channel
+                    .deregister()
+                    .addListener(
+                        _ -> targetLoop.register(channel).addListener(_ -> finishMove.run()));
               } else {
                 completion.setFailure(handshake.cause());
               }

@@ -11,7 +11,8 @@ public final class TopicTable {
 
   public TopicTable(List<String> names) {
     this.names = List.copyOf(names);
-    this.encodedNames = names.stream().map(name -> name.getBytes(StandardCharsets.UTF_8)).toArray(byte[][]::new);
+    this.encodedNames =
+        names.stream().map(name -> name.getBytes(StandardCharsets.UTF_8)).toArray(byte[][]::new);
   }
 
   /** Returns a mask with bit {@code i} set if the MQTT topic filter matches topic {@code i}. */

@@ -1,0 +1,239 @@
+package com.rubicell.client.battery;
+
+import com.rubicell.model.battery.ProtocolLimits;
+import com.rubicell.transport.AccessRole;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one battery, or the batteries of one hub, connected to a cluster. It reports every second,
+ * confirms setpoints, holds readings in memory until they are committed, and changes gateway after
+ * a failure. Call every method on its event loop.
+ */
+public final class BatteryClient {
+  /** The unacknowledged readings held for each battery: 31 days. */
+  public static final int MAX_BACKLOG_READING_COUNT = 31 * 86_400;
+
+  private static final int MIN_BACKOFF_MILLIS = 1000;
+  private static final int MAX_BACKOFF_MILLIS = 30_000;
+
+  /**
+   * A report is due at a random phase of each second, in steps of this size. Steps let clients that
+   * share an event loop share its wake-ups.
+   */
+  private static final int PHASE_STEP_MILLIS = 10;
+
+  private static final int MIN_PHASE_MILLIS = 300;
+  private static final int MAX_PHASE_MILLIS = 980;
+
+  private final EventLoop eventLoop;
+  private final BatteryClientOptions options;
+  private final List<BatteryDevice> devices;
+  private final Consumer<String> failureListener;
+  private final ReadingStore store;
+  private final boolean isHub;
+  private final int phaseMillis =
+      PHASE_STEP_MILLIS
+          * ThreadLocalRandom.current()
+              .nextInt(MIN_PHASE_MILLIS / PHASE_STEP_MILLIS, MAX_PHASE_MILLIS / PHASE_STEP_MILLIS);
+
+  private @Nullable GatewayConnection connection;
+  private boolean isEnabled;
+  private boolean isConnecting;
+  private boolean isClosed;
+  private int gatewayIndex;
+  private int failureCount;
+  private boolean hasJournalTime;
+  private long journalOffsetMillis;
+  private long reportedSecond;
+
+  /**
+   * Creates a client that is not yet connected.
+   *
+   * @param devices the batteries, whose positions in the list are their slots
+   * @param failureListener receives a description of each failed connection or rejected message
+   */
+  public BatteryClient(
+      EventLoop eventLoop,
+      BatteryClientOptions options,
+      List<? extends BatteryDevice> devices,
+      Consumer<String> failureListener) {
+    isHub = options.identity().role() == AccessRole.HUB;
+    int maxCount = isHub ? ProtocolLimits.MAX_SLOT_COUNT : 1;
+    if (devices.isEmpty() || devices.size() > maxCount) {
+      throw new IllegalArgumentException(
+          options.identity()
+              + " must have 1 to "
+              + maxCount
+              + " devices, but had "
+              + devices.size());
+    }
+    this.eventLoop = eventLoop;
+    this.options = options;
+    this.devices = List.copyOf(devices);
+    this.failureListener = failureListener;
+    this.store = new ReadingStore(this.devices);
+  }
+
+  /** Connects to the preferred gateway, and stays connected to some gateway from then on. */
+  public void connect() {
+    isEnabled = !isClosed;
+    failureCount = 0;
+    gatewayIndex = options.preferredGateway();
+    openConnection();
+  }
+
+  /** Goes offline until {@link #connect}. Readings are still collected. */
+  public void disconnect() {
+    isEnabled = false;
+    if (connection != null) {
+      connection.closeConnection();
+    }
+  }
+
+  /** Disconnects and stops collecting readings. */
+  public void close() {
+    isClosed = true;
+    disconnect();
+  }
+
+  /**
+   * Converts a value of {@link System#nanoTime()} to journal time. It is valid once a device has
+   * been attached, and may step in either direction when the gateway sends the time again.
+   */
+  public long toJournalTimeMillis(long timeNanos) {
+    return journalOffsetMillis + Math.floorDiv(timeNanos, 1_000_000);
+  }
+
+  /**
+   * Queues a reading for the next report.
+   *
+   * @return false if the slot's backlog is full, so that the caller must keep the reading
+   */
+  public boolean addReading(int slot, long second, int energyJoules, long instructionIndex) {
+    boolean hasRoom = store.countBacklog(slot) < MAX_BACKLOG_READING_COUNT;
+    if (hasRoom) {
+      store.addLiveReading(slot, second, energyJoules, instructionIndex);
+    }
+    return hasRoom;
+  }
+
+  /** Like {@link #addReading}, for a stored reading, which is sent under credit. */
+  public boolean addBacklogReading(int slot, long second, int energyJoules, long instructionIndex) {
+    boolean hasRoom = store.countBacklog(slot) < MAX_BACKLOG_READING_COUNT;
+    if (hasRoom) {
+      store.addBacklogReading(slot, second, energyJoules, instructionIndex);
+    }
+    return hasRoom;
+  }
+
+  void setJournalTime(long unixMillis) {
+    journalOffsetMillis += unixMillis - toJournalTimeMillis(System.nanoTime());
+    if (!hasJournalTime) {
+      hasJournalTime = true;
+      scheduleTick();
+    }
+  }
+
+  /**
+   * Lets this second's report share the write of a confirmation. A hub keeps to its phase: it would
+   * save little, and all hubs would report at the start of each second.
+   */
+  void sendReportEarly() {
+    if (!isHub) {
+      sendReportIfDue();
+    }
+  }
+
+  void reportFailure(String description) {
+    failureListener.accept(
+        options.identity() + " at " + options.gateways().get(gatewayIndex) + ": " + description);
+  }
+
+  void handleConnectionClosed(String reason, boolean wasStable) {
+    connection = null;
+    isConnecting = false;
+    if (!isEnabled || eventLoop.isShuttingDown()) {
+      return;
+    }
+    reportFailure(reason);
+    int gatewayCount = options.gateways().size();
+    failureCount = wasStable ? 0 : failureCount + 1;
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    gatewayIndex = (gatewayIndex + random.nextInt(1, Math.max(2, gatewayCount))) % gatewayCount;
+    long backoffMillis =
+        Math.min(
+            MAX_BACKOFF_MILLIS, (long) MIN_BACKOFF_MILLIS << Math.min(failureCount, Short.SIZE));
+    var _ =
+        eventLoop.schedule(
+            this::openConnection, random.nextLong(backoffMillis), TimeUnit.MILLISECONDS);
+  }
+
+  private void openConnection() {
+    if (!isEnabled || isConnecting || connection != null) {
+      return;
+    }
+    isConnecting = true;
+    options
+        .connector()
+        .openChannel(options.gateways().get(gatewayIndex), eventLoop, this::startConnection)
+        .addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                handleConnectionClosed(result.cause().toString(), false);
+              }
+            });
+  }
+
+  private void startConnection(Channel channel) {
+    var started = new GatewayConnection(channel, this, options, devices, store);
+    connection = started;
+    channel.pipeline().addLast(started);
+    if (isEnabled) {
+      started.startSession();
+    } else {
+      started.closeConnection();
+    }
+  }
+
+  private void scheduleTick() {
+    long nowNanos = System.nanoTime();
+    long delayMillis = 1000 - Math.floorMod(toJournalTimeMillis(nowNanos) - phaseMillis, 1000L);
+    long stepNanos = TimeUnit.MILLISECONDS.toNanos(PHASE_STEP_MILLIS);
+    long deadlineNanos =
+        Math.ceilDiv(nowNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis), stepNanos) * stepNanos;
+    var _ = eventLoop.schedule(this::handleTick, deadlineNanos - nowNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void handleTick() {
+    if (isClosed) {
+      return;
+    }
+    if (connection != null) {
+      connection.advanceTimers();
+    }
+    sendReportIfDue();
+    scheduleTick();
+  }
+
+  private void sendReportIfDue() {
+    long second = toJournalTimeMillis(System.nanoTime()) / 1000;
+    if (second == reportedSecond) {
+      return;
+    }
+    reportedSecond = second;
+    for (int slot = 0; slot < devices.size(); slot++) {
+      devices.get(slot).collectReadings();
+    }
+    if (connection != null && connection.isEstablished()) {
+      connection.sendReport();
+    } else {
+      store.moveLiveReadingsToBacklog();
+    }
+  }
+}

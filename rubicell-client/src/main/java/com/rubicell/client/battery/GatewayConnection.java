@@ -1,0 +1,337 @@
+package com.rubicell.client.battery;
+
+import com.rubicell.model.battery.CommandHandler;
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.MutableSetpoint;
+import com.rubicell.model.battery.PayloadDecoder;
+import com.rubicell.model.battery.PayloadFormat;
+import com.rubicell.model.battery.ProtocolLimits;
+import com.rubicell.model.battery.ReportWriter;
+import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.Topic;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Identity;
+import com.rubicell.transport.mqtt.MqttConnection;
+import com.rubicell.transport.mqtt.TopicTable;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.BitSet;
+import java.util.List;
+
+/** One MQTT connection of a {@link BatteryClient}. */
+final class GatewayConnection extends MqttConnection implements CommandHandler {
+  private static final TopicTable TOPICS = new TopicTable(Topic.NAMES);
+  private static final int KEEP_ALIVE_SECONDS = 20;
+
+  /** A gateway that leaves readings unacknowledged and sends nothing for this long is abandoned. */
+  private static final int RESPONSE_TIMEOUT_SECONDS = 6;
+
+  private static final int ATTACH_RETRY_SECONDS = 30;
+
+  /** Other records leave room for a full message of readings in the same packet. */
+  private static final int MAX_CONTROL_BYTES = 32 * 1024;
+
+  /** Half of the gateway's limit, so that a backlog leaves room for live readings. */
+  private static final int MAX_BACKLOG_MESSAGE_COUNT = ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT / 2;
+
+  private static final FastThreadLocal<MutableSetpoint> SETPOINTS =
+      new FastThreadLocal<>() {
+        @Override
+        protected MutableSetpoint initialValue() {
+          return new MutableSetpoint();
+        }
+      };
+
+  private final BatteryClient client;
+  private final Identity identity;
+  private final PayloadFormat format;
+  private final List<? extends BatteryDevice> devices;
+  private final ReadingStore store;
+  private final ReportWriter reports;
+  private final BitSet attachedSlots = new BitSet();
+  private final BitSet refusedSlots = new BitSet(0);
+  private String closeReason = "the gateway closed the connection";
+  private boolean isEstablished;
+  private boolean hasRequestedCredit;
+  private int silentSeconds;
+  private int ageSeconds;
+
+  GatewayConnection(
+      Channel channel,
+      BatteryClient client,
+      BatteryClientOptions options,
+      List<? extends BatteryDevice> devices,
+      ReadingStore store) {
+    super(channel, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
+    this.client = client;
+    this.identity = options.identity();
+    this.format = options.format();
+    this.devices = devices;
+    this.store = store;
+    this.reports = new ReportWriter(format);
+  }
+
+  /**
+   * Sends CONNECT and SUBSCRIBE together. The gateway's first time record completes the session.
+   */
+  void startSession() {
+    writeControlPacket(
+        MqttMessageBuilders.connect()
+            .protocolVersion(MqttVersion.MQTT_5)
+            .clientId(devices.getFirst().getBatteryId())
+            .username(identity.toString())
+            .cleanSession(true)
+            .keepAlive(KEEP_ALIVE_SECONDS)
+            .build());
+    writeControlPacket(
+        MqttMessageBuilders.subscribe()
+            .messageId(1)
+            .addSubscription(MqttQoS.AT_MOST_ONCE, "v1/" + format.getLabel() + "/#")
+            .build());
+    flushPackets();
+  }
+
+  boolean isEstablished() {
+    return isEstablished;
+  }
+
+  /** Runs the timers. Call it once a second. */
+  void advanceTimers() {
+    boolean expectsResponse = !isEstablished || store.getUnacknowledgedMessageCount() > 0;
+    if (expectsResponse && ++silentSeconds > RESPONSE_TIMEOUT_SECONDS) {
+      closeWithReason("the gateway sent nothing for " + RESPONSE_TIMEOUT_SECONDS + " s");
+    } else if (++ageSeconds % ATTACH_RETRY_SECONDS == 0) {
+      refusedSlots.stream().forEach(this::requestAttachment);
+      refusedSlots.clear();
+    }
+  }
+
+  /** Sends each attached battery's status, and the live readings. */
+  void sendReport() {
+    for (int slot = attachedSlots.nextSetBit(0);
+        slot >= 0;
+        slot = attachedSlots.nextSetBit(slot + 1)) {
+      writeStatus(slot);
+    }
+    requestCredit();
+    while (store.hasLiveReadings()
+        && store.getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
+      publishReadings(Topic.Kind.REPORT, store.takeLiveReadings(attachedSlots));
+    }
+    store.moveLiveReadingsToBacklog();
+    flushReports();
+  }
+
+  @Override
+  public void handleSetpoint(int slot, SetpointView setpoint) {
+    ConfirmationResult result = devices.get(slot).applySetpoint(setpoint);
+    prepareRecord()
+        .writeConfirmation(
+            slot,
+            setpoint.bootId(),
+            setpoint.setpointIndex(),
+            setpoint.applyByUptimeMillis(),
+            result);
+  }
+
+  @Override
+  public void handleRenewal(int slot, LeaseRenewal renewal) {
+    if (!devices.get(slot).renewLease(renewal)) {
+      prepareRecord()
+          .writeConfirmation(
+              slot,
+              renewal.bootId(),
+              renewal.setpointIndex(),
+              renewal.holdUntilUptimeMillis(),
+              ConfirmationResult.EXPIRED);
+    }
+  }
+
+  @Override
+  public void handleTime(long unixMillis) {
+    client.setJournalTime(unixMillis);
+    if (isEstablished) {
+      return;
+    }
+    isEstablished = true;
+    if (identity.role() == AccessRole.HUB) {
+      for (int slot = 0; slot < devices.size(); slot++) {
+        requestAttachment(slot);
+      }
+    } else {
+      handleAttached(0);
+    }
+  }
+
+  @Override
+  public void handleCredit(int readingCount) {
+    hasRequestedCredit = false;
+    if (store.getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
+      publishReadings(
+          Topic.Kind.BACKLOG,
+          store.takeBacklog(attachedSlots, Math.min(readingCount, ProtocolLimits.MAX_CREDIT)));
+    }
+  }
+
+  @Override
+  public void handleAttached(int slot) {
+    attachedSlots.set(slot);
+    devices.get(slot).handleAttached();
+    writeStatus(slot);
+  }
+
+  @Override
+  public void handleDetached(int slot, String reason) {
+    if (attachedSlots.get(slot)) {
+      attachedSlots.clear(slot);
+      devices.get(slot).handleDetached();
+      requestAttachment(slot);
+    } else {
+      refusedSlots.set(slot);
+      client.reportFailure(reason);
+    }
+  }
+
+  @Override
+  public void handleReadingRefused(int slot, long second, String reason) {
+    store.recordRefusal(slot, second, reason);
+  }
+
+  @Override
+  public void handleError(String message) {
+    client.reportFailure(message);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    super.channelReadComplete(context);
+    requestCredit();
+    if (reports.getLength() > 0) {
+      client.sendReportEarly();
+    }
+    flushReports();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeWithReason(cause.toString());
+  }
+
+  @Override
+  protected void recordPacket(int byteCount) {
+    silentSeconds = 0;
+  }
+
+  @Override
+  protected void handlePublish(int topicIndex, int packetId, byte[] bytes, int offset, int length) {
+    PayloadDecoder.decodeCommands(format, bytes, offset, length, SETPOINTS.get(), this);
+  }
+
+  @Override
+  protected void handleUnknownTopic(String topic, int packetId) {
+    closeWithReason("the gateway published to the unknown topic " + topic);
+  }
+
+  @Override
+  protected void handleAcknowledgement(int packetId, byte reasonCode) {
+    store.completeMessage(packetId, reasonCode);
+  }
+
+  @Override
+  protected void handleControlPacket(MqttMessage message) {
+    if (message.variableHeader() instanceof MqttConnAckVariableHeader header
+        && header.connectReturnCode() != MqttConnectReturnCode.CONNECTION_ACCEPTED) {
+      closeWithReason(
+          "the gateway refused the connection: " + getReasonString(header.properties()));
+    } else if (message.variableHeader()
+        instanceof MqttReasonCodeAndPropertiesVariableHeader header) {
+      closeWithReason("the gateway ended the connection: " + getReasonString(header.properties()));
+    }
+  }
+
+  @Override
+  protected void handleClosed() {
+    store.requeueMessages();
+    attachedSlots.stream().forEach(slot -> devices.get(slot).handleDetached());
+    client.handleConnectionClosed(
+        closeReason, isEstablished && ageSeconds > RESPONSE_TIMEOUT_SECONDS);
+  }
+
+  private void closeWithReason(String reason) {
+    if (!isClosed()) {
+      closeReason = reason;
+      closeConnection();
+    }
+  }
+
+  private void writeStatus(int slot) {
+    BatteryDevice device = devices.get(slot);
+    prepareRecord()
+        .writeStatus(
+            slot, device.getBootId(), device.getUptimeMillis(), device.getStateOfChargeWattHours());
+  }
+
+  private void requestAttachment(int slot) {
+    prepareRecord().writeAttach(slot, devices.get(slot).getBatteryId());
+  }
+
+  private void requestCredit() {
+    if (!hasRequestedCredit) {
+      int readingCount = store.countSendableBacklog(attachedSlots);
+      if (readingCount > 0 && store.getUnacknowledgedMessageCount() < MAX_BACKLOG_MESSAGE_COUNT) {
+        hasRequestedCredit = true;
+        prepareRecord().writeCreditRequest(readingCount);
+      }
+    }
+  }
+
+  private void publishReadings(Topic.Kind kind, ReadingQueue message) {
+    for (int row = 0; row < message.getReadingCount(); row++) {
+      reports.writeReading(
+          message.getSlot(row),
+          message.getSecond(row),
+          message.getEnergyJoules(row),
+          message.getInstructionIndex(row));
+    }
+    if (message.getReadingCount() > 0) {
+      publishRecords(kind, store.registerMessage(message));
+    }
+  }
+
+  private ReportWriter prepareRecord() {
+    if (reports.getLength() > MAX_CONTROL_BYTES) {
+      flushReports();
+    }
+    return reports;
+  }
+
+  private void flushReports() {
+    if (reports.getLength() > 0) {
+      publishRecords(Topic.Kind.REPORT, NO_PACKET_ID);
+    }
+    flushPackets();
+  }
+
+  private void publishRecords(Topic.Kind kind, int packetId) {
+    writePublish(
+        Topic.computeIndex(format, kind), packetId, reports.getBytes(), reports.getLength());
+    reports.clear();
+  }
+
+  private static String getReasonString(MqttProperties properties) {
+    return properties.getProperty(MqttProperties.REASON_STRING)
+            instanceof MqttProperties.StringProperty reason
+        ? reason.value()
+        : "no reason given";
+  }
+}

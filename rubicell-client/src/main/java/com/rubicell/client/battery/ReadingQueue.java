@@ -1,0 +1,57 @@
+package com.rubicell.client.battery;
+
+/** A first-in, first-out queue of readings in one primitive array. Row 0 is the oldest. */
+public final class ReadingQueue {
+  private static final int STRIDE = 5;
+
+  private int[] values = new int[STRIDE];
+  private int firstRow;
+  private int readingCount;
+
+  /** {@code second} must fit 32 unsigned bits, as it must on the wire. */
+  public void addReading(int slot, long second, int energyJoules, long instructionIndex) {
+    if (getOffset(readingCount) == values.length) {
+      int[] larger = new int[STRIDE * (2 * readingCount + 1)];
+      System.arraycopy(values, getOffset(0), larger, 0, STRIDE * readingCount);
+      values = larger;
+      firstRow = 0;
+    }
+    int offset = getOffset(readingCount++);
+    values[offset] = slot;
+    values[offset + 1] = (int) second;
+    values[offset + 2] = energyJoules;
+    values[offset + 3] = (int) (instructionIndex >>> Integer.SIZE);
+    values[offset + 4] = (int) instructionIndex;
+  }
+
+  public int getReadingCount() {
+    return readingCount;
+  }
+
+  public int getSlot(int row) {
+    return values[getOffset(row)];
+  }
+
+  public long getSecond(int row) {
+    return Integer.toUnsignedLong(values[getOffset(row) + 1]);
+  }
+
+  public int getEnergyJoules(int row) {
+    return values[getOffset(row) + 2];
+  }
+
+  public long getInstructionIndex(int row) {
+    return ((long) values[getOffset(row) + 3] << Integer.SIZE)
+        | Integer.toUnsignedLong(values[getOffset(row) + 4]);
+  }
+
+  /** Moves the oldest reading to the end of {@code target}. */
+  void moveFirst(ReadingQueue target) {
+    target.addReading(getSlot(0), getSecond(0), getEnergyJoules(0), getInstructionIndex(0));
+    firstRow = --readingCount == 0 ? 0 : firstRow + 1;
+  }
+
+  private int getOffset(int row) {
+    return STRIDE * (firstRow + row);
+  }
+}

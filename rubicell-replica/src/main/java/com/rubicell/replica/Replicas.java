@@ -67,14 +67,9 @@ public final class Replicas {
    * shutdown. The caller must call {@link JournalReplica#start} before the current input ends.
    */
   public static JournalReplica open(NodeContext context) {
-    return open(
-        context,
+    ReplicaOptions options =
         ReplicaOptions.createDefault(
-            context.getSettings(), JournalIds.forReplica(context.getNodeId())));
-  }
-
-  /** Is like {@link #open(NodeContext)}, with other options than the defaults. */
-  public static JournalReplica open(NodeContext context, ReplicaOptions options) {
+            context.getSettings(), JournalIds.forReplica(context.getNodeId()));
     Environment environment = context.getEnvironment();
     FileDisk disk =
         new FileDisk(createJournalDirectory(context.getDataDirectory()), environment::execute);

@@ -1,13 +1,16 @@
 package com.rubicell.consensus.storage;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
+import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.FormatException;
 import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** Blocking operations on the files of a replica: creation, loading and inspection. */
@@ -92,6 +95,38 @@ public final class ReplicaDirectory {
                 + " of "
                 + SegmentFormat.FILE_NAME.formatName(segmentIndex));
       }
+    }
+  }
+
+  /**
+   * Checks the checksums, the payload hash and the chain link of each entry inside {@code anchor}.
+   *
+   * @throws FormatException at the first entry that fails
+   */
+  public static void checkEntries(Disk disk, LogAnchor anchor) {
+    AtomicReference<Digest> lastHash = new AtomicReference<>(Digest.ZERO);
+    scanEntries(
+        disk,
+        anchor.firstIndex(),
+        anchor.committed().index(),
+        entry -> {
+          EntryHeader header = entry.header();
+          boolean chained = header.previousHash().equals(lastHash.getAndSet(header.computeHash()));
+          if (!entry.isPayloadIntact() || (!chained && header.index() > anchor.firstIndex())) {
+            throw new FormatException(
+                "entry "
+                    + header.index()
+                    + " does not match its payload hash or its predecessor's hash");
+          }
+        });
+    if (!anchor.committed().hash().equals(lastHash.get())) {
+      throw new FormatException(
+          "entry "
+              + anchor.committed().index()
+              + " must have hash "
+              + anchor.committed().hash()
+              + ", but has "
+              + lastHash.get());
     }
   }
 

@@ -1,0 +1,259 @@
+package com.rubicell.dispatch.request;
+
+import com.rubicell.consensus.Admission;
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
+import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
+import com.rubicell.dispatch.request.DispatchReply.CommandResult;
+import com.rubicell.dispatch.request.DispatchReply.Outcome;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An api node's or settler's access to the dispatch leader. It resends unanswered requests in their
+ * original order, also to a new leader, and calls each callback exactly once, on the node thread.
+ *
+ * <p>An instruction is refused for this attempt only if it was never sent. A sent message may still
+ * arrive later, so from then on the only true answers are the journaled outcome and {@code
+ * pending}. The client therefore probes the leader, and sends only to one that has just reported
+ * capacity.
+ */
+public final class DispatchClient {
+  private static final int MAX_OPEN_CALL_COUNT = 4096;
+  private static final long API_PROBE_INTERVAL_NANOS = 50_000_000;
+  private static final long SETTLER_PROBE_INTERVAL_NANOS = 200_000_000;
+  private static final long RESEND_INTERVAL_NANOS = 100_000_000;
+
+  /** How long a report permits sending. */
+  private static final long REPORT_VALIDITY_NANOS = 300_000_000;
+
+  /** How long a request waits for a leader; several elections fit in it. */
+  private static final long QUORUM_TIMEOUT_NANOS = 1_000_000_000;
+
+  private static final long ANSWER_TIMEOUT_NANOS = 3_000_000_000L;
+  private static final long COMMAND_TIMEOUT_NANOS = 50_000_000_000L;
+
+  private final Environment environment;
+  private final LeaderTracker leaderTracker;
+  private final long submitTimeoutNanos;
+  private final Map<Long, Call> openCalls = new LinkedHashMap<>();
+  private Consumer<String> revocationListener = _ -> {};
+  private int revocationCount;
+  private long nextRequestId;
+  private @Nullable NodeId leader;
+  private Admission admission = Admission.NOT_LEADER;
+
+  /**
+   * Time counted in probe intervals, so that a pause of this process does not look like a silent
+   * leader.
+   */
+  private long elapsedNanos;
+
+  private long lastReportNanos = -QUORUM_TIMEOUT_NANOS;
+
+  private static final class Call {
+    private final DispatchCall message;
+    private final long startNanos;
+    private final long timeoutNanos;
+    private final Consumer<Optional<DispatchReply>> callback;
+    private boolean wasSent;
+    private long lastSendNanos;
+
+    Call(
+        DispatchCall message,
+        long startNanos,
+        long timeoutNanos,
+        Consumer<Optional<DispatchReply>> callback) {
+      this.message = message;
+      this.startNanos = startNanos;
+      this.timeoutNanos = timeoutNanos;
+      this.callback = callback;
+    }
+  }
+
+  /** Creates the node's only client. Call every method on the node thread. */
+  public DispatchClient(
+      Environment environment, ClusterSettings settings, LeaderTracker leaderTracker) {
+    this.environment = environment;
+    this.leaderTracker = leaderTracker;
+    this.submitTimeoutNanos = ANSWER_TIMEOUT_NANOS + settings.deliveryWindowMillis() * 1_000_000L;
+    this.nextRequestId = environment.getRandom().nextLong();
+    environment.registerHandler(
+        DispatchAnswer.class, Set.of(NodeRole.DISPATCH), (_, answer) -> handleAnswer(answer));
+    environment.registerHandler(
+        AdmissionReport.class, Set.of(NodeRole.DISPATCH), this::handleReport);
+    leaderTracker.track(
+        JournalIds.DISPATCH,
+        newLeader -> {
+          // A new term has forgotten the open calls, even if the same replica leads it.
+          leader = null;
+          sendProbe(newLeader);
+        });
+    long intervalNanos =
+        environment.getNodeId().role() == NodeRole.API
+            ? API_PROBE_INTERVAL_NANOS
+            : SETTLER_PROBE_INTERVAL_NANOS;
+    environment.scheduleRepeating(intervalNanos, () -> handleTick(intervalNanos));
+  }
+
+  /** Submits an instruction. The callback may run before this method returns. */
+  public void submitInstruction(DispatchRequest.Submit submission, Consumer<Outcome> callback) {
+    startCall(
+        submission, submitTimeoutNanos, reply -> callback.accept((Outcome) reply.orElseThrow()));
+  }
+
+  /**
+   * Sends a command. An empty result means that no leader answered; the command may still commit,
+   * and may be repeated.
+   */
+  public void sendCommand(
+      DispatchRequest.Command command, Consumer<Optional<CommandResult>> callback) {
+    startCall(
+        command,
+        COMMAND_TIMEOUT_NANOS,
+        reply -> callback.accept(reply.map(CommandResult.class::cast)));
+  }
+
+  /** Sends a query. An empty result means that no leader answered. */
+  public <R extends DispatchReply> void sendQuery(
+      DispatchRequest.Query query, Class<R> replyType, Consumer<Optional<R>> callback) {
+    startCall(query, ANSWER_TIMEOUT_NANOS, reply -> callback.accept(reply.map(replyType::cast)));
+  }
+
+  /** Sets the receiver of every revoked serial number. Call it directly after construction. */
+  public void setRevocationListener(Consumer<String> listener) {
+    revocationListener = listener;
+  }
+
+  /** Returns whether a leader has answered within the last second. */
+  public boolean hasQuorum() {
+    return elapsedNanos - lastReportNanos < QUORUM_TIMEOUT_NANOS;
+  }
+
+  private void startCall(
+      DispatchRequest request, long timeoutNanos, Consumer<Optional<DispatchReply>> callback) {
+    var call =
+        new Call(new DispatchCall(nextRequestId++, request), elapsedNanos, timeoutNanos, callback);
+    // Other requests get a quarter of the limit, so that they cannot crowd out instructions.
+    int maxCallCount =
+        request instanceof DispatchRequest.Submit ? MAX_OPEN_CALL_COUNT : MAX_OPEN_CALL_COUNT / 4;
+    if (!hasQuorum() || openCalls.size() >= maxCallCount) {
+      failCall(call, hasQuorum());
+      return;
+    }
+    openCalls.put(call.message.requestId(), call);
+    sendCall(call);
+  }
+
+  private void sendCall(Call call) {
+    if (leader != null
+        && isReportValid()
+        && (admission == Admission.OPEN
+            || call.wasSent
+            || !needsAdmission(call.message.request()))) {
+      call.wasSent = true;
+      call.lastSendNanos = elapsedNanos;
+      environment.send(leader, call.message);
+    }
+  }
+
+  /** Returns false for reads, and for archive progress, which is what frees a full disk. */
+  public static boolean needsAdmission(DispatchRequest request) {
+    return !(request instanceof DispatchRequest.Query
+        || (request instanceof DispatchRequest.Append append
+            && append.entry() instanceof ArchiveProgress));
+  }
+
+  private boolean isReportValid() {
+    return elapsedNanos - lastReportNanos < REPORT_VALIDITY_NANOS;
+  }
+
+  private void sendProbe(NodeId destination) {
+    environment.send(destination, new AdmissionProbe(revocationCount));
+  }
+
+  private void handleReport(NodeId source, AdmissionReport report) {
+    List<String> serialNumbers = report.revokedSerialNumbers();
+    if (report.firstRevocationIndex() > revocationCount) {
+      return; // It answers a probe of this node's previous process.
+    }
+    while (revocationCount < report.firstRevocationIndex() + serialNumbers.size()) {
+      revocationListener.accept(
+          serialNumbers.get(revocationCount++ - report.firstRevocationIndex()));
+    }
+    if (report.admission() == Admission.NOT_LEADER
+        || !leaderTracker.findLeader(JournalIds.DISPATCH).equals(Optional.of(source))) {
+      return;
+    }
+    boolean isChanged =
+        !source.equals(leader) || admission != report.admission() || !isReportValid();
+    leader = source;
+    admission = report.admission();
+    lastReportNanos = elapsedNanos;
+    if (isChanged) {
+      openCalls.values().forEach(this::sendCall);
+    }
+  }
+
+  private void handleAnswer(DispatchAnswer answer) {
+    Call call = openCalls.remove(answer.requestId());
+    if (call != null) {
+      call.callback.accept(Optional.of(answer.reply()));
+    }
+  }
+
+  private void handleTick(long intervalNanos) {
+    elapsedNanos += intervalNanos;
+    leaderTracker.findLeader(JournalIds.DISPATCH).ifPresent(this::sendProbe);
+    for (Call call : List.copyOf(openCalls.values())) {
+      long timeoutNanos = call.wasSent && hasQuorum() ? call.timeoutNanos : QUORUM_TIMEOUT_NANOS;
+      if (elapsedNanos - call.startNanos >= timeoutNanos) {
+        openCalls.remove(call.message.requestId());
+        failCall(call, isReportValid() && admission != Admission.OPEN);
+      } else if (!call.wasSent || elapsedNanos - call.lastSendNanos >= RESEND_INTERVAL_NANOS) {
+        sendCall(call);
+      }
+    }
+  }
+
+  private void failCall(Call call, boolean isOverloaded) {
+    call.callback.accept(
+        call.message.request() instanceof DispatchRequest.Submit
+            ? Optional.of(describeFailure(call, isOverloaded))
+            : Optional.empty());
+  }
+
+  private Outcome describeFailure(Call call, boolean isOverloaded) {
+    if (call.wasSent) {
+      return new DispatchReply.Pending();
+    }
+    if (!isOverloaded) {
+      return new DispatchReply.Refused(
+          RefusalReason.NO_QUORUM,
+          0,
+          0,
+          environment.getNodeId() + " cannot reach a dispatch leader that has a majority");
+    }
+    return new DispatchReply.Refused(
+        RefusalReason.OVERLOADED,
+        0,
+        0,
+        admission == Admission.DISK_FULL
+            ? "the dispatch leader's disk is full"
+            : "too many requests are waiting for the dispatch journal");
+  }
+}

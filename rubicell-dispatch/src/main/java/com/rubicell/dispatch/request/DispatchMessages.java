@@ -1,0 +1,26 @@
+package com.rubicell.dispatch.request;
+
+import com.rubicell.consensus.Admission;
+import com.rubicell.protocol.Message;
+import java.util.List;
+
+/** The messages between {@link DispatchClient} and the dispatch leader. */
+public final class DispatchMessages {
+  private DispatchMessages() {}
+
+  /** A request. {@code requestId} is the same in each retransmission. */
+  public record DispatchCall(long requestId, DispatchRequest request) implements Message {}
+
+  /** The answer to the call with {@code requestId}. */
+  public record DispatchAnswer(long requestId, DispatchReply reply) implements Message {}
+
+  /** Asks the leader whether it takes requests. */
+  public record AdmissionProbe(int knownRevocationCount) implements Message {}
+
+  /**
+   * Answers a probe, with the revoked serial numbers from position {@code firstRevocationIndex}.
+   */
+  public record AdmissionReport(
+      Admission admission, int firstRevocationIndex, List<String> revokedSerialNumbers)
+      implements Message {}
+}

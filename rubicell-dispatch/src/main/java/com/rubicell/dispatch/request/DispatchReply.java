@@ -1,0 +1,128 @@
+package com.rubicell.dispatch.request;
+
+import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.protocol.Digest;
+import java.util.List;
+import java.util.Optional;
+
+/** The answer to a {@link DispatchRequest}. */
+public sealed interface DispatchReply
+    permits DispatchReply.Outcome,
+        DispatchReply.CommandResult,
+        DispatchReply.Events,
+        DispatchReply.FleetStatus,
+        DispatchReply.Batteries,
+        DispatchReply.Rulesets {
+
+  /** The answer to a submitted instruction. */
+  sealed interface Outcome extends DispatchReply
+      permits Accepted, Refused, Pending, OutcomeUnknown {}
+
+  /** The acknowledgement: the instruction is committed and has passed the barrier. */
+  record Accepted(
+      long index,
+      Digest entryHash,
+      Digest requestDigest,
+      long startMillis,
+      long endMillis,
+      long barrierWaitMicros)
+      implements Outcome {}
+
+  /** A refusal. {@code index} is the entry that decided the id, or 0 if the reason is not final. */
+  record Refused(RefusalReason reason, long index, long availableWatts, String detail)
+      implements Outcome {}
+
+  /** The request was forwarded and its result is not known. Resubmitting the id resolves it. */
+  record Pending() implements Outcome {}
+
+  /** The request was issued before the oldest outcome that is still retained. */
+  record OutcomeUnknown() implements Outcome {}
+
+  /** The answer to a command. */
+  sealed interface CommandResult extends DispatchReply permits Committed, Imported, Rejected {}
+
+  /** The command is in force as of entry {@code index}, or will be from {@code effectivePeriod}. */
+  record Committed(long index, Optional<Long> effectivePeriod) implements CommandResult {}
+
+  /** The answer to the last part of a fleet import, once all its rows are journaled. */
+  record Imported(int rowCount, int enrolledCount, int changedCount, int movedCount)
+      implements CommandResult {}
+
+  /** The command is invalid and changed nothing. */
+  record Rejected(String detail, List<BatteryError> batteryErrors) implements CommandResult {}
+
+  /** Why a command is invalid for one battery. */
+  record BatteryError(String batteryId, String detail) {}
+
+  /**
+   * Events in ascending order of index.
+   *
+   * @param expiredIndex the highest index of an event that is no longer retained, or 0
+   * @param regionIds by region index
+   */
+  record Events(List<EventStatus> events, long expiredIndex, List<String> regionIds)
+      implements DispatchReply {}
+
+  /**
+   * An event and, for an accepted instruction, what became of it.
+   *
+   * @param maxShortfallWatts the greatest shortfall of any one of its re-splits
+   */
+  record EventStatus(
+      long index,
+      long timeMillis,
+      DispatchEvent event,
+      DeliveryCounts delivery,
+      long maxShortfallWatts) {}
+
+  /** The fleet at journal time {@code timeMillis}, with {@code regions} by region index. */
+  record FleetStatus(
+      long index, long timeMillis, int shardCount, long lastSealNumber, List<RegionStatus> regions)
+      implements DispatchReply {}
+
+  /**
+   * One region. Each battery that is not retired is in one of the five counts. Capacities are
+   * magnitudes.
+   *
+   * @param instructionIndex the instruction in force, or 0
+   * @param shortfallWatts the part of {@code instructedWatts} that no battery has been given
+   * @param meteredWatts the sum of the batteries' latest readings
+   */
+  record RegionStatus(
+      String regionId,
+      int availableCount,
+      int offlineCount,
+      int slowLinkCount,
+      int notDeliveringCount,
+      int excludedCount,
+      long exportCapacityWatts,
+      long importCapacityWatts,
+      long instructionIndex,
+      long instructedWatts,
+      long shortfallWatts,
+      long meteredWatts) {
+    public int countBatteries() {
+      return availableCount + offlineCount + slowLinkCount + notDeliveringCount + excludedCount;
+    }
+  }
+
+  /** The batteries that were found. */
+  record Batteries(List<BatteryStatus> batteries) implements DispatchReply {}
+
+  /** One battery. {@code availability} is a state of {@link RegionAvailability}. */
+  record BatteryStatus(
+      String batteryId,
+      String regionId,
+      int shard,
+      BatteryRating rating,
+      long enrolledFromSecond,
+      byte availability,
+      boolean excluded,
+      boolean retired) {}
+
+  /** Every journaled ruleset, in journal order. */
+  record Rulesets(List<RulesetEntry> rulesets, long currentPeriod) implements DispatchReply {}
+}

@@ -1,0 +1,94 @@
+package com.rubicell.dispatch.request;
+
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What an api node or settler asks of the dispatch leader. Every request may be sent repeatedly.
+ */
+public sealed interface DispatchRequest
+    permits DispatchRequest.Submit, DispatchRequest.Command, DispatchRequest.Query {
+
+  /**
+   * Submits an instruction.
+   *
+   * @param afterId an id whose entry should precede this instruction's
+   */
+  record Submit(String caller, InstructionRequest instruction, Optional<String> afterId)
+      implements DispatchRequest {}
+
+  /** A change other than an instruction, answered with {@link DispatchReply.CommandResult}. */
+  sealed interface Command extends DispatchRequest permits Append, ChangeBatteries {}
+
+  /**
+   * Journals an entry, unless the same one is already in force. An api node may send a ruleset
+   * (with {@link #NEXT_PERIOD} if it likes), a market entry, a revocation, a shard addition, a
+   * revision request, a fleet import part or refused attempts. A settler may send a statement
+   * digest or archive progress. Both may announce a key.
+   */
+  record Append(DispatchEntry entry) implements Command {
+    /** As a ruleset's effective period, stands for the next period to begin. */
+    public static final long NEXT_PERIOD = -1;
+  }
+
+  /** Applies an action to all the batteries, or to none if one is unknown. */
+  record ChangeBatteries(String caller, BatteryAction action, List<String> batteryIds)
+      implements Command {
+    public static final int MAX_BATTERY_COUNT = 10_000;
+
+    public ChangeBatteries {
+      Fields.requireRange("the number of battery_ids", batteryIds.size(), 1, MAX_BATTERY_COUNT);
+    }
+  }
+
+  /** What {@link ChangeBatteries} does. */
+  enum BatteryAction {
+    EXCLUDE,
+    INCLUDE,
+    RETIRE
+  }
+
+  /** A read that reflects every entry committed before it was sent. */
+  sealed interface Query extends DispatchRequest
+      permits FindOutcome, ListEvents, GetFleet, FindBatteries, ListRulesets {}
+
+  /** Answered with {@link DispatchReply.Events} that holds the id's outcome, or nothing. */
+  record FindOutcome(String instructionId) implements Query {}
+
+  /**
+   * Answered with {@link DispatchReply.Events}: the first after {@code afterIndex} or, without one,
+   * the latest.
+   */
+  record ListEvents(Optional<Long> afterIndex, int limit) implements Query {
+    public static final int MAX_LIMIT = 1000;
+
+    public ListEvents {
+      Fields.requireRange("limit", limit, 1, MAX_LIMIT);
+    }
+  }
+
+  /**
+   * Answered with {@link DispatchReply.FleetStatus}, whose capacities hold for {@code
+   * durationSeconds}.
+   */
+  record GetFleet(int durationSeconds) implements Query {
+    public GetFleet {
+      Fields.requireRange(
+          "duration_s", durationSeconds, 1, InstructionRequest.MAX_DURATION_MILLIS / 1000);
+    }
+  }
+
+  /** Answered with {@link DispatchReply.Batteries}, which omits unknown ids. */
+  record FindBatteries(List<String> batteryIds) implements Query {
+    public FindBatteries {
+      Fields.requireRange(
+          "the number of battery_ids", batteryIds.size(), 1, ChangeBatteries.MAX_BATTERY_COUNT);
+    }
+  }
+
+  /** Answered with {@link DispatchReply.Rulesets}. */
+  record ListRulesets() implements Query {}
+}

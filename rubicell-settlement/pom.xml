@@ -16,6 +16,7 @@
     <dependency>
       <groupId>io.github.erdtman</groupId>
       <artifactId>java-json-canonicalization</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

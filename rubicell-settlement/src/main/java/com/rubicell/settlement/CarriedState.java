@@ -1,0 +1,171 @@
+package com.rubicell.settlement;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.RecordCodec;
+import com.rubicell.settlement.CarriedInput.EarlyRange;
+import com.rubicell.settlement.CarriedInput.InstructionLevels;
+import com.rubicell.settlement.CarriedInput.RegionLevels;
+import com.rubicell.settlement.algorithm.PeriodInterval;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Computes the digest, held by each seal, of what one dispatch range carries into the next.
+ *
+ * <p>Inputs that expire in the same period form one hash chain, which is dropped when that period
+ * closes. A dispatch replica therefore holds a few digests and hashes each instruction once,
+ * however large the fleet and however many instructions are in force.
+ */
+public final class CarriedState {
+  private static final int MAX_REGION_INDEX = (1 << 20) - 1;
+
+  private final NavigableMap<Long, Digest> chainByLastPeriod = new TreeMap<>();
+  private final LongArrayList lastInstructionIndexes;
+  private int periodSeconds;
+  private Digest registryDigest;
+
+  private record Chain(long lastPeriod, Digest digest) {}
+
+  private record Summary(
+      int periodSeconds,
+      Digest registryDigest,
+      long[] lastInstructionIndexes,
+      List<Chain> chains) {}
+
+  /** Creates the state before the first entry. */
+  public CarriedState() {
+    this(CarriedInputs.EMPTY);
+  }
+
+  public CarriedState(CarriedInputs carried) {
+    periodSeconds = carried.periodSeconds();
+    registryDigest = carried.registryDigest();
+    lastInstructionIndexes = new LongArrayList(carried.lastInstructionIndexes());
+    carried.inputs().forEach(this::addInput);
+  }
+
+  public static CarriedState decode(byte[] bytes) {
+    Summary summary = RecordCodec.of(Summary.class).decode(bytes);
+    var state =
+        new CarriedState(
+            new CarriedInputs(
+                summary.periodSeconds(),
+                summary.registryDigest(),
+                summary.lastInstructionIndexes(),
+                List.of()));
+    for (Chain chain : summary.chains()) {
+      state.chainByLastPeriod.put(chain.lastPeriod(), chain.digest());
+    }
+    return state;
+  }
+
+  /** Returns whether entries of that header type can change the state. */
+  public static boolean isAffectedBy(int entryType) {
+    return Registry.includesType(entryType)
+        || entryType == DispatchEntryType.INSTRUCTION.getNumber()
+        || entryType == DispatchEntryType.SEAL.getNumber();
+  }
+
+  public byte[] encode() {
+    return encodeSummary(Long.MIN_VALUE);
+  }
+
+  /** Applies the next committed dispatch entry, of any type. */
+  public void apply(Entry entry) {
+    if (isAffectedBy(entry.header().type())) {
+      applyPayload(entry.header(), DispatchEntry.decode(entry).orElseThrow());
+    }
+  }
+
+  /** Applies a decoded entry, and returns the inputs that it added. */
+  public List<CarriedInput> applyPayload(EntryHeader header, DispatchEntry payload) {
+    if (Registry.includesType(header.type())) {
+      registryDigest = Registry.extendDigest(registryDigest, header);
+    }
+    List<CarriedInput> inputs = List.of();
+    if (payload instanceof Genesis genesis) {
+      periodSeconds = genesis.periodSeconds();
+    } else if (payload instanceof Instruction instruction) {
+      inputs = List.of(summarizeInstruction(header.index(), instruction));
+    } else if (payload instanceof Seal seal) {
+      chainByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
+      inputs =
+          Arrays.stream(seal.periods())
+              .filter(period -> period > seal.lastClosedPeriod())
+              .mapToObj(
+                  period -> new CarriedInput(header.index(), period, new EarlyRange(seal.number())))
+              .toList();
+    }
+    inputs.forEach(this::addInput);
+    return inputs;
+  }
+
+  /** Returns the digest for a seal whose dispatch cut is the last applied entry. */
+  public Digest computeDigest(long lastClosedPeriod) {
+    return Digest.compute(encodeSummary(lastClosedPeriod));
+  }
+
+  /** Combines this state with the inputs that its chains were computed from. */
+  public CarriedInputs attachInputs(List<CarriedInput> inputs) {
+    return new CarriedInputs(
+        periodSeconds, registryDigest, lastInstructionIndexes.toLongArray(), inputs);
+  }
+
+  static Digest extendChain(Digest chain, byte[] bytes) {
+    MessageDigest hasher = Digest.createHasher();
+    hasher.update(chain.toBytes());
+    return Digest.fromBytes(hasher.digest(bytes));
+  }
+
+  private CarriedInput summarizeInstruction(long entryIndex, Instruction instruction) {
+    var regions = new ArrayList<RegionLevels>();
+    for (RegionSplit split : instruction.regions()) {
+      int region = split.regionIndex();
+      Fields.requireRange("regionIndex", region, 0, MAX_REGION_INDEX);
+      lastInstructionIndexes.size(Math.max(lastInstructionIndexes.size(), region + 1));
+      long previousIndex = lastInstructionIndexes.set(region, entryIndex);
+      regions.add(new RegionLevels(region, previousIndex, split.levelWatts()));
+    }
+    long endSecond = instruction.getEndMillis() / PeriodInterval.MILLIS_PER_SECOND;
+    return new CarriedInput(
+        entryIndex,
+        (endSecond + Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS) / periodSeconds,
+        new InstructionLevels(
+            instruction.instructionId(),
+            instruction.price(),
+            instruction.startMillis(),
+            instruction.pointOffsetsMillis(),
+            regions));
+  }
+
+  private void addInput(CarriedInput input) {
+    Digest chain = chainByLastPeriod.getOrDefault(input.lastPeriod(), Digest.ZERO);
+    chainByLastPeriod.put(
+        input.lastPeriod(), extendChain(chain, RecordCodec.of(CarriedInput.class).encode(input)));
+  }
+
+  private byte[] encodeSummary(long lastClosedPeriod) {
+    List<Chain> chains =
+        chainByLastPeriod.tailMap(lastClosedPeriod, false).entrySet().stream()
+            .map(chain -> new Chain(chain.getKey(), chain.getValue()))
+            .toList();
+    return RecordCodec.of(Summary.class)
+        .encode(
+            new Summary(
+                periodSeconds, registryDigest, lastInstructionIndexes.toLongArray(), chains));
+  }
+}

@@ -1,0 +1,192 @@
+package com.rubicell.settlement;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.period.PeriodFleet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dispatch entries that never expire: genesis, the fleet and the rulesets.
+ *
+ * <p>A change may take effect only in a period that begins after its entry. The registry at a later
+ * seal therefore describes a closed period as before, except for batteries enrolled since. Every
+ * method throws an {@link IllegalArgumentException} for entries that break a rule. Once all entries
+ * are applied, any thread may read it.
+ */
+public final class Registry {
+  private static final List<Integer> ENTRY_TYPES =
+      List.of(
+          DispatchEntryType.GENESIS.getNumber(),
+          DispatchEntryType.ENROLMENT.getNumber(),
+          DispatchEntryType.BATTERY_MOVE.getNumber(),
+          DispatchEntryType.BATTERY_RETIREMENT.getNumber(),
+          DispatchEntryType.RULESET.getNumber());
+
+  private final List<String> regionIds = new ArrayList<>();
+  private final List<String> batteryIds = new ArrayList<>();
+  private final IntArrayList initialRegionIndexes = new IntArrayList();
+  private final IntArrayList shards = new IntArrayList();
+  private final LongArrayList enrolledFromSeconds = new LongArrayList();
+  private final NavigableMap<Long, List<BatteryMove>> movesByPeriod = new TreeMap<>();
+  private final List<BatteryRetirement> retirements = new ArrayList<>();
+  private final NavigableMap<Long, Ruleset> rulesetByPeriod = new TreeMap<>();
+  private @Nullable Genesis genesis;
+  private int[] indexesSortedById = new int[0];
+
+  public static boolean includesType(int entryType) {
+    return ENTRY_TYPES.contains(entryType);
+  }
+
+  /** Returns the registry digest after the entry with {@code header}. It starts at zero. */
+  public static Digest extendDigest(Digest registryDigest, EntryHeader header) {
+    return CarriedState.extendChain(registryDigest, header.encode());
+  }
+
+  public void applyPayload(EntryHeader header, DispatchEntry payload) {
+    if ((genesis == null) != (payload instanceof Genesis)) {
+      throw new IllegalArgumentException("the first registry entry, and no other, must be genesis");
+    }
+    switch (payload) {
+      case Genesis first -> genesis = first;
+      case Enrolment enrolment -> applyEnrolment(enrolment);
+      case BatteryMove move -> {
+        checkFleetChange(header, move.effectivePeriod(), move.batteryIndexes());
+        addRegions(move.newRegionIds());
+        Arrays.stream(move.regionIndexes()).forEach(this::checkRegionIndex);
+        movesByPeriod.computeIfAbsent(move.effectivePeriod(), _ -> new ArrayList<>()).add(move);
+      }
+      case BatteryRetirement retirement -> {
+        checkFleetChange(header, retirement.effectivePeriod(), retirement.batteryIndexes());
+        retirements.add(retirement);
+      }
+      case RulesetEntry entry -> applyRuleset(header, entry);
+      default ->
+          throw new IllegalArgumentException("type " + header.type() + " is not a registry entry");
+    }
+  }
+
+  public Genesis getGenesis() {
+    if (genesis == null) {
+      throw new IllegalArgumentException("the registry has no genesis entry");
+    }
+    return genesis;
+  }
+
+  public Ruleset findRuleset(long period) {
+    Map.Entry<Long, Ruleset> entry = rulesetByPeriod.floorEntry(period);
+    if (entry == null) {
+      throw new IllegalArgumentException("no ruleset is in effect in period " + period);
+    }
+    return entry.getValue();
+  }
+
+  public PeriodFleet createFleet(PeriodInterval interval) {
+    int[] regionIndexes = initialRegionIndexes.toIntArray();
+    for (List<BatteryMove> moves : movesByPeriod.headMap(interval.period(), true).values()) {
+      for (BatteryMove move : moves) {
+        for (int i = 0; i < move.batteryIndexes().length; i++) {
+          regionIndexes[move.batteryIndexes()[i]] = move.regionIndexes()[i];
+        }
+      }
+    }
+    int[] expectedCounts = new int[batteryIds.size()];
+    Arrays.setAll(
+        expectedCounts,
+        i -> interval.seconds() - interval.clampToOffset(enrolledFromSeconds.getLong(i)));
+    for (BatteryRetirement retirement : retirements) {
+      if (retirement.effectivePeriod() <= interval.period()) {
+        Arrays.stream(retirement.batteryIndexes()).forEach(battery -> expectedCounts[battery] = 0);
+      }
+    }
+    return new PeriodFleet(
+        regionIds, batteryIds, regionIndexes, shards.toIntArray(), expectedCounts, sortBatteries());
+  }
+
+  private void applyEnrolment(Enrolment enrolment) {
+    Fields.requireEqual("firstBatteryIndex", enrolment.firstBatteryIndex(), batteryIds.size());
+    addRegions(enrolment.newRegionIds());
+    for (Enrolment.Battery battery : enrolment.batteries()) {
+      checkRegionIndex(battery.regionIndex());
+      batteryIds.add(battery.batteryId());
+      initialRegionIndexes.add(battery.regionIndex());
+      shards.add(battery.shard());
+      enrolledFromSeconds.add(enrolment.enrolledFromSecond());
+    }
+  }
+
+  private void applyRuleset(EntryHeader header, RulesetEntry entry) {
+    if (!rulesetByPeriod.isEmpty()) {
+      checkFuturePeriod(header, entry.effectivePeriod());
+    }
+    Ruleset ruleset = Ruleset.parse(entry.canonicalJson());
+    if (!Arrays.equals(ruleset.toCanonicalJson(), entry.canonicalJson())) {
+      throw new IllegalArgumentException("the ruleset is not canonical JSON");
+    }
+    ruleset.checkPeriodSeconds(getGenesis().periodSeconds());
+    rulesetByPeriod.put(entry.effectivePeriod(), ruleset);
+  }
+
+  private void addRegions(List<String> newRegionIds) {
+    if (regionIds.addAll(newRegionIds) && new TreeSet<>(regionIds).size() < regionIds.size()) {
+      throw new IllegalArgumentException("newRegionIds " + newRegionIds + " repeat a region id");
+    }
+  }
+
+  private void checkRegionIndex(int regionIndex) {
+    Fields.requireRange("regionIndex", regionIndex, 0, regionIds.size() - 1L);
+  }
+
+  private void checkFleetChange(EntryHeader header, long effectivePeriod, int[] batteryIndexes) {
+    checkFuturePeriod(header, effectivePeriod);
+    for (int batteryIndex : batteryIndexes) {
+      Fields.requireRange("batteryIndex", batteryIndex, 0, batteryIds.size() - 1L);
+    }
+  }
+
+  private void checkFuturePeriod(EntryHeader header, long effectivePeriod) {
+    long entryPeriod =
+        header.timeMillis() / PeriodInterval.MILLIS_PER_SECOND / getGenesis().periodSeconds();
+    if (effectivePeriod <= entryPeriod) {
+      throw new IllegalArgumentException(
+          "effectivePeriod must be after the entry's period "
+              + entryPeriod
+              + ", but was "
+              + effectivePeriod);
+    }
+  }
+
+  private synchronized int[] sortBatteries() {
+    if (indexesSortedById.length != batteryIds.size()) {
+      int[] indexes = IntStream.range(0, batteryIds.size()).toArray();
+      IntArrays.mergeSort(indexes, (a, b) -> batteryIds.get(a).compareTo(batteryIds.get(b)));
+      for (int i = 1; i < indexes.length; i++) {
+        String batteryId = batteryIds.get(indexes[i]);
+        if (batteryId.equals(batteryIds.get(indexes[i - 1]))) {
+          throw new IllegalArgumentException("battery_id " + batteryId + " is enrolled twice");
+        }
+      }
+      indexesSortedById = indexes;
+    }
+    return indexesSortedById;
+  }
+}

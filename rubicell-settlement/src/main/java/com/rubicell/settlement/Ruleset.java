@@ -1,0 +1,147 @@
+package com.rubicell.settlement;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.statement.CanonicalJson;
+import java.util.List;
+import java.util.Map;
+
+/** A frozen algorithm and its parameters, identified by the SHA-256 of its canonical JSON. */
+public sealed interface Ruleset {
+  /** Bounds how long after its end an instruction stays in the carried state. */
+  int MAX_ATTRIBUTION_GRACE_SECONDS = 120;
+
+  int DEFAULT_ATTRIBUTION_GRACE_SECONDS = 30;
+
+  /** Pays instructed energy and charges for shortfalls. Prices are in 0.00001 GBP per MWh. */
+  record PayAsInstructed(
+      int assessmentWindowS, int toleranceBp, long nonDeliveryPrice, int attributionGraceS)
+      implements Ruleset {
+    public static final String VERSION = "pay-as-instructed/1";
+
+    public PayAsInstructed {
+      checkRange("assessment_window_s", assessmentWindowS, 1, 1800);
+      checkRange("tolerance_bp", toleranceBp, 0, 10_000);
+      checkRange("non_delivery_price", nonDeliveryPrice, 0, Money.MAX_PRICE);
+      checkRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
+    }
+  }
+
+  /** Settles offer and bid volumes against a baseline, as the GB balancing mechanism does. */
+  record GbBalancing(long provisionalSystemPrice, int attributionGraceS) implements Ruleset {
+    public static final String VERSION = "gb-balancing/1";
+
+    public GbBalancing {
+      checkRange(
+          "provisional_system_price", provisionalSystemPrice, -Money.MAX_PRICE, Money.MAX_PRICE);
+      checkRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
+    }
+  }
+
+  int attributionGraceS();
+
+  /** Returns the name and version of the algorithm. */
+  default String version() {
+    return switch (this) {
+      case PayAsInstructed _ -> PayAsInstructed.VERSION;
+      case GbBalancing _ -> GbBalancing.VERSION;
+    };
+  }
+
+  default byte[] toCanonicalJson() {
+    record Document(String algorithm, Ruleset parameters) {}
+    return CanonicalJson.encodeValue(new Document(version(), this));
+  }
+
+  default Digest computeDigest() {
+    return Digest.compute(toCanonicalJson());
+  }
+
+  /** Throws an {@link IllegalArgumentException} if this ruleset cannot settle such periods. */
+  default void checkPeriodSeconds(int periodSeconds) {
+    if (this instanceof PayAsInstructed ruleset
+        && periodSeconds % ruleset.assessmentWindowS() != 0) {
+      throw new IllegalArgumentException(
+          "assessment_window_s must divide the period of "
+              + periodSeconds
+              + " s, but was "
+              + ruleset.assessmentWindowS());
+    }
+  }
+
+  static Ruleset createDefault(int assessmentWindowSeconds) {
+    return new PayAsInstructed(
+        assessmentWindowSeconds, 200, 15_000_000, DEFAULT_ATTRIBUTION_GRACE_SECONDS);
+  }
+
+  /**
+   * Parses a ruleset in any JSON formatting. Every parameter is required.
+   *
+   * @throws IllegalArgumentException naming the member that is missing, unknown or out of range
+   */
+  static Ruleset parse(byte[] json) {
+    JsonNode document = CanonicalJson.decodeValue(json, JsonNode.class);
+    checkMembers("a ruleset", document, List.of("algorithm", "parameters"));
+    JsonNode parameters = document.path("parameters");
+    String algorithm = document.path("algorithm").asText();
+    return switch (algorithm) {
+      case PayAsInstructed.VERSION -> {
+        checkMembers(
+            "parameters",
+            parameters,
+            List.of(
+                "assessment_window_s",
+                "attribution_grace_s",
+                "non_delivery_price",
+                "tolerance_bp"));
+        yield new PayAsInstructed(
+            getInt(parameters, "assessment_window_s"),
+            getInt(parameters, "tolerance_bp"),
+            getLong(parameters, "non_delivery_price"),
+            getInt(parameters, "attribution_grace_s"));
+      }
+      case GbBalancing.VERSION -> {
+        checkMembers(
+            "parameters", parameters, List.of("attribution_grace_s", "provisional_system_price"));
+        yield new GbBalancing(
+            getLong(parameters, "provisional_system_price"),
+            getInt(parameters, "attribution_grace_s"));
+      }
+      default ->
+          throw new IllegalArgumentException(
+              "algorithm must be %s or %s, but was %s"
+                  .formatted(
+                      PayAsInstructed.VERSION, GbBalancing.VERSION, document.path("algorithm")));
+    };
+  }
+
+  private static void checkMembers(String objectName, JsonNode object, List<String> expectedNames) {
+    List<String> names = object.properties().stream().map(Map.Entry::getKey).sorted().toList();
+    if (!names.equals(expectedNames)) {
+      throw new IllegalArgumentException(
+          objectName + " must have the members " + expectedNames + ", but has " + names);
+    }
+  }
+
+  private static long getLong(JsonNode parameters, String name) {
+    try {
+      return Long.parseLong(parameters.path(name).asText());
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(
+          name + " must be an integer, but was " + parameters.path(name), e);
+    }
+  }
+
+  private static int getInt(JsonNode parameters, String name) {
+    long value = getLong(parameters, name);
+    checkRange(name, value, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    return (int) value;
+  }
+
+  private static void checkRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          name + " must be from " + minimum + " to " + maximum + ", but was " + value);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package com.rubicell.settlement.period;
+
+import java.util.List;
+
+/**
+ * The fleet in one period, as known at one seal. Holders never modify the arrays.
+ *
+ * @param regionIds by region index
+ * @param batteryIds by battery index, like the next three components
+ * @param expectedReadingCounts the seconds of the period in which each battery was enrolled
+ * @param indexesSortedById the battery indexes in ascending order of id
+ */
+public record PeriodFleet(
+    List<String> regionIds,
+    List<String> batteryIds,
+    int[] regionIndexes,
+    int[] shards,
+    int[] expectedReadingCounts,
+    int[] indexesSortedById) {
+
+  public int getBatteryCount() {
+    return regionIndexes.length;
+  }
+}

@@ -1,0 +1,175 @@
+package com.rubicell.settlement.period;
+
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.LondonCalendar;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.algorithm.GbBalancingAlgorithm;
+import com.rubicell.settlement.algorithm.PayAsInstructedAlgorithm;
+import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.algorithm.RegionInstruction;
+import com.rubicell.settlement.statement.GbBalancingResult;
+import com.rubicell.settlement.statement.JournalRange;
+import com.rubicell.settlement.statement.PayAsInstructedResult;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.settlement.statement.Statement.AppliedSystemPrice;
+import com.rubicell.settlement.statement.Statement.Correction;
+import com.rubicell.settlement.statement.Statement.Energy;
+import com.rubicell.settlement.statement.Statement.Region;
+import com.rubicell.settlement.statement.Statement.RegionTotals;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** Assembles one revision from a period's dispatch inputs and reading totals. */
+public final class StatementBuilder {
+  private static final long BASIS_POINTS = 10_000;
+
+  private final PeriodInputs inputs;
+  private final ReadingTotals totals;
+  private final long[] countedByRegion;
+  private final long[] expectedByRegion;
+  private final Energy[] energyByRegion;
+
+  private StatementBuilder(PeriodInputs inputs, ReadingTotals totals) {
+    this.inputs = inputs;
+    this.totals = totals;
+    PeriodFleet fleet = inputs.fleet();
+    countedByRegion = new long[fleet.regionIds().size()];
+    expectedByRegion = new long[fleet.regionIds().size()];
+    energyByRegion = new Energy[fleet.regionIds().size()];
+    Arrays.fill(energyByRegion, Energy.ZERO);
+    for (int battery = 0; battery < fleet.getBatteryCount(); battery++) {
+      int region = fleet.regionIndexes()[battery];
+      countedByRegion[region] += totals.getReadingCount(battery);
+      expectedByRegion[region] += fleet.expectedReadingCounts()[battery];
+      energyByRegion[region] = energyByRegion[region].add(totals.getEnergy(battery));
+    }
+  }
+
+  /**
+   * Builds the revision that follows {@code previous}.
+   *
+   * @param newRanges the ranges that were replayed since the previous revision
+   */
+  public static Revision buildRevision(
+      PeriodInputs inputs,
+      ReadingTotals totals,
+      Statement.SealReference seal,
+      List<JournalRange> newRanges,
+      Optional<Revision.Summary> previous) {
+    var builder = new StatementBuilder(inputs, totals);
+    List<Region> regions =
+        IntStream.range(0, inputs.fleet().regionIds().size())
+            .mapToObj(builder::settleRegion)
+            .sorted(Comparator.comparing(Region::regionId))
+            .toList();
+    var ranges = new ArrayList<>(previous.map(Revision.Summary::ranges).orElse(List.of()));
+    ranges.addAll(newRanges);
+    long counted = sumValues(regions, Region::readingsCounted);
+    long expected = sumValues(regions, Region::readingsExpected);
+    long completeness = expected == 0 ? BASIS_POINTS : counted * BASIS_POINTS / expected;
+    byte[] batteriesCsv = BatteryTotalsCsv.encodeTotals(inputs.fleet(), totals);
+    PeriodInterval interval = inputs.interval();
+    long startSecond = interval.getStartSecond();
+    Ruleset ruleset = inputs.ruleset();
+    var statement =
+        new Statement(
+            Statement.FORMAT,
+            inputs.clusterId(),
+            interval.period(),
+            Instant.ofEpochSecond(startSecond).toString(),
+            interval.seconds(),
+            LondonCalendar.computeSettlementDate(startSecond).toString(),
+            LondonCalendar.computeSettlementPeriod(startSecond, interval.seconds()),
+            previous.map(summary -> summary.revision() + 1).orElse(0),
+            new Statement.RulesetReference(ruleset.version(), ruleset.computeDigest()),
+            seal,
+            ranges,
+            JournalRange.computeHash(ranges),
+            new Statement.Readings(counted, expected, totals.getDuplicateCount(), completeness),
+            regions.stream().map(Region::energy).reduce(Energy.ZERO, Energy::add),
+            Digest.compute(batteriesCsv),
+            regions,
+            sumValues(regions, Region::netPence),
+            ruleset instanceof Ruleset.GbBalancing gb ? builder.selectSystemPrice(gb) : null,
+            previous.map(summary -> computeCorrection(summary, regions)).orElse(null));
+    return new Revision(statement, statement.toCanonicalJson(), batteriesCsv);
+  }
+
+  private Region settleRegion(int region) {
+    List<RegionInstruction> schedule = inputs.schedules().get(region);
+    PayAsInstructedResult payAsInstructed = null;
+    GbBalancingResult gbBalancing = null;
+    long netPence;
+    switch (inputs.ruleset()) {
+      case Ruleset.PayAsInstructed ruleset -> {
+        payAsInstructed =
+            PayAsInstructedAlgorithm.settleRegion(
+                ruleset,
+                inputs.interval(),
+                schedule,
+                totals.getDeliveredJoules(region, schedule.size()),
+                totals.getAttributedJoulesBySecond(region));
+        netPence = payAsInstructed.computeNetPence();
+      }
+      case Ruleset.GbBalancing ruleset -> {
+        gbBalancing =
+            GbBalancingAlgorithm.settleRegion(
+                inputs.interval(),
+                inputs.market().getBaselineSegments(region),
+                schedule,
+                energyByRegion[region].meteredJ(),
+                inputs.market().getPrices(region, selectSystemPrice(ruleset).price()));
+        netPence = gbBalancing.computeNetPence();
+      }
+    }
+    return new Region(
+        inputs.fleet().regionIds().get(region),
+        countedByRegion[region],
+        expectedByRegion[region],
+        energyByRegion[region],
+        netPence,
+        payAsInstructed,
+        gbBalancing);
+  }
+
+  private AppliedSystemPrice selectSystemPrice(Ruleset.GbBalancing ruleset) {
+    Optional<Long> price = inputs.market().getSystemPrice();
+    return new AppliedSystemPrice(price.orElse(ruleset.provisionalSystemPrice()), price.isEmpty());
+  }
+
+  private static Correction computeCorrection(Revision.Summary previous, List<Region> regions) {
+    var previousById = new TreeMap<String, RegionTotals>();
+    previous.regions().forEach(region -> previousById.put(region.regionId(), region));
+    var differences = new ArrayList<RegionTotals>();
+    for (Region region : regions) {
+      String id = region.regionId();
+      RegionTotals before = previousById.getOrDefault(id, new RegionTotals(id, 0, 0, 0));
+      RegionTotals after = Revision.extractTotals(region);
+      if (!after.equals(before)) {
+        differences.add(
+            new RegionTotals(
+                id,
+                after.readingsCounted() - before.readingsCounted(),
+                Math.subtractExact(after.meteredJ(), before.meteredJ()),
+                Math.subtractExact(after.netPence(), before.netPence())));
+      }
+    }
+    return new Correction(
+        previous.digest(),
+        sumValues(differences, RegionTotals::readingsCounted),
+        sumValues(differences, RegionTotals::meteredJ),
+        sumValues(differences, RegionTotals::netPence),
+        differences);
+  }
+
+  private static <T> long sumValues(List<T> items, ToLongFunction<T> selector) {
+    return items.stream().mapToLong(selector).reduce(0, Math::addExact);
+  }
+}

@@ -1,0 +1,94 @@
+package com.rubicell.settlement.statement;
+
+import com.rubicell.protocol.Digest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One revision of one period's settlement: a pure function of the sealed journal ranges that it
+ * names. docs/spec/statements.md defines each component. Names ending in {@code J} are joules.
+ */
+public record Statement(
+    String format,
+    String clusterId,
+    long period,
+    String periodStart,
+    int periodSeconds,
+    String settlementDate,
+    int settlementPeriod,
+    int revision,
+    RulesetReference ruleset,
+    SealReference seal,
+    List<JournalRange> ranges,
+    Digest rangeHash,
+    Readings readings,
+    Energy energy,
+    Digest batteriesCsvDigest,
+    List<Region> regions,
+    long netPence,
+    @Nullable AppliedSystemPrice systemPrice,
+    @Nullable Correction correction) {
+  public static final String FORMAT = "rubicell-statement/1";
+  public static final String FILE_NAME = "statement.json";
+
+  /** Identifies the ruleset of the period. */
+  public record RulesetReference(String version, Digest digest) {}
+
+  /** Identifies the seal that yielded the revision, by its entry hash. */
+  public record SealReference(long number, Digest hash) {}
+
+  /** Counts of distinct readings, of readings due from enrolled batteries, and of repetitions. */
+  public record Readings(long counted, long expected, long duplicates, long completenessBp) {}
+
+  /** Metered energy, and the three parts that add up to it. */
+  public record Energy(
+      long meteredJ, long attributedJ, long uninstructedJ, long invalidReferenceJ) {
+    public static final Energy ZERO = new Energy(0, 0, 0, 0);
+
+    public Energy add(Energy other) {
+      return new Energy(
+          Math.addExact(meteredJ, other.meteredJ),
+          Math.addExact(attributedJ, other.attributedJ),
+          Math.addExact(uninstructedJ, other.uninstructedJ),
+          Math.addExact(invalidReferenceJ, other.invalidReferenceJ));
+    }
+  }
+
+  /** One region. Exactly one of the two results is present: that of the period's algorithm. */
+  public record Region(
+      String regionId,
+      long readingsCounted,
+      long readingsExpected,
+      Energy energy,
+      long netPence,
+      @Nullable PayAsInstructedResult payAsInstructed,
+      @Nullable GbBalancingResult gbBalancing) {}
+
+  /** The system price that {@code gb-balancing/1} used, and whether it came from the ruleset. */
+  public record AppliedSystemPrice(long price, boolean provisional) {}
+
+  /** This revision's totals less those of the previous one, with the regions that changed. */
+  public record Correction(
+      Digest previousRevisionDigest,
+      long readingsCounted,
+      long meteredJ,
+      long netPence,
+      List<RegionTotals> regions) {}
+
+  /** The totals of a region that a correction compares, or their differences. */
+  public record RegionTotals(String regionId, long readingsCounted, long meteredJ, long netPence) {}
+
+  /** Throws an {@link IllegalArgumentException} if {@code json} is not a statement. */
+  public static Statement parse(byte[] json) {
+    Statement statement = CanonicalJson.decodeValue(json, Statement.class);
+    if (!FORMAT.equals(statement.format)) {
+      throw new IllegalArgumentException(
+          "format must be " + FORMAT + ", but was " + statement.format);
+    }
+    return statement;
+  }
+
+  public byte[] toCanonicalJson() {
+    return CanonicalJson.encodeValue(this);
+  }
+}

@@ -6,10 +6,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The body of a C2SP checkpoint: the Merkle root of the dispatch journal up to and including a
- * seal.
+ * The body of a C2SP checkpoint: the Merkle root of the dispatch journal up to a seal's cut.
  *
- * @param treeSize the index of the seal's entry
+ * @param treeSize the index of that cut
  */
 public record Checkpoint(String clusterId, long treeSize, Digest rootHash, long sealNumber) {
   private static final Pattern BODY =

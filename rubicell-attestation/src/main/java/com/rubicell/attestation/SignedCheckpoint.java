@@ -35,6 +35,12 @@ public record SignedCheckpoint(Checkpoint checkpoint, List<NoteSignature> signat
           TextEncodings.encodeBase64(Arrays.concatenate(computeKeyId(key), signature)));
     }
 
+    /** Returns the signature without its key id. */
+    public byte[] decodeSignature() {
+      byte[] bytes = TextEncodings.decodeBase64("signature of " + keyName, value);
+      return Arrays.copyOfRange(bytes, KEY_ID_BYTES, bytes.length);
+    }
+
     private boolean isValid(TrustedKey key, byte[] message) {
       if (!keyName.equals(key.signer().toString())) {
         return false;
@@ -42,8 +48,7 @@ public record SignedCheckpoint(Checkpoint checkpoint, List<NoteSignature> signat
       byte[] bytes = TextEncodings.decodeBase64("signature of " + keyName, value);
       return bytes.length > KEY_ID_BYTES
           && Arrays.areEqual(Arrays.copyOf(bytes, KEY_ID_BYTES), computeKeyId(key))
-          && key.key()
-              .verifySignature(message, Arrays.copyOfRange(bytes, KEY_ID_BYTES, bytes.length));
+          && key.key().verifySignature(message, decodeSignature());
     }
 
     private static byte[] computeKeyId(TrustedKey key) {

@@ -7,6 +7,7 @@ import com.rubicell.protocol.NodeRole;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -28,11 +29,8 @@ public final class SignatureExchange {
 
   /** The settler's side of the exchange. */
   public interface Listener {
-    /**
-     * If {@code subject} already has its quorum, passes it to {@code consumer} on the node thread,
-     * now or later.
-     */
-    void findCompletedProposal(SubjectId subject, Consumer<Proposal> consumer);
+    /** Returns the result and signatures of {@code subject} if it already has its quorum. */
+    Optional<Proposal> findCompletedProposal(SubjectId subject);
 
     /** Reports that {@code peer} computed another result. Repeats while either side resends. */
     void handleDisagreement(NodeId peer, SubjectId subject, String description);
@@ -70,6 +68,10 @@ public final class SignatureExchange {
     offerProposal(pending);
   }
 
+  public void cancelProposals() {
+    pendingProposals.clear();
+  }
+
   private void offerProposal(PendingProposal pending) {
     Proposal proposal = pending.proposal();
     // The key for this seal may be installed only after the first attempt.
@@ -88,7 +90,9 @@ public final class SignatureExchange {
     SubjectId subject = offer.proposal().subject();
     PendingProposal pending = pendingProposals.get(subject);
     if (pending == null) {
-      listener.findCompletedProposal(subject, completed -> compareAndReply(peer, offer, completed));
+      listener
+          .findCompletedProposal(subject)
+          .ifPresent(completed -> compareAndReply(peer, offer, completed));
     } else if (compareAndReply(peer, offer, attachSignatures(pending))) {
       offer.proposal().signatures().forEach(signature -> addSignature(pending, signature));
       completeIfQuorum(pending);

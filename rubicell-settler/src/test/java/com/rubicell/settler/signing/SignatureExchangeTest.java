@@ -15,9 +15,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -147,8 +147,8 @@ class SignatureExchangeTest {
     }
 
     @Override
-    public void findCompletedProposal(SubjectId subject, Consumer<Proposal> consumer) {
-      completed.forEach(consumer);
+    public Optional<Proposal> findCompletedProposal(SubjectId subject) {
+      return completed.stream().findFirst();
     }
 
     @Override

@@ -67,7 +67,7 @@ public final class TrustVerifier {
    * Verifies that a quorum signed {@code expectedClaim} and the history that it was computed from.
    *
    * @param expectedClaim the result of the verifier's own replay
-   * @param dispatchHeaders the chain-checked dispatch range of the claim's seal, ending in the seal
+   * @param dispatchHeaders the chain-checked dispatch range of the claim's seal
    */
   public synchronized void verifyBundle(
       Path bundleDirectory, StatementClaim expectedClaim, List<EntryHeader> dispatchHeaders) {

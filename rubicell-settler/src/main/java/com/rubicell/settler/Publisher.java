@@ -1,0 +1,186 @@
+package com.rubicell.settler;
+
+import com.rubicell.attestation.Attestation;
+import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.attestation.SignedCheckpoint;
+import com.rubicell.attestation.SignedCheckpoint.NoteSignature;
+import com.rubicell.attestation.StatementClaim;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.RecordCodec;
+import com.rubicell.settler.archive.Catalog;
+import com.rubicell.settler.archive.SealManifest;
+import com.rubicell.settler.archive.SealManifest.PublishedStatement;
+import com.rubicell.settler.archive.StoredFile;
+import com.rubicell.settler.signing.KeyRing;
+import com.rubicell.settler.signing.Proposal;
+import com.rubicell.settler.signing.SignatureExchange;
+import com.rubicell.settler.signing.SignatureExchange.VerifiedSignature;
+import com.rubicell.settler.signing.SubjectId;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds each result of the replay thread to the catalog once a quorum has signed it. Results become
+ * visible in the order of submission, so a visible statement's bundle is complete.
+ */
+final class Publisher implements SignatureExchange.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
+
+  /** A disagreeing settler resends twice a second, so the alarm lasts until that one is stopped. */
+  private static final long ALARM_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  private final Environment environment;
+  private final String clusterId;
+  private final Catalog catalog;
+  private final SignatureExchange exchange;
+  private final Map<NodeId, Long> disagreementNanosByPeer = new ConcurrentHashMap<>();
+  private CompletableFuture<Void> lastPublication = CompletableFuture.allOf();
+
+  Publisher(
+      Environment environment,
+      String clusterId,
+      List<NodeId> peers,
+      Supplier<KeyRing> keyRing,
+      Catalog catalog) {
+    this.environment = environment;
+    this.clusterId = clusterId;
+    this.catalog = catalog;
+    this.exchange = new SignatureExchange(environment, peers, keyRing, this);
+  }
+
+  /** Discards the results that have no quorum yet, before the replay repeats or skips them. */
+  void cancelPublications() {
+    lastPublication = CompletableFuture.allOf();
+    environment.execute(exchange::cancelProposals);
+  }
+
+  CompletableFuture<Void> publishSeal(
+      long sealNumber,
+      List<Long> cutIndexes,
+      MerkleFrontier start,
+      MerkleFrontier end,
+      List<StoredFile> files) {
+    var checkpoint = new Checkpoint(clusterId, end.treeSize(), end.computeRootHash(), sealNumber);
+    return publishAfterQuorum(
+        createProposal(new SignedCheckpoint(checkpoint, List.of()), files),
+        signatures -> {
+          List<NoteSignature> lines =
+              signatures.stream()
+                  .map(verified -> NoteSignature.create(verified.key(), verified.signature()))
+                  .toList();
+          String text = new SignedCheckpoint(checkpoint, lines).format();
+          catalog.openSeal(
+              new SealManifest(
+                  sealNumber, cutIndexes, start.format(), end.format(), text, files, List.of()));
+        });
+  }
+
+  /** {@code summaryFactory} receives the names of the signers. */
+  CompletableFuture<Void> publishStatement(
+      StatementClaim claim,
+      List<StoredFile> files,
+      Function<List<String>, StatementSummary> summaryFactory) {
+    return publishAfterQuorum(
+        createProposal(new Attestation(claim, List.of()), files),
+        signatures -> {
+          List<String> signers =
+              signatures.stream().map(verified -> verified.key().signer().toString()).toList();
+          var attestation =
+              new Attestation(
+                  claim, signatures.stream().map(VerifiedSignature::signature).toList());
+          String envelope = new String(attestation.encodeEnvelope(), StandardCharsets.UTF_8);
+          if (catalog.addStatement(
+              new PublishedStatement(summaryFactory.apply(signers), envelope, files))) {
+            LOGGER.info(
+                "published period={} revision={} seal={} sha256={} signers={}",
+                claim.period(),
+                claim.revision(),
+                claim.sealNumber(),
+                claim.statementDigest(),
+                signers);
+          }
+        });
+  }
+
+  /**
+   * Returns the peers that recently offered a result different from this settler's. Thread-safe.
+   */
+  List<String> listDisagreeingPeers() {
+    disagreementNanosByPeer
+        .values()
+        .removeIf(nanos -> System.nanoTime() - nanos > ALARM_TIMEOUT_NANOS);
+    return disagreementNanosByPeer.keySet().stream().sorted().map(NodeId::toString).toList();
+  }
+
+  @Override
+  public void handleDisagreement(NodeId peer, SubjectId subject, String description) {
+    if (disagreementNanosByPeer.put(peer, System.nanoTime()) == null) {
+      LOGGER.error("settlers disagree on {}: {}", subject, description);
+    }
+  }
+
+  @Override
+  public Optional<Proposal> findCompletedProposal(SubjectId subject) {
+    Optional<SealManifest> manifest;
+    try {
+      manifest = catalog.findManifest(subject.sealNumber());
+    } catch (IOException e) {
+      LOGGER.warn("cannot send the signatures of {}: {}", subject, e.getMessage());
+      return Optional.empty();
+    }
+    if (subject.isCheckpoint()) {
+      return manifest.map(
+          seal -> createProposal(SignedCheckpoint.parse(seal.checkpoint()), seal.files()));
+    }
+    return manifest
+        .flatMap(seal -> seal.findStatement(subject.period()))
+        .map(statement -> createProposal(statement.parseAttestation(), statement.files()));
+  }
+
+  private CompletableFuture<Void> publishAfterQuorum(
+      Proposal proposal, Consumer<List<VerifiedSignature>> catalogWriter) {
+    var quorum = new CompletableFuture<List<VerifiedSignature>>();
+    environment.execute(() -> exchange.submitProposal(proposal, quorum::complete));
+    lastPublication = lastPublication.thenCompose(_ -> quorum).thenAccept(catalogWriter);
+    return lastPublication;
+  }
+
+  private static Proposal createProposal(SignedCheckpoint signed, List<StoredFile> files) {
+    return new Proposal(
+        SubjectId.forCheckpoint(signed.checkpoint().sealNumber()),
+        signed.checkpoint().encodeSignedMessage(),
+        computeFilesDigest(files),
+        signed.signatures().stream().map(NoteSignature::decodeSignature).toList());
+  }
+
+  private static Proposal createProposal(Attestation attestation, List<StoredFile> files) {
+    StatementClaim claim = attestation.claim();
+    return new Proposal(
+        new SubjectId(claim.sealNumber(), claim.period()),
+        Attestation.encodeSignedMessage(claim),
+        computeFilesDigest(files),
+        attestation.signatures());
+  }
+
+  private static Digest computeFilesDigest(List<StoredFile> files) {
+    MessageDigest hasher = Digest.createHasher();
+    files.forEach(file -> hasher.update(RecordCodec.of(StoredFile.class).encode(file)));
+    return Digest.fromBytes(hasher.digest());
+  }
+}

@@ -1,0 +1,104 @@
+package com.rubicell.verifier.store;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.verifier.bundle.SealFiles;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One journal's entries after the last completed cut, with the payloads separated by period. */
+final class JournalSpool {
+  private final Path spoolDirectory;
+  private final int journalId;
+  private final SpoolFile headers;
+  private final Map<Long, SpoolFile> payloadsByPeriod = new TreeMap<>();
+  private long cutIndex;
+  private long lastIndex;
+
+  JournalSpool(Path spoolDirectory, int journalId, long cutIndex) {
+    this.spoolDirectory = spoolDirectory;
+    this.journalId = journalId;
+    this.headers = new SpoolFile(spoolDirectory.resolve(journalId + ".headers"));
+    this.cutIndex = cutIndex;
+    this.lastIndex = cutIndex;
+  }
+
+  long getLastIndex() {
+    return lastIndex;
+  }
+
+  void appendEntry(Entry entry) throws IOException {
+    if (entry.header().index() != lastIndex + 1) {
+      throw new IllegalArgumentException(
+          "expected index "
+              + (lastIndex + 1)
+              + " of journal "
+              + journalId
+              + ", but got "
+              + entry.header().index());
+    }
+    headers.appendBytes(entry.header().encode());
+    if (entry.payload().length > 0) {
+      getPayloads(entry.header().period()).appendBytes(entry.payload());
+    }
+    lastIndex++;
+  }
+
+  /** Moves the entries up to {@code newCutIndex} into the seal's files, and returns their paths. */
+  List<String> moveRange(long newCutIndex, long sealNumber, Path storeDirectory)
+      throws IOException {
+    if (newCutIndex == cutIndex) {
+      return List.of();
+    }
+    var byteCountByPeriod = new TreeMap<Long, Long>();
+    try (InputStream input = new BufferedInputStream(headers.openStream())) {
+      for (long index = cutIndex; index < newCutIndex; index++) {
+        EntryHeader header = EntryHeader.decode(input.readNBytes(EntryHeader.BYTES), 0);
+        if (header.payloadLength() > 0) {
+          byteCountByPeriod.merge(header.period(), (long) header.payloadLength(), Long::sum);
+        }
+      }
+    }
+    var paths = new ArrayList<>(List.of(SealFiles.getHeadersPath(sealNumber, journalId)));
+    headers.movePrefix(
+        (newCutIndex - cutIndex) * EntryHeader.BYTES, storeDirectory.resolve(paths.getLast()));
+    for (Map.Entry<Long, Long> period : byteCountByPeriod.entrySet()) {
+      paths.add(SealFiles.getPayloadsPath(sealNumber, journalId, period.getKey()));
+      getPayloads(period.getKey())
+          .movePrefix(period.getValue(), storeDirectory.resolve(paths.getLast()));
+    }
+    payloadsByPeriod.values().removeIf(SpoolFile::isEmpty);
+    cutIndex = newCutIndex;
+    return paths;
+  }
+
+  /** Copies the entries after the cut, up to {@code endIndex}, as headers followed by payloads. */
+  void copyEntries(long endIndex, Path destination) throws IOException {
+    Path temporaryFile = spoolDirectory.resolve(journalId + ".entries");
+    try (var entries =
+            new RangeReader(headers.openStream(), period -> getPayloads(period).openStream());
+        OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile))) {
+      for (long index = cutIndex; index < endIndex; index++) {
+        Entry entry = entries.readEntry();
+        output.write(entry.header().encode());
+        output.write(entry.payload());
+      }
+    }
+    Files.move(temporaryFile, destination, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private SpoolFile getPayloads(long period) {
+    return payloadsByPeriod.computeIfAbsent(
+        period, _ -> new SpoolFile(spoolDirectory.resolve(journalId + "." + period + ".payloads")));
+  }
+}

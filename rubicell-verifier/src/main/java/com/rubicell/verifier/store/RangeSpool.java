@@ -1,0 +1,103 @@
+package com.rubicell.verifier.store;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.protocol.RecordCodec;
+import com.rubicell.verifier.bundle.SealFiles;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Divides the committed entries of all journals into the files of {@link SealFiles}. Entries wait
+ * on disk until their seal is known. Nothing is synced: after a crash they are appended again.
+ */
+public final class RangeSpool {
+  /** A seal, and the store paths of the files that hold its entries. */
+  public record SealedRange(Seal seal, List<String> paths) {}
+
+  private record PendingSeal(Seal seal, long entryIndex) {}
+
+  private final Path storeDirectory;
+  private final Path spoolDirectory;
+  private final List<JournalSpool> journals = new ArrayList<>();
+  private final Map<Long, PendingSeal> pendingSeals = new TreeMap<>();
+  private long lastSealNumber;
+
+  /**
+   * Continues after the seal {@code lastSealNumber}, whose cuts are {@code cutIndexes} by journal
+   * id. A new store has seal 0 and no cuts.
+   */
+  public RangeSpool(Path storeDirectory, long lastSealNumber, List<Long> cutIndexes)
+      throws IOException {
+    this.storeDirectory = storeDirectory;
+    this.spoolDirectory = Files.createDirectories(storeDirectory.resolve("spool"));
+    this.lastSealNumber = lastSealNumber;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(spoolDirectory)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    for (long cutIndex : cutIndexes) {
+      journals.add(new JournalSpool(spoolDirectory, journals.size(), cutIndex));
+    }
+  }
+
+  public long getNextIndex(int journalId) {
+    return getJournal(journalId).getLastIndex() + 1;
+  }
+
+  /** Adds the next entry of its journal. Journals may be interleaved in any way. */
+  public void appendEntry(Entry entry) throws IOException {
+    getJournal(entry.header().journalId()).appendEntry(entry);
+    if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
+      Seal seal = RecordCodec.of(Seal.class).decode(entry.payload());
+      if (seal.number() > lastSealNumber) {
+        pendingSeals.put(seal.number(), new PendingSeal(seal, entry.header().index()));
+      }
+    }
+  }
+
+  /** Returns the number of journals in the next seal, or 0 if that seal has not been appended. */
+  public int getRequiredJournalCount() {
+    PendingSeal next = pendingSeals.get(lastSealNumber + 1);
+    return next == null ? 0 : next.seal().cuts().size();
+  }
+
+  /** Writes the files of the next seal, if it and every entry up to its cuts have been appended. */
+  public Optional<SealedRange> completeNextSeal() throws IOException {
+    PendingSeal next = pendingSeals.get(lastSealNumber + 1);
+    if (next == null
+        || next.seal().cuts().stream()
+            .anyMatch(cut -> getNextIndex(cut.journalId()) <= cut.index())) {
+      return Optional.empty();
+    }
+    lastSealNumber++;
+    pendingSeals.remove(lastSealNumber);
+    var paths = new ArrayList<>(List.of(SealFiles.getSealPath(lastSealNumber)));
+    Path sealFile = storeDirectory.resolve(paths.getFirst());
+    Files.createDirectories(sealFile.getParent());
+    for (Cut cut : next.seal().cuts()) {
+      paths.addAll(
+          getJournal(cut.journalId()).moveRange(cut.index(), lastSealNumber, storeDirectory));
+    }
+    getJournal(JournalIds.DISPATCH).copyEntries(next.entryIndex(), sealFile);
+    return Optional.of(new SealedRange(next.seal(), paths));
+  }
+
+  private JournalSpool getJournal(int journalId) {
+    while (journals.size() <= journalId) {
+      journals.add(new JournalSpool(spoolDirectory, journals.size(), 0));
+    }
+    return journals.get(journalId);
+  }
+}

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 final class BarrierTest {
@@ -107,10 +108,25 @@ final class BarrierTest {
 
   @Test
   void restoredReplicaWaitsForGatewaysThatItsSnapshotOmits() {
+    assertWaitsOneWindow(
+        barrier -> barrier.restoreSnapshot(new DeliverySnapshot(7, 0, 0, List.of(), List.of())));
+  }
+
+  @Test
+  void deregisteredGatewayCountsUntilItsGrantExpires() {
+    assertWaitsOneWindow(
+        barrier -> {
+          barrier.registerGateway(new GatewayKey(0, 1));
+          barrier.deregisterGateway(new GatewayKey(0, 1));
+          barrier.recordCommit(7);
+        });
+  }
+
+  private void assertWaitsOneWindow(Consumer<AcknowledgementBarrier> setup) {
     var barrier =
         new AcknowledgementBarrier(cluster.replicas.get(0).environment, DeliveryCluster.SETTINGS);
     List<Long> waitsMicros = new ArrayList<>();
-    barrier.restoreSnapshot(new DeliverySnapshot(7, 0, 0, List.of(), List.of()));
+    setup.accept(barrier);
     barrier.awaitEntry(7, new int[] {0}, waitsMicros::add);
 
     cluster.runForMillis(DeliveryCluster.WINDOW_MILLIS);

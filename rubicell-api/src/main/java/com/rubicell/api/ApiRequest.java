@@ -36,6 +36,7 @@ public final class ApiRequest {
 
   private final RoutingContext routing;
   private final Context context;
+  private final Thread httpThread = Thread.currentThread();
   private final Identity caller;
 
   ApiRequest(RoutingContext routing, Identity caller) {
@@ -106,13 +107,26 @@ public final class ApiRequest {
     }
   }
 
+  /** Continues the handler on the HTTP thread, where an exception is answered as a problem. */
+  public void resume(Runnable continuation) {
+    if (Thread.currentThread().equals(httpThread)) {
+      try {
+        continuation.run();
+      } catch (RuntimeException e) {
+        routing.fail(e);
+      }
+    } else {
+      context.runOnContext(_ -> resume(continuation));
+    }
+  }
+
   /** Sends JSON, as a problem document if {@code status} is an error. */
   public void sendJson(int status, JsonNode body) {
-    context.runOnContext(_ -> writeJson(routing, status, body));
+    resume(() -> writeJson(routing, status, body));
   }
 
   public void sendBytes(int status, String contentType, byte[] body) {
-    context.runOnContext(_ -> writeBytes(routing, status, contentType, body));
+    resume(() -> writeBytes(routing, status, contentType, body));
   }
 
   public void sendProblem(ApiException problem) {

@@ -33,6 +33,8 @@ public final class ApiRouter {
               AccessRole.VIEWER,
               AccessRole.AUDITOR));
 
+  public static final Set<AccessRole> ADMINISTRATORS = Set.of(AccessRole.ADMINISTRATOR);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiRouter.class);
   private static final String CALLER_KEY = "caller";
 

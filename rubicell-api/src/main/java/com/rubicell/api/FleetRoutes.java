@@ -1,0 +1,182 @@
+package com.rubicell.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.csv.CsvReader;
+import com.rubicell.model.csv.FleetCsv;
+import com.rubicell.model.csv.FleetRow;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Endpoints that enrol, change and describe batteries and regions. */
+public final class FleetRoutes {
+  private final DispatchAccess access;
+  private final SecureRandom random = new SecureRandom();
+
+  public FleetRoutes(DispatchAccess access) {
+    this.access = access;
+  }
+
+  public void register(ApiRouter router) {
+    router.addPost(
+        "/v1/fleet", ApiRouter.ADMINISTRATORS, CsvReader.MAX_FILE_BYTES, this::handleImport);
+    for (DispatchRequest.BatteryAction action : DispatchRequest.BatteryAction.values()) {
+      router.addPost(
+          "/v1/fleet/" + action.name().toLowerCase(Locale.ROOT),
+          ApiRouter.ADMINISTRATORS,
+          1 << 20,
+          request ->
+              access.sendCommand(
+                  request,
+                  new DispatchRequest.ChangeBatteries(
+                      request.getCaller().toString(),
+                      action,
+                      new JsonFields(request.parseJsonBody(), List.of("battery_ids"))
+                          .getTexts("battery_ids"))));
+    }
+    router.addGet("/v1/batteries/:id", ApiRouter.READERS, this::handleBattery);
+    router.addGet(
+        "/v1/regions",
+        ApiRouter.READERS,
+        request ->
+            access.sendQuery(
+                request,
+                new DispatchRequest.GetFleet(
+                    (int) request.getLongParameter("duration_s", 1800, 1, 86_400)),
+                DispatchReply.FleetStatus.class,
+                FleetRoutes::formatFleet));
+  }
+
+  private void handleImport(ApiRequest request) {
+    Optional<Long> enrolledFromSecond =
+        request
+            .findParameter("enrolled_from")
+            .map(_ -> request.getLongParameter("enrolled_from", 0, 0, Long.MAX_VALUE));
+    boolean allowChanges =
+        request.findParameter("allow_changes").filter("true"::equals).isPresent();
+    request
+        .getRouting()
+        .vertx()
+        .executeBlocking(
+            () -> {
+              List<FleetImportPart.Row> rows =
+                  FleetCsv.parse("fleet", request.getBody()).stream()
+                      .map(FleetRoutes::convertRow)
+                      .toList();
+              Fields.requireRange(
+                  "the number of rows",
+                  rows.size(),
+                  1,
+                  (long) FleetImportPart.MAX_ROW_COUNT * FleetImportPart.MAX_PART_COUNT);
+              List<List<FleetImportPart.Row>> parts =
+                  rows.stream()
+                      .gather(Gatherers.windowFixed(FleetImportPart.MAX_ROW_COUNT))
+                      .toList();
+              long importId = random.nextLong();
+              return IntStream.range(0, parts.size())
+                  .mapToObj(
+                      index ->
+                          new DispatchRequest.Append(
+                              new FleetImportPart(
+                                  request.getCaller().toString(),
+                                  importId,
+                                  index,
+                                  parts.size(),
+                                  enrolledFromSecond,
+                                  allowChanges,
+                                  parts.get(index))))
+                  .toList();
+            })
+        .onSuccess(commands -> access.sendCommands(request, commands.iterator()))
+        .onFailure(request.getRouting()::fail);
+  }
+
+  private static FleetImportPart.Row convertRow(FleetRow row) {
+    return new FleetImportPart.Row(
+        row.batteryId(),
+        row.regionId(),
+        new BatteryRating(
+            row.maxChargeWatts(),
+            row.maxDischargeWatts(),
+            row.capacityWattHours(),
+            row.hubId().orElse("")));
+  }
+
+  private void handleBattery(ApiRequest request) {
+    String batteryId = request.getPathParameter("id");
+    Fields.requireIdentifier("battery_id", batteryId);
+    access.sendQuery(
+        request,
+        new DispatchRequest.FindBatteries(List.of(batteryId)),
+        DispatchReply.Batteries.class,
+        reply -> {
+          if (reply.batteries().isEmpty()) {
+            throw new ApiException(404, "not_found", "battery '" + batteryId + "' is not enrolled");
+          }
+          DispatchReply.BatteryStatus battery = reply.batteries().getFirst();
+          String availability =
+              switch (battery.availability()) {
+                case RegionAvailability.OFFLINE -> "offline";
+                case RegionAvailability.SLOW_LINK -> "slow_link";
+                case RegionAvailability.NOT_DELIVERING -> "not_delivering";
+                default -> "available";
+              };
+          BatteryRating rating = battery.rating();
+          return JsonNodeFactory.instance
+              .objectNode()
+              .put("battery_id", batteryId)
+              .put("region_id", battery.regionId())
+              .put("shard", battery.shard())
+              .put("max_charge_w", rating.maxChargeWatts())
+              .put("max_discharge_w", rating.maxDischargeWatts())
+              .put("capacity_wh", rating.capacityWattHours())
+              .put("hub_id", rating.hubId())
+              .put(
+                  "enrolled_from", OutcomeFormatter.formatTime(1000 * battery.enrolledFromSecond()))
+              .put("availability", availability)
+              .put("excluded", battery.excluded())
+              .put("retired", battery.retired());
+        });
+  }
+
+  private static JsonNode formatFleet(DispatchReply.FleetStatus fleet) {
+    ObjectNode body =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("index", fleet.index())
+            .put("time", OutcomeFormatter.formatTime(fleet.timeMillis()))
+            .put("shard_count", fleet.shardCount())
+            .put("last_seal", fleet.lastSealNumber());
+    ArrayNode regions = body.putArray("regions");
+    for (DispatchReply.RegionStatus region : fleet.regions()) {
+      regions
+          .addObject()
+          .put("region_id", region.regionId())
+          .put("battery_count", region.countBatteries())
+          .put("available_count", region.availableCount())
+          .put("offline_count", region.offlineCount())
+          .put("slow_link_count", region.slowLinkCount())
+          .put("not_delivering_count", region.notDeliveringCount())
+          .put("excluded_count", region.excludedCount())
+          .put("export_capacity_w", region.exportCapacityWatts())
+          .put("import_capacity_w", region.importCapacityWatts())
+          .put("instruction_index", region.instructionIndex())
+          .put("instructed_w", region.instructedWatts())
+          .put("shortfall_w", region.shortfallWatts())
+          .put("metered_w", region.meteredWatts());
+    }
+    return body;
+  }
+}

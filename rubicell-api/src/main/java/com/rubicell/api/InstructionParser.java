@@ -1,0 +1,93 @@
+package com.rubicell.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Turns the JSON form of an instruction into a submission. It guesses nothing: an unknown field or
+ * inexact number is refused.
+ */
+final class InstructionParser {
+  static final int PRICE_SCALE = 5;
+  private static final List<String> FIELDS =
+      List.of(
+          "instruction_id",
+          "issued_at",
+          "regions",
+          "price_per_mwh",
+          "power_w",
+          "duration_s",
+          "profile",
+          "cease",
+          "start_at",
+          "after");
+  private static final List<String> POINT_FIELDS = List.of("offset_ms", "power_w");
+
+  private InstructionParser() {}
+
+  static DispatchRequest.Submit parseSubmission(JsonNode json, String caller) {
+    var fields = new JsonFields(json, FIELDS);
+    boolean isConstant = fields.hasField("power_w") || fields.hasField("duration_s");
+    boolean isCease = fields.hasField("cease");
+    if (Stream.of(isConstant, isCease, fields.hasField("profile"))
+                .filter(isPresent -> isPresent)
+                .count()
+            != 1
+        || (isCease && !json.get("cease").booleanValue())) {
+      throw new IllegalArgumentException(
+          "an instruction has exactly one of: power_w with duration_s, profile, or \"cease\": true");
+    }
+    // A cease is 0 W for one second: it replaces older instructions, and those never resume.
+    int[] offsetsMillis = {0, 1000};
+    long[] totalWatts = {0, 0};
+    if (isConstant) {
+      Arrays.fill(totalWatts, getPower(fields));
+      offsetsMillis[1] =
+          1000
+              * (int)
+                  fields.getInteger("duration_s", 1, InstructionRequest.MAX_DURATION_MILLIS / 1000);
+    } else if (!isCease) {
+      List<JsonFields> points =
+          fields.getArray("profile", 2, InstructionRequest.MAX_POINT_COUNT).stream()
+              .map(point -> new JsonFields(point, POINT_FIELDS))
+              .toList();
+      offsetsMillis =
+          points.stream()
+              .mapToInt(
+                  point ->
+                      (int)
+                          point.getInteger("offset_ms", 0, InstructionRequest.MAX_DURATION_MILLIS))
+              .toArray();
+      totalWatts = points.stream().mapToLong(InstructionParser::getPower).toArray();
+    }
+    List<String> regionIds = fields.getTexts("regions");
+    var request =
+        new InstructionRequest(
+            fields.getText("instruction_id"),
+            fields.getTimeMillis("issued_at"),
+            regionIds.equals(List.of("*")) ? List.of() : regionIds,
+            isCease && !fields.hasField("price_per_mwh")
+                ? 0
+                : fields.getScaledDecimal("price_per_mwh", PRICE_SCALE),
+            fields.hasField("start_at")
+                ? Optional.of(fields.getTimeMillis("start_at"))
+                : Optional.empty(),
+            offsetsMillis,
+            totalWatts);
+    Optional<String> afterId =
+        fields.hasField("after") ? Optional.of(fields.getText("after")) : Optional.empty();
+    afterId.ifPresent(id -> Fields.requireIdentifier("after", id));
+    return new DispatchRequest.Submit(caller, request, afterId);
+  }
+
+  private static long getPower(JsonFields fields) {
+    return fields.getInteger(
+        "power_w", -InstructionRequest.MAX_WATTS, InstructionRequest.MAX_WATTS);
+  }
+}

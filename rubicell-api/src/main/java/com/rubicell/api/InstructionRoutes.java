@@ -1,0 +1,248 @@
+package com.rubicell.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.attestation.SigningKey;
+import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.csv.CsvRow;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.protocol.Environment;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.NodeContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The grid operator's endpoints: submission, status by id and the event feed. */
+public final class InstructionRoutes {
+  private static final int MAX_BODY_BYTES = 64 << 10;
+  private static final int MAX_BATCH_SIZE = 200;
+  private static final Set<AccessRole> OPERATORS = Set.of(AccessRole.OPERATOR);
+
+  private final Environment environment;
+  private final DispatchClient client;
+  private final DispatchAccess access;
+  private final OutcomeFormatter formatter;
+  private final RefusalRecorder refusalRecorder;
+  private final MeterRegistry meterRegistry;
+  private final Timer acknowledgementTimer;
+
+  /** Must be called on the node thread. */
+  public InstructionRoutes(NodeContext node, DispatchClient client, DispatchAccess access)
+      throws IOException {
+    this.environment = node.getEnvironment();
+    this.client = client;
+    this.access = access;
+    this.formatter =
+        new OutcomeFormatter(
+            node.getSettings().clusterId(),
+            SigningKey.parsePem(
+                Files.readString(node.getNodeDirectory().resolve(SigningKey.FILE_NAME))));
+    this.refusalRecorder = new RefusalRecorder(environment, client);
+    this.meterRegistry = node.getMeterRegistry();
+    this.acknowledgementTimer =
+        Timer.builder("rubicell.api.acknowledgement")
+            .serviceLevelObjectives(
+                IntStream.of(2, 5, 10, 25, 50, 100, 200, 275, 500, 1000)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
+            .register(meterRegistry);
+  }
+
+  public void register(ApiRouter router) {
+    router.addPost("/v1/instructions", OPERATORS, MAX_BODY_BYTES, this::handleSubmission);
+    router.addPost("/v1/instruction-batches", OPERATORS, 16 * MAX_BODY_BYTES, this::handleBatch);
+    router.addGet("/v1/instructions/:id", ApiRouter.READERS, this::handleStatus);
+    router.addGet("/v1/events", ApiRouter.READERS, this::handleEvents);
+  }
+
+  private void handleSubmission(ApiRequest request) {
+    parseOrRefuse(
+            request,
+            json -> InstructionParser.parseSubmission(json, request.getCaller().toString()))
+        .ifPresent(
+            submission ->
+                submitInstruction(
+                    request,
+                    submission,
+                    answer -> request.sendJson(answer.get("status").asInt(), answer)));
+  }
+
+  /**
+   * Submits nothing if any element is invalid. Otherwise each element follows the one before it and
+   * has its own outcome.
+   */
+  private void handleBatch(ApiRequest request) {
+    parseOrRefuse(request, json -> parseBatch(json, request.getCaller().toString()))
+        .ifPresent(
+            submissions -> {
+              Map<Integer, JsonNode> answers = new TreeMap<>();
+              IntStream.range(0, submissions.size())
+                  .forEach(
+                      index ->
+                          submitInstruction(
+                              request,
+                              submissions.get(index),
+                              answer -> {
+                                answers.put(index, answer);
+                                if (answers.size() == submissions.size()) {
+                                  ObjectNode body = JsonNodeFactory.instance.objectNode();
+                                  body.putArray("outcomes").addAll(answers.values());
+                                  request.sendJson(200, body);
+                                }
+                              }));
+            });
+  }
+
+  private static List<DispatchRequest.Submit> parseBatch(JsonNode json, String caller) {
+    List<DispatchRequest.Submit> submissions = new ArrayList<>();
+    for (JsonNode element :
+        new JsonFields(json, List.of("instructions")).getArray("instructions", 1, MAX_BATCH_SIZE)) {
+      try {
+        DispatchRequest.Submit submission = InstructionParser.parseSubmission(element, caller);
+        submissions.add(
+            submissions.isEmpty()
+                ? submission
+                : new DispatchRequest.Submit(
+                    caller,
+                    submission.instruction(),
+                    Optional.of(submissions.getLast().instruction().instructionId())));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "instructions[" + submissions.size() + "]: " + e.getMessage(), e);
+      }
+    }
+    return submissions;
+  }
+
+  private <T> Optional<T> parseOrRefuse(ApiRequest request, Function<JsonNode, T> parser) {
+    String instructionId = "";
+    try {
+      JsonNode json = request.parseJsonBody();
+      instructionId =
+          Optional.of(json.path("instruction_id").asText()).filter(CsvRow::isIdentifier).orElse("");
+      return Optional.of(parser.apply(json));
+    } catch (IllegalArgumentException | ApiException e) {
+      request.sendJson(
+          400,
+          recordOutcome(
+              request,
+              instructionId,
+              new DispatchReply.Refused(
+                  RefusalReason.INVALID, 0, 0, String.valueOf(e.getMessage()))));
+      return Optional.empty();
+    }
+  }
+
+  private void submitInstruction(
+      ApiRequest request, DispatchRequest.Submit submission, Consumer<ObjectNode> answerConsumer) {
+    long startNanos = System.nanoTime();
+    environment.execute(
+        () ->
+            client.submitInstruction(
+                submission,
+                outcome ->
+                    request.resume(
+                        () -> {
+                          answerConsumer.accept(
+                              recordOutcome(
+                                  request, submission.instruction().instructionId(), outcome));
+                          if (outcome instanceof DispatchReply.Accepted) {
+                            acknowledgementTimer.record(
+                                Duration.ofNanos(System.nanoTime() - startNanos));
+                          }
+                        })));
+  }
+
+  private ObjectNode recordOutcome(
+      ApiRequest request, String instructionId, DispatchReply.Outcome outcome) {
+    if (outcome instanceof DispatchReply.Refused refused && !refused.reason().isFinal()) {
+      environment.execute(
+          () ->
+              refusalRecorder.recordRefusal(instructionId, request.getCaller(), refused.reason()));
+    }
+    ObjectNode answer = formatter.formatOutcome(instructionId, outcome);
+    meterRegistry
+        .counter(
+            "rubicell.api.instructions",
+            "outcome",
+            answer.get("outcome").asText(),
+            "reason",
+            answer.path("reason").asText())
+        .increment();
+    return answer;
+  }
+
+  private void handleStatus(ApiRequest request) {
+    String instructionId = request.getPathParameter("id");
+    Fields.requireIdentifier("instruction_id", instructionId);
+    access.sendQuery(
+        request,
+        new DispatchRequest.FindOutcome(instructionId),
+        DispatchReply.Events.class,
+        reply -> {
+          if (reply.events().isEmpty()) {
+            throw new ApiException(
+                404,
+                "outcome_unknown",
+                "no outcome of the last 24 hours has the id '" + instructionId + "'");
+          }
+          return OutcomeFormatter.formatEvent(reply.events().getFirst(), reply.regionIds());
+        });
+  }
+
+  private void handleEvents(ApiRequest request) {
+    Optional<Long> afterIndex =
+        request
+            .findParameter("after")
+            .map(_ -> request.getLongParameter("after", 0, 0, Long.MAX_VALUE));
+    var query =
+        new DispatchRequest.ListEvents(
+            afterIndex,
+            (int) request.getLongParameter("limit", 100, 1, DispatchRequest.ListEvents.MAX_LIMIT));
+    access.sendQuery(
+        request,
+        query,
+        DispatchReply.Events.class,
+        reply -> {
+          if (afterIndex.isPresent() && afterIndex.get() < reply.expiredIndex()) {
+            throw new ApiException(
+                410,
+                "events_expired",
+                "events up to index "
+                    + reply.expiredIndex()
+                    + " are no longer retained, but after was "
+                    + afterIndex.get());
+          }
+          ObjectNode body =
+              JsonNodeFactory.instance
+                  .objectNode()
+                  .put(
+                      "next_after",
+                      reply.events().isEmpty()
+                          ? afterIndex.orElse(reply.expiredIndex())
+                          : reply.events().getLast().index());
+          body.putArray("events")
+              .addAll(
+                  reply.events().stream()
+                      .map(event -> OutcomeFormatter.formatEvent(event, reply.regionIds()))
+                      .toList());
+          return body;
+        });
+  }
+}

@@ -1,0 +1,138 @@
+package com.rubicell.api;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.attestation.Receipt;
+import com.rubicell.attestation.SigningKey;
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.StatementDigest;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes outcomes and feed events as JSON. */
+final class OutcomeFormatter {
+  private final String clusterId;
+  private final SigningKey signingKey;
+
+  OutcomeFormatter(String clusterId, SigningKey signingKey) {
+    this.clusterId = clusterId;
+    this.signingKey = signingKey;
+  }
+
+  /** Returns the answer to a submission. Its {@code status} member is the HTTP status. */
+  ObjectNode formatOutcome(String instructionId, DispatchReply.Outcome outcome) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode().put("instruction_id", instructionId);
+    return switch (outcome) {
+      case DispatchReply.Accepted accepted ->
+          json.put("outcome", "accepted")
+              .put("status", 200)
+              .put("index", accepted.index())
+              .put("start_at", formatTime(accepted.startMillis()))
+              .put("end_at", formatTime(accepted.endMillis()))
+              .put("barrier_wait_us", accepted.barrierWaitMicros())
+              .set(
+                  "receipt",
+                  Receipt.sign(
+                          clusterId,
+                          instructionId,
+                          accepted.index(),
+                          accepted.entryHash(),
+                          accepted.requestDigest(),
+                          signingKey)
+                      .toJson());
+      case DispatchReply.Refused refused -> {
+        putRefusal(json, refused.reason(), refused.availableWatts());
+        if (refused.index() > 0) {
+          json.put("index", refused.index());
+        }
+        yield json.setAll(
+            new ApiException(
+                    getHttpStatus(refused.reason()), refused.reason().getLabel(), refused.detail())
+                .toProblem());
+      }
+      case DispatchReply.Pending _ ->
+          json.put("outcome", "pending")
+              .setAll(
+                  new ApiException(
+                          504,
+                          "pending",
+                          "the instruction was forwarded and may still commit; submit it again to learn its outcome")
+                      .toProblem());
+      case DispatchReply.OutcomeUnknown _ ->
+          json.put("outcome", "outcome_unknown")
+              .setAll(
+                  new ApiException(
+                          410,
+                          "outcome_unknown",
+                          "issued_at precedes the oldest retained outcome; look the id up in the journal")
+                      .toProblem());
+    };
+  }
+
+  static ObjectNode formatEvent(DispatchReply.EventStatus status, List<String> regionIds) {
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("index", status.index())
+            .put("time", formatTime(status.timeMillis()));
+    if (status.event() instanceof DispatchEvent.Decision decision) {
+      json.put("event", "outcome").put("instruction_id", decision.instructionId());
+    }
+    switch (status.event()) {
+      case DispatchEvent.InstructionAccepted accepted -> {
+        json.put("outcome", "accepted")
+            .put("entry_hash", accepted.entryHash().toHex())
+            .put("start_at", formatTime(accepted.startMillis()))
+            .put("end_at", formatTime(accepted.startMillis() + accepted.durationMillis()))
+            .put("peak_power_w", accepted.peakWatts())
+            .put(
+                "price_per_mwh",
+                BigDecimal.valueOf(accepted.price(), InstructionParser.PRICE_SCALE).toPlainString())
+            .put("max_shortfall_w", status.maxShortfallWatts());
+        Arrays.stream(accepted.getRegionIndexes())
+            .mapToObj(regionIds::get)
+            .forEach(json.putArray("regions")::add);
+        var delivery = status.delivery();
+        json.putObject("delivery")
+            .put("applied", delivery.applied())
+            .put("superseded", delivery.superseded())
+            .put("undelivered", delivery.undelivered())
+            .put("unconfirmed", delivery.unconfirmed())
+            .put("pending", delivery.pending());
+      }
+      case DispatchEvent.InstructionRefused refused ->
+          putRefusal(
+              json.put("detail", refused.detail()), refused.reason(), refused.availableWatts());
+      case DispatchEvent.StatementPublished(StatementDigest statement) ->
+          json.put("event", "statement")
+              .put("period", statement.period())
+              .put("revision", statement.revision())
+              .put("sha256", statement.digest().toHex());
+    }
+    return json;
+  }
+
+  static String formatTime(long unixMillis) {
+    return Instant.ofEpochMilli(unixMillis).toString();
+  }
+
+  private static void putRefusal(ObjectNode json, RefusalReason reason, long availableWatts) {
+    json.put("outcome", "refused").put("final", reason.isFinal()).put("reason", reason.getLabel());
+    if (reason == RefusalReason.INSUFFICIENT_CAPACITY) {
+      json.put("available_w", availableWatts);
+    }
+  }
+
+  private static int getHttpStatus(RefusalReason reason) {
+    return switch (reason) {
+      case INVALID -> 400;
+      case ID_CONFLICT, OUT_OF_ORDER -> 409;
+      case INSUFFICIENT_CAPACITY, UNKNOWN_REGION, EXPIRED, ISSUED_IN_FUTURE -> 422;
+      case NO_QUORUM, OVERLOADED -> 503;
+    };
+  }
+}

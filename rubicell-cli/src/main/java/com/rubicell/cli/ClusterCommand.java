@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ClusterInitCommand.class,
       ClusterCommand.Update.class,
+      ClusterCommand.AddShard.class,
       ClusterCommand.Up.class,
       ClusterStatusCommand.class,
       ClusterCommand.Down.class
@@ -113,6 +115,26 @@ public final class ClusterCommand {
       }
       NodeProcesses.stopProcesses(processes, Duration.ofSeconds(15));
       System.out.println("Nodes stopped: " + processes.size());
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "add-shard",
+      description =
+          "Put a running metering shard into service. Batteries enrolled afterwards may use it.")
+  static final class AddShard implements Callable<Integer> {
+    @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+    @Parameters(paramLabel = "SHARD", description = "The number of shards so far.")
+    private int shard;
+
+    @Override
+    public Integer call() throws IOException {
+      try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+        client.postJson("/v1/shards", JsonNodeFactory.instance.objectNode().put("shard", shard));
+      }
+      System.out.println("Added shard " + shard);
       return 0;
     }
   }

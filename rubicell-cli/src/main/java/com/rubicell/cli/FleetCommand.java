@@ -1,0 +1,113 @@
+package com.rubicell.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.model.csv.FleetCsv;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.transport.AccessRole;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Enrols and changes batteries. */
+@Command(name = "fleet", description = "Enrol, change, move, exclude and retire batteries.")
+public final class FleetCommand {
+  @Command(name = "import", description = "Enrol the batteries of a CSV file: all of them or none.")
+  int importFleet(
+      @Mixin ConnectionOptions connection,
+      @Mixin JsonOption output,
+      @Option(names = "--dry-run", description = "Print the normalized rows. Needs no cluster.")
+          boolean isDryRun,
+      @Option(
+              names = "--allow-changes",
+              description =
+                  "Let rows change enrolled batteries. A new region applies from the next period.")
+          boolean allowsChanges,
+      @Option(
+              names = "--enrolled-from",
+              paramLabel = "TIME",
+              description = "First time for which new batteries may report (default: now).")
+          @Nullable Instant enrolledFrom,
+      @Parameters(paramLabel = "FILE") Path file)
+      throws IOException {
+    var normalizedRows = new StringBuilder();
+    FleetCsv.write(FleetCsv.read(file), normalizedRows);
+    if (isDryRun) {
+      System.out.print(normalizedRows);
+      return 0;
+    }
+    String path =
+        "/v1/fleet?allow_changes="
+            + allowsChanges
+            + (enrolledFrom == null ? "" : "&enrolled_from=" + enrolledFrom.getEpochSecond());
+    try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+      output.print(
+          client
+              .send(
+                  "POST",
+                  path,
+                  "text/csv",
+                  normalizedRows.toString().getBytes(StandardCharsets.UTF_8))
+              .requireSuccess()
+              .parseJson(),
+          JsonOption::printFields);
+    }
+    return 0;
+  }
+
+  @Command(name = "show", description = "Show one battery.")
+  int showBattery(
+      @Mixin ConnectionOptions connection,
+      @Mixin JsonOption output,
+      @Parameters(paramLabel = "BATTERY_ID") String batteryId)
+      throws IOException {
+    Fields.requireIdentifier("BATTERY_ID", batteryId);
+    try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
+      output.print(client.getJson("/v1/batteries/" + batteryId), JsonOption::printFields);
+    }
+    return 0;
+  }
+
+  @Command(
+      name = "exclude",
+      description = "Stop dispatching batteries at once. They are still metered.")
+  int excludeBatteries(@Mixin BatterySelection selection) throws IOException {
+    return selection.applyAction("exclude");
+  }
+
+  @Command(name = "include", description = "Dispatch excluded batteries again.")
+  int includeBatteries(@Mixin BatterySelection selection) throws IOException {
+    return selection.applyAction("include");
+  }
+
+  @Command(name = "retire", description = "Remove batteries permanently, from the next period.")
+  int retireBatteries(@Mixin BatterySelection selection) throws IOException {
+    return selection.applyAction("retire");
+  }
+
+  static final class BatterySelection {
+    @Mixin private ConnectionOptions connection = new ConnectionOptions();
+    @Mixin private JsonOption output = new JsonOption();
+
+    @Parameters(paramLabel = "BATTERY_ID", arity = "1..*")
+    private List<String> batteryIds = new ArrayList<>();
+
+    int applyAction(String action) throws IOException {
+      ObjectNode body = JsonNodeFactory.instance.objectNode();
+      batteryIds.forEach(body.putArray("battery_ids")::add);
+      try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+        output.print(client.postJson("/v1/fleet/" + action, body), JsonOption::printFields);
+      }
+      return 0;
+    }
+  }
+}

@@ -1,6 +1,5 @@
 package com.rubicell.settlement.period;
 
-import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.settlement.CarriedInput;
 import com.rubicell.settlement.CarriedInput.InstructionLevels;
@@ -17,7 +16,7 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Everything that one revision needs from the dispatch journal. Immutable.
+ * The ruleset, fleet and instructions that one revision applies to its readings. Immutable.
  *
  * @param schedules by region index, the instructions in journal order
  */
@@ -27,18 +26,15 @@ public record PeriodInputs(
     Ruleset ruleset,
     PeriodFleet fleet,
     List<List<RegionInstruction>> schedules,
-    Attribution attribution,
-    MarketInputs market) {
+    Attribution attribution) {
 
   /**
    * Assembles the inputs.
    *
    * @param registry as of the seal that yields the revision
    * @param closingInputs as of the cut of the seal that closed the period, before any expired
-   * @param marketEntries the period's market entries up to the seal that yields the revision
    */
-  public static PeriodInputs create(
-      long period, Registry registry, CarriedInputs closingInputs, List<Entry> marketEntries) {
+  public static PeriodInputs create(long period, Registry registry, CarriedInputs closingInputs) {
     var interval = new PeriodInterval(period, registry.getGenesis().periodSeconds());
     Ruleset ruleset = registry.findRuleset(period);
     PeriodFleet fleet = registry.createFleet(interval);
@@ -50,8 +46,7 @@ public record PeriodInputs(
         ruleset,
         fleet,
         schedules,
-        new Attribution(interval, schedules, ruleset.attributionGraceS()),
-        new MarketInputs(interval, marketEntries));
+        new Attribution(interval, schedules, ruleset.attributionGraceS()));
   }
 
   /** Goes from the newest instruction to the oldest, tracking the earliest start of a newer one. */

@@ -1,5 +1,6 @@
 package com.rubicell.settlement.period;
 
+import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Ruleset;
@@ -31,14 +32,16 @@ public final class StatementBuilder {
   private static final long BASIS_POINTS = 10_000;
 
   private final PeriodInputs inputs;
+  private final MarketInputs market;
   private final ReadingTotals totals;
   private final long[] countedByRegion;
   private final long[] expectedByRegion;
   private final Energy[] energyByRegion;
 
-  private StatementBuilder(PeriodInputs inputs, ReadingTotals totals) {
+  private StatementBuilder(PeriodInputs inputs, List<Entry> marketEntries, ReadingTotals totals) {
     this.inputs = inputs;
     this.totals = totals;
+    market = new MarketInputs(inputs.interval(), marketEntries);
     PeriodFleet fleet = inputs.fleet();
     countedByRegion = new long[fleet.regionIds().size()];
     expectedByRegion = new long[fleet.regionIds().size()];
@@ -55,15 +58,17 @@ public final class StatementBuilder {
   /**
    * Builds the revision that follows {@code previous}.
    *
+   * @param marketEntries all of the period's market entries so far, in journal order
    * @param newRanges the ranges that were replayed since the previous revision
    */
   public static Revision buildRevision(
       PeriodInputs inputs,
+      List<Entry> marketEntries,
       ReadingTotals totals,
       Statement.SealReference seal,
       List<JournalRange> newRanges,
       Optional<Revision.Summary> previous) {
-    var builder = new StatementBuilder(inputs, totals);
+    var builder = new StatementBuilder(inputs, marketEntries, totals);
     List<Region> regions =
         IntStream.range(0, inputs.fleet().regionIds().size())
             .mapToObj(builder::settleRegion)
@@ -122,10 +127,10 @@ public final class StatementBuilder {
         gbBalancing =
             GbBalancingAlgorithm.settleRegion(
                 inputs.interval(),
-                inputs.market().getBaselineSegments(region),
+                market.getBaselineSegments(region),
                 schedule,
                 energyByRegion[region].meteredJ(),
-                inputs.market().getPrices(region, selectSystemPrice(ruleset).price()));
+                market.getPrices(region, selectSystemPrice(ruleset).price()));
         netPence = gbBalancing.computeNetPence();
       }
     }
@@ -140,7 +145,7 @@ public final class StatementBuilder {
   }
 
   private AppliedSystemPrice selectSystemPrice(Ruleset.GbBalancing ruleset) {
-    Optional<Long> price = inputs.market().getSystemPrice();
+    Optional<Long> price = market.getSystemPrice();
     return new AppliedSystemPrice(price.orElse(ruleset.provisionalSystemPrice()), price.isEmpty());
   }
 

@@ -1,0 +1,95 @@
+package com.rubicell.verifier.replay;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.CarriedInputs;
+import com.rubicell.settlement.CarriedState;
+import com.rubicell.verifier.bundle.PayloadChunk;
+import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.verifier.bundle.SealedFileReader;
+import com.rubicell.verifier.bundle.VerificationException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The sealed journals as one replay reads them. It keeps the headers of one seal. Not thread-safe.
+ */
+final class JournalSource {
+  private final SealedFileReader reader;
+  private final WorkerPool workers;
+  private long cachedSealNumber;
+  private List<List<EntryHeader>> cachedHeaders = List.of();
+
+  JournalSource(SealedFileReader reader, WorkerPool workers) {
+    this.reader = reader;
+    this.workers = workers;
+  }
+
+  SealedFileReader getReader() {
+    return reader;
+  }
+
+  WorkerPool getWorkers() {
+    return workers;
+  }
+
+  SealedRanges readSeal(long sealNumber) {
+    return SealedRanges.readSeal(reader, sealNumber);
+  }
+
+  /** Returns the headers by journal id, after checking the seal's period list against them. */
+  List<List<EntryHeader>> readHeaders(SealedRanges sealedRanges) {
+    if (cachedSealNumber != sealedRanges.seal().number()) {
+      List<List<EntryHeader>> headers =
+          workers.mapInParallel(sealedRanges.ranges(), reader::readHeaders);
+      sealedRanges.checkPeriodList(headers);
+      cachedHeaders = headers;
+      cachedSealNumber = sealedRanges.seal().number();
+    }
+    return cachedHeaders;
+  }
+
+  List<PayloadChunk> splitDispatchPayloads(SealedRanges sealedRanges, long period) {
+    return splitPayloads(sealedRanges, JournalIds.DISPATCH, JournalIds.forShard(0), period);
+  }
+
+  List<PayloadChunk> splitReadingPayloads(SealedRanges sealedRanges, long period) {
+    return splitPayloads(
+        sealedRanges, JournalIds.forShard(0), sealedRanges.ranges().size(), period);
+  }
+
+  /** Reads the state that a seal carries forward. */
+  CarriedInputs readCarriedInputs(Seal seal) {
+    String path = SealFiles.getCarriedStatePath(seal.number());
+    CarriedInputs carried = reader.decodeFile(path, CarriedInputs::decode);
+    // Nothing is treated as expired here, so the digest covers every input in the file.
+    Digest digest = Digest.compute(new CarriedState(carried).encode());
+    Digest expectedDigest = seal.carriedStateDigest();
+    if (!digest.equals(expectedDigest)) {
+      throw new VerificationException(
+          path, "the carried state has digest " + digest + ", but the seal has " + expectedDigest);
+    }
+    return carried;
+  }
+
+  private List<PayloadChunk> splitPayloads(
+      SealedRanges sealedRanges, int startJournal, int endJournal, long period) {
+    List<List<EntryHeader>> headers = readHeaders(sealedRanges);
+    long totalBytes = 0;
+    for (int journal = startJournal; journal < endJournal; journal++) {
+      for (EntryHeader header : headers.get(journal)) {
+        totalBytes += header.period() == period ? header.payloadLength() : 0;
+      }
+    }
+    long chunkBytes = workers.computeChunkBytes(totalBytes);
+    var chunks = new ArrayList<PayloadChunk>();
+    for (int journal = startJournal; journal < endJournal; journal++) {
+      chunks.addAll(
+          reader.splitPayloads(
+              sealedRanges.ranges().get(journal), headers.get(journal), period, chunkBytes));
+    }
+    return chunks;
+  }
+}

@@ -1,0 +1,129 @@
+package com.rubicell.verifier.replay;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.settlement.CarriedInputs;
+import com.rubicell.settlement.Registry;
+import com.rubicell.settlement.period.PeriodInputs;
+import com.rubicell.settlement.period.ReadingTotals;
+import com.rubicell.settlement.period.Revision;
+import com.rubicell.settlement.period.StatementBuilder;
+import com.rubicell.settlement.statement.Statement.SealReference;
+import com.rubicell.verifier.bundle.PayloadChunk;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Computes the revisions of one period. Settlers continue from a saved state, and the verifier
+ * starts from revision 0, so both run the same steps.
+ */
+record PeriodReplay(JournalSource source, long period, CarriedInputs closingInputs) {
+
+  /** All that the next revision needs from the earlier ranges. */
+  record SavedState(Revision.Summary summary, List<Entry> marketEntries, byte[] readingTotals) {}
+
+  record Result(
+      Revision revision,
+      PeriodInputs inputs,
+      List<Entry> marketEntries,
+      ReadingTotals totals,
+      List<String> payloadPaths) {
+    SavedState saveState() {
+      return new SavedState(revision.createSummary(), marketEntries, totals.encode());
+    }
+  }
+
+  /**
+   * Computes the revision that {@code yieldingSeal} yields.
+   *
+   * @param inputSeals the seals whose ranges are new to this revision, ascending
+   */
+  Result replayRevision(
+      SealedRanges yieldingSeal,
+      List<SealedRanges> inputSeals,
+      Registry registry,
+      Optional<SavedState> previous) {
+    try {
+      var marketEntries =
+          new ArrayList<>(previous.map(SavedState::marketEntries).orElse(List.of()));
+      PeriodInputs inputs = PeriodInputs.create(period, registry, closingInputs);
+      ReadingTotals totals =
+          previous
+              .map(state -> ReadingTotals.decode(state.readingTotals(), inputs))
+              .orElseGet(() -> new ReadingTotals(inputs));
+      var payloadPaths = new ArrayList<String>();
+      for (SealedRanges sealedRanges : inputSeals) {
+        List<PayloadChunk> marketChunks = source.splitDispatchPayloads(sealedRanges, period);
+        List<PayloadChunk> readingChunks = source.splitReadingPayloads(sealedRanges, period);
+        addMarketEntries(marketChunks, marketEntries);
+        addReadings(readingChunks, inputs, totals);
+        Stream.concat(marketChunks.stream(), readingChunks.stream())
+            .map(PayloadChunk::path)
+            .distinct()
+            .forEach(payloadPaths::add);
+      }
+      Revision revision =
+          StatementBuilder.buildRevision(
+              inputs,
+              marketEntries,
+              totals,
+              new SealReference(yieldingSeal.seal().number(), yieldingSeal.header().computeHash()),
+              inputSeals.stream().flatMap(sealedRanges -> sealedRanges.ranges().stream()).toList(),
+              previous.map(SavedState::summary));
+      return new Result(revision, inputs, marketEntries, totals, payloadPaths);
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+      throw yieldingSeal.createError("period " + period + " cannot be settled: " + e.getMessage());
+    }
+  }
+
+  private void addMarketEntries(List<PayloadChunk> chunks, List<Entry> marketEntries) {
+    for (PayloadChunk chunk : chunks) {
+      source
+          .getReader()
+          .readPayloads(
+              chunk,
+              (header, buffer) -> {
+                var entry = new Entry(header, Arrays.copyOf(buffer, header.payloadLength()));
+                DispatchEntry.decode(entry).ifPresent(_ -> marketEntries.add(entry));
+              });
+    }
+  }
+
+  /**
+   * Sums the chunks independently and merges them in order. A chunk that repeats a reading of an
+   * earlier one is replayed again on the merged totals, so the result never depends on the chunks.
+   */
+  private void addReadings(List<PayloadChunk> chunks, PeriodInputs inputs, ReadingTotals totals) {
+    List<ReadingTotals> chunkTotals =
+        source
+            .getWorkers()
+            .mapInParallel(
+                IntStream.range(0, chunks.size()).boxed().toList(),
+                i -> addChunk(chunks.get(i), inputs, i == 0 ? totals : new ReadingTotals(inputs)));
+    for (int i = 1; i < chunks.size(); i++) {
+      if (!totals.merge(chunkTotals.get(i))) {
+        addChunk(chunks.get(i), inputs, totals);
+      }
+    }
+  }
+
+  private ReadingTotals addChunk(PayloadChunk chunk, PeriodInputs inputs, ReadingTotals totals) {
+    var batch = new ReadingBatch();
+    source
+        .getReader()
+        .readPayloads(
+            chunk,
+            (header, buffer) -> {
+              batch.decode(buffer, 0, header.payloadLength(), inputs.interval().seconds());
+              totals.addBatch(header.journalId() - JournalIds.forShard(0), batch);
+            });
+    return totals;
+  }
+}

@@ -1,0 +1,65 @@
+package com.rubicell.verifier.replay;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.FormatException;
+import com.rubicell.settlement.Registry;
+import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.verifier.bundle.SealedFileReader;
+import com.rubicell.verifier.bundle.VerificationException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Applies the registry files of a bundle or store in order. It advances by entry index and not by
+ * file, because the registry digest does not cover which file holds an entry.
+ */
+final class RegistryEntries {
+  private final Registry registry = new Registry();
+  private final Queue<StoredEntry> remainingEntries = new ArrayDeque<>();
+  private Digest digest = Digest.ZERO;
+
+  private record StoredEntry(String path, Entry entry) {}
+
+  /** Reads the registry files of {@code registrySeals}, which ascend, and applies none yet. */
+  RegistryEntries(SealedFileReader reader, List<Long> registrySeals) {
+    for (long sealNumber : registrySeals) {
+      String path = SealFiles.getRegistryPath(sealNumber);
+      reader.readEntries(path).forEach(entry -> remainingEntries.add(new StoredEntry(path, entry)));
+    }
+  }
+
+  /** Returns the registry as of {@code lastIndex}. A later call modifies the same instance. */
+  Registry advanceToIndex(long lastIndex) {
+    while (!remainingEntries.isEmpty()
+        && remainingEntries.element().entry().header().index() <= lastIndex) {
+      StoredEntry stored = remainingEntries.remove();
+      Entry entry = stored.entry();
+      digest = Registry.extendDigest(digest, entry.header());
+      try {
+        registry.applyPayload(
+            entry.header(),
+            DispatchEntry.decode(entry)
+                .orElseThrow(() -> new FormatException("it is not a registry entry")));
+      } catch (FormatException | IllegalArgumentException e) {
+        throw new VerificationException(
+            stored.path(),
+            SealedFileReader.describeEntry(entry.header()) + ": " + e.getMessage(),
+            e);
+      }
+    }
+    return registry;
+  }
+
+  /** Checks the applied entries against the registry digest of a carried state. */
+  void checkDigest(Digest expectedDigest) {
+    if (!digest.equals(expectedDigest)) {
+      throw new VerificationException(
+          SealFiles.DIRECTORY + "/*/registry.entries",
+          "an entry is missing or was altered: expected registry digest %s, but found %s"
+              .formatted(expectedDigest, digest));
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package com.rubicell.model.battery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.protocol.FormatException;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PayloadTest {
+  private final List<String> calls = new ArrayList<>();
+
+  @ParameterizedTest
+  @EnumSource(PayloadFormat.class)
+  void decodesEveryReportRecord(PayloadFormat format) {
+    var writer = new ReportWriter(format);
+    writer.writeStatus(16_383, Long.MIN_VALUE, 5, 7000);
+    writer.writeReading(1, 4_000_000_000L, -3000, 1L << 40);
+    writer.writeConfirmation(2, -1, 9, -4, ConfirmationResult.STALE);
+    writer.writeCreditRequest(1200);
+    writer.writeAttach(3, "battery_3");
+    writer.writeDetach(3);
+
+    PayloadDecoder.decodeReports(
+        format, writer.getBytes(), 0, writer.getLength(), createHandler(ReportHandler.class));
+
+    assertEquals(
+        List.of(
+            "handleStatus[16383, -9223372036854775808, 5, 7000]",
+            "handleReading[1, 4000000000, -3000, 1099511627776]",
+            "handleConfirmation[2, -1, 9, -4, STALE]",
+            "handleCreditRequest[1200]",
+            "handleAttach[3, battery_3]",
+            "handleDetach[3]"),
+        calls);
+  }
+
+  @ParameterizedTest
+  @EnumSource(PayloadFormat.class)
+  void decodesEveryCommandRecord(PayloadFormat format) {
+    var renewal = new LeaseRenewal(-7, 2, 42, 9000);
+    CommandWriter writer = encodeSetpoint(format, createDocumentedSetpoint());
+    writer.writeRenewal(1, renewal);
+    writer.writeTime(1_800_000_000_123L);
+    writer.writeCredit(2000);
+    writer.writeAttached(2);
+    writer.writeDetached(2, "retired");
+    writer.writeReadingRefused(3, 17, "in_future");
+    writer.writeError("\"£\"");
+    var decoded = new MutableSetpoint();
+
+    PayloadDecoder.decodeCommands(
+        format,
+        writer.getBytes(),
+        0,
+        writer.getLength(),
+        decoded,
+        createHandler(CommandHandler.class));
+
+    assertEquals(
+        List.of(
+            "handleRenewal[1, " + renewal + "]",
+            "handleTime[1800000000123]",
+            "handleCredit[2000]",
+            "handleAttached[2]",
+            "handleDetached[2, retired]",
+            "handleReadingRefused[3, 17, in_future]",
+            "handleError[\"£\"]"),
+        calls.subList(1, calls.size()));
+    assertEquals(formatHex(createDocumentedSetpoint()), formatHex(decoded));
+  }
+
+  @Test
+  void matchesTheExamplesInTheSpecification() throws IOException {
+    String specification =
+        Files.readString(
+            Path.of(System.getProperty("rubicell.root"), "docs", "battery-protocol.md"));
+    CommandWriter json = encodeSetpoint(PayloadFormat.JSON, createDocumentedSetpoint());
+
+    assertTrue(specification.contains(new String(json.getBytes(), 0, json.getLength(), UTF_8)));
+    assertTrue(
+        specification
+            .replaceAll("\\s", "")
+            .contains("```hex" + formatHex(createDocumentedSetpoint()) + "```"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"type":                                          | the payload is not valid JSON
+          {"type":"detach"} {}                              | Trailing token
+          {"type":"detach","slot":1,"slot":2}               | Duplicate field 'slot'
+          [[[[[[[[[[[[]]]]]]]]]]]]                          | nesting depth
+          ''                                                | a record must be an object, but was empty
+          [{"type":"detach"},7]                             | record 2: a record must be an object, but was 7
+          {"type":"telemetry"}                              | unknown type "telemetry"
+          {"type":"time","unix_ms":1}                       | only a gateway sends type time
+          {"type":"detach","battery_id":"b2"}               | unknown field battery_id
+          {"type":"detach","slot":16384}                    | slot must be an integer from 0 to 16383, but was 16384
+          {"type":"attach","battery_id":"a b"}              | battery_id must match
+          {"type":"reading","second":1,"energy_wh":1}       | energy_j is missing; the remaining fields are {"energy_wh":1}
+          {"type":"reading","second":1,"energy_j":1.5}      | to 2147483647, but was 1.5
+          {"type":"reading","second":1800000000000}         | second must be an integer from 0 to 4294967295
+          """)
+  void namesTheCauseOfInvalidJson(String payload, String expectedMessage) {
+    byte[] bytes = payload.getBytes(UTF_8);
+    ReportHandler handler = createHandler(ReportHandler.class);
+
+    var failure =
+        assertThrows(
+            FormatException.class,
+            () ->
+                PayloadDecoder.decodeReports(PayloadFormat.JSON, bytes, 0, bytes.length, handler));
+
+    assertTrue(failure.getMessage().contains(expectedMessage), failure.getMessage());
+  }
+
+  @Test
+  void neverHandlesATruncatedBinaryRecord() {
+    var writer = new ReportWriter(PayloadFormat.BINARY);
+    writer.writeReading(0, 1, 2, 3);
+    ReportHandler handler = createHandler(ReportHandler.class);
+
+    for (int length = 1; length < writer.getLength(); length++) {
+      int truncatedLength = length;
+      assertThrows(
+          FormatException.class,
+          () ->
+              PayloadDecoder.decodeReports(
+                  PayloadFormat.BINARY, writer.getBytes(), 0, truncatedLength, handler));
+    }
+
+    assertEquals(List.of(), calls);
+  }
+
+  private <T> T createHandler(Class<T> type) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> calls.add(method.getName() + Arrays.toString(arguments))));
+  }
+
+  private static MutableSetpoint createDocumentedSetpoint() {
+    var setpoint = new MutableSetpoint();
+    setpoint.setSource(1, 42, 42);
+    setpoint.setTimes(81_723, 9990, 10_200, 24_000);
+    setpoint.setPoint(0, 0, 3000);
+    setpoint.setPoint(1, 60_000, 3000);
+    return setpoint;
+  }
+
+  private static CommandWriter encodeSetpoint(PayloadFormat format, SetpointView setpoint) {
+    var writer = new CommandWriter(format);
+    writer.writeSetpoint(0, setpoint);
+    return writer;
+  }
+
+  private static String formatHex(SetpointView setpoint) {
+    CommandWriter writer = encodeSetpoint(PayloadFormat.BINARY, setpoint);
+    return HexFormat.of().formatHex(writer.getBytes(), 0, writer.getLength());
+  }
+}

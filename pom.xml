@@ -374,5 +374,12 @@
         <module>rubicell-benchmarks</module>
       </modules>
     </profile>
+    <!-- Used by bin/build-release. -->
+    <profile>
+      <id>release</id>
+      <modules>
+        <module>distribution</module>
+      </modules>
+    </profile>
   </profiles>
 </project>

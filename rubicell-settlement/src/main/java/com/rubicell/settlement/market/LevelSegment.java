@@ -1,0 +1,94 @@
+package com.rubicell.settlement.market;
+
+import com.rubicell.model.csv.CsvReader;
+import com.rubicell.model.csv.CsvRow;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.settlement.Rounding;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Power that is linear between two Unix seconds, as baselines and acceptances give it. */
+record LevelSegment(long startSecond, long startWatts, long endSecond, long endWatts) {
+  static final String UNIT = "ngcBMUnitName";
+  static final List<String> COLUMNS = List.of(UNIT, "timeFrom", "levelFrom", "timeTo", "levelTo");
+
+  private static final int MEGAWATT_SCALE = 6;
+
+  static LevelSegment parseRow(CsvRow row) {
+    var segment =
+        new LevelSegment(
+            row.getInstant("timeFrom").getEpochSecond(),
+            parseWatts(row, "levelFrom"),
+            row.getInstant("timeTo").getEpochSecond(),
+            parseWatts(row, "levelTo"));
+    if (segment.endSecond < segment.startSecond) {
+      throw row.createError("timeTo", "must not be before timeFrom");
+    }
+    return segment;
+  }
+
+  /** Returns each unit's baseline in order of time. */
+  static Map<String, List<LevelSegment>> parseBaselines(String sourceName, byte[] content) {
+    Map<String, List<LevelSegment>> segmentsByUnit = new TreeMap<>();
+    CsvReader.parse(
+        sourceName,
+        content,
+        COLUMNS,
+        row ->
+            segmentsByUnit
+                .computeIfAbsent(row.getIdentifier(UNIT), _ -> new ArrayList<>())
+                .add(parseRow(row)));
+    segmentsByUnit.replaceAll((unit, segments) -> sortSegments(sourceName + ": " + unit, segments));
+    return segmentsByUnit;
+  }
+
+  /** Sorts by time, drops repeated and zero-length segments, and rejects overlapping ones. */
+  static List<LevelSegment> sortSegments(String ownerName, List<LevelSegment> segments) {
+    List<LevelSegment> sorted =
+        segments.stream()
+            .filter(segment -> segment.startSecond < segment.endSecond)
+            .distinct()
+            .sorted(Comparator.comparingLong(LevelSegment::startSecond))
+            .toList();
+    for (int index = 1; index < sorted.size(); index++) {
+      if (sorted.get(index).startSecond < sorted.get(index - 1).endSecond) {
+        throw new IllegalArgumentException(
+            ownerName
+                + " has two levels at "
+                + Instant.ofEpochSecond(sorted.get(index).startSecond));
+      }
+    }
+    return sorted;
+  }
+
+  /** Returns the part between two seconds, unless it is empty. */
+  Optional<LevelSegment> clipSegment(long fromSecond, long toSecond) {
+    long start = Math.max(startSecond, fromSecond);
+    long end = Math.min(endSecond, toSecond);
+    return start < end
+        ? Optional.of(new LevelSegment(start, interpolateWatts(start), end, interpolateWatts(end)))
+        : Optional.empty();
+  }
+
+  private long interpolateWatts(long second) {
+    return startWatts
+        + Rounding.divideAndRound(
+            BigInteger.valueOf(endWatts - startWatts)
+                .multiply(BigInteger.valueOf(second - startSecond)),
+            BigInteger.valueOf(endSecond - startSecond));
+  }
+
+  private static long parseWatts(CsvRow row, String column) {
+    long watts = row.getScaledDecimal(column, MEGAWATT_SCALE);
+    if (watts < -InstructionRequest.MAX_WATTS || watts > InstructionRequest.MAX_WATTS) {
+      throw row.createError(column, "must be from -1000000 to 1000000 MW");
+    }
+    return watts;
+  }
+}

@@ -1,0 +1,161 @@
+package com.rubicell.settlement.market;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.settlement.LondonCalendar;
+import com.rubicell.settlement.market.AcceptanceCsv.Acceptance;
+import com.rubicell.settlement.market.AcceptanceCsv.Point;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+final class MarketCsvTest {
+  private static final MarketCsv CSV = new MarketCsv("test", 1_800, 0, List.of("A", "B"));
+  private static final String PRICES =
+      "Settlement Date,Settlement Period,System Sell Price(£/MWh)\n";
+  private static final String LEVELS =
+      "ngcBMUnitName,timeFrom,levelFrom,timeTo,levelTo,Accept Time,Accept ID\n";
+  private static final String PAIRS =
+      "ngcBMUnitName,settlementDate,settlementPeriod,bidOfferPairNumber,bidPrice,offerPrice\n";
+
+  @Test
+  void mapsSettlementPeriodsOnAClockChangeDay() {
+    assertEquals(
+        List.of(
+            new SystemPrice(
+                "test",
+                Instant.parse("2021-10-31T01:00:00Z").getEpochSecond() / 1_800,
+                -1_050_001)),
+        CSV.parseSystemPrices("f", encode(PRICES + "31/10/2021,5,-10.50001")));
+    assertError(
+        "must be from 1 to 46",
+        () -> CSV.parseSystemPrices("f", encode(PRICES + "27/03/2022,47,1")));
+    assertError(
+        "line 3",
+        () -> CSV.parseSystemPrices("f", encode(PRICES + "27/03/2022,1,1\n27/03/2022,1,2")));
+  }
+
+  @Test
+  void takesTheFirstPairInEachDirection() {
+    String rows = PAIRS + "B,1970-01-01,2,1,1,2\nB,1970-01-01,2,2,5,6\n";
+    assertEquals(
+        List.of(new BidOfferPrices("test", 1, List.of(new RegionPrices(1, 200_000, 300_000)))),
+        CSV.parseBidOfferPrices("f", encode(rows + "B,1970-01-01,2,-1,3,4")));
+    assertError("needs pairs 1 and -1", () -> CSV.parseBidOfferPrices("f", encode(rows)));
+    assertError(
+        "region of the fleet",
+        () -> CSV.parseBidOfferPrices("f", encode(rows + "C,1970-01-01,2,-1,3,4")));
+  }
+
+  @Test
+  void splitsBaselinesAtPeriodBoundaries() {
+    String rows = LEVELS + "A,1970-01-01 00:20,0,1970-01-01 00:50,3\n";
+    assertEquals(
+        List.of(
+            new Baseline("test", 0, List.of(new Baseline.Segment(0, 1_200, 1_800, 0, 1_000_000))),
+            new Baseline(
+                "test", 1, List.of(new Baseline.Segment(0, 0, 1_200, 1_000_000, 3_000_000)))),
+        CSV.parseBaselines("f", encode(rows)));
+    assertError(
+        "two levels",
+        () -> CSV.parseBaselines("f", encode(rows + "A,1970-01-01 00:40,0,1970-01-01 00:55,3")));
+  }
+
+  @Test
+  void appendsTheBaselineAndThePreviousSchedule() {
+    List<Acceptance> acceptances =
+        AcceptanceCsv.parseAcceptances(
+            encode(
+                LEVELS
+                    + "A,1970-01-01 00:01,2,1970-01-01 00:02,2,1970-01-01 00:00,8\n"
+                    + "A,1970-01-01 00:03,1,1970-01-01 00:04,3,1970-01-01 00:00,7\n"),
+            encode(LEVELS + "A,1970-01-01 00:00,5,1970-01-01 00:30,5"));
+    assertEquals(
+        List.of("A-7", "A-8"), acceptances.stream().map(Acceptance::instructionId).toList());
+    assertEquals(
+        List.of(
+            new Point(60, 2_000_000),
+            new Point(120, 2_000_000),
+            new Point(120, 5_000_000),
+            new Point(180, 5_000_000),
+            new Point(180, 1_000_000),
+            new Point(240, 3_000_000)),
+        acceptances.getLast().profile());
+  }
+
+  @Test
+  void importsRealSystemPricesWithSixClockChanges() throws IOException {
+    List<SystemPrice> prices =
+        CSV.parseSystemPrices("f", readSharedFile("gb-system-prices/sspsbpniv.csv"));
+    assertEquals(54_912, prices.size());
+    assertEquals(
+        54_911, prices.getLast().period() - prices.getFirst().period(), "periods must have no gap");
+    assertEquals(728, prices.stream().filter(price -> price.price() < 0).count());
+    Map<String, Long> periodCounts =
+        prices.stream()
+            .collect(
+                groupingBy(
+                    price ->
+                        LondonCalendar.computeSettlementDate(price.period() * 1_800).toString(),
+                    counting()));
+    periodCounts.values().removeIf(count -> count == 48);
+    assertEquals(
+        Map.of(
+            "2019-10-27",
+            50L,
+            "2020-03-29",
+            46L,
+            "2020-10-25",
+            50L,
+            "2021-03-28",
+            46L,
+            "2021-10-31",
+            50L,
+            "2022-03-27",
+            46L),
+        periodCounts);
+  }
+
+  @Test
+  void importsRealBaselinesPricesAndAcceptances() throws IOException {
+    byte[] baselines = readSharedFile("gb-2022-01-01/fpn.csv");
+    var csv =
+        new MarketCsv(
+            "test", 1_800, 0, List.copyOf(LevelSegment.parseBaselines("f", baselines).keySet()));
+    assertEquals(
+        3_089,
+        AcceptanceCsv.parseAcceptances(readSharedFile("gb-2022-01-01/boal.csv"), baselines).size());
+    assertEquals(96, csv.parseBaselines("f", baselines).size());
+    assertEquals(48, csv.parseBidOfferPrices("f", readSharedFile("gb-2022-01-01/bod.csv")).size());
+  }
+
+  private static byte[] readSharedFile(String name) throws IOException {
+    Path file = Path.of("../../shared/data", name);
+    assumeTrue(Files.exists(file), file + " is not available");
+    return Files.readAllBytes(file);
+  }
+
+  private static byte[] encode(String text) {
+    return text.getBytes(UTF_8);
+  }
+
+  private static void assertError(String expected, Executable action) {
+    String message = assertThrows(IllegalArgumentException.class, action).getMessage();
+    assertTrue(message.contains(expected), message);
+  }
+}

@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,11 +90,8 @@ final class Publisher implements SignatureExchange.Listener {
         });
   }
 
-  /** {@code summaryFactory} receives the names of the signers. */
   CompletableFuture<Void> publishStatement(
-      StatementClaim claim,
-      List<StoredFile> files,
-      Function<List<String>, StatementSummary> summaryFactory) {
+      StatementClaim claim, List<StoredFile> files, StatementSummary summary) {
     return publishAfterQuorum(
         createProposal(new Attestation(claim, List.of()), files),
         signatures -> {
@@ -106,7 +102,7 @@ final class Publisher implements SignatureExchange.Listener {
                   claim, signatures.stream().map(VerifiedSignature::signature).toList());
           String envelope = new String(attestation.encodeEnvelope(), StandardCharsets.UTF_8);
           if (catalog.addStatement(
-              new PublishedStatement(summaryFactory.apply(signers), envelope, files))) {
+              new PublishedStatement(summary.withSigners(signers), envelope, files))) {
             LOGGER.info(
                 "published period={} revision={} seal={} sha256={} signers={}",
                 claim.period(),

@@ -24,6 +24,21 @@ public record StatementSummary(
     long readingsExpected,
     List<String> signers) {
 
+  public StatementSummary withSigners(List<String> newSigners) {
+    return new StatementSummary(
+        period,
+        revision,
+        seal,
+        sha256,
+        periodStart,
+        settlementDate,
+        settlementPeriod,
+        netPence,
+        readingsCounted,
+        readingsExpected,
+        newSigners);
+  }
+
   /** Returns the name of this revision's directory in an export of several bundles. */
   public String formatBundleName() {
     return period + "-r" + revision;

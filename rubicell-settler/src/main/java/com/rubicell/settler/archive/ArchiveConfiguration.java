@@ -18,20 +18,18 @@ public record ArchiveConfiguration(
   public static final String TABLE_NAME = "archive";
 
   /**
-   * Creates the client without contacting the archive. Paths are relative to {@code
-   * clusterDirectory}.
+   * Creates the client without contacting the archive. Paths are relative to {@code baseDirectory}.
    */
-  public Archive createArchive(Path clusterDirectory) {
+  public Archive createArchive(Path baseDirectory) {
     if (Stream.of(endpoint, region, bucket, prefix, credentialsFile).allMatch(Objects::isNull)) {
       return new DirectoryArchive(
-          clusterDirectory.resolve(Objects.requireNonNullElse(directory, "archive")));
+          baseDirectory.resolve(Objects.requireNonNullElse(directory, "archive")));
     }
     if (directory != null) {
       throw new ConfigurationException(
           "archive.directory cannot be combined with the keys of an S3 bucket");
     }
-    Path credentials =
-        clusterDirectory.resolve(requireKey("credentials_file", credentialsFile, ".+"));
+    Path credentials = baseDirectory.resolve(requireKey("credentials_file", credentialsFile, ".+"));
     if (!Files.isReadable(credentials)) {
       throw new ConfigurationException(
           "archive.credentials_file " + credentials + " is not readable");

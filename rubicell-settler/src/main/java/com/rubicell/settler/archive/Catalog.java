@@ -1,6 +1,7 @@
 package com.rubicell.settler.archive;
 
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.settler.archive.SealManifest.PublishedStatement;
@@ -143,6 +144,22 @@ public final class Catalog {
   public SealManifest getManifest(long sealNumber) throws IOException {
     return findManifest(sealNumber)
         .orElseThrow(() -> new IllegalStateException("seal " + sealNumber + " is not published"));
+  }
+
+  /** Returns the published seal whose range contains the dispatch entry {@code index}. */
+  public synchronized Optional<SealManifest> findSealOfDispatchEntry(long index)
+      throws IOException {
+    long low = 1;
+    long high = lastCompleteSeal + openSeals.size() + 1;
+    while (low < high) {
+      long middle = (low + high) / 2;
+      if (getManifest(middle).cutIndexes().get(JournalIds.DISPATCH) < index) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return findManifest(low);
   }
 
   public synchronized StatementPage listStatements(long fromPeriod, long toPeriod)

@@ -56,6 +56,10 @@ public record SealManifest(
             .toList());
   }
 
+  public Optional<StoredFile> findFile(String path) {
+    return listAllFiles().stream().filter(file -> file.path().equals(path)).findFirst();
+  }
+
   public Optional<PublishedStatement> findStatement(long period) {
     return statements.stream()
         .filter(statement -> statement.summary().period() == period)

@@ -1,0 +1,116 @@
+package com.rubicell.cli;
+
+import com.rubicell.attestation.AttestationException;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.statement.StatementJson;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.ClusterRestorer;
+import com.rubicell.settler.archive.Archive;
+import com.rubicell.settler.archive.ArchiveConfiguration;
+import com.rubicell.settler.archive.ArchivedHistory;
+import com.rubicell.settler.archive.DirectoryArchive;
+import com.rubicell.verifier.trust.TrustInputs;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code restore} command. */
+@Command(description = "Rebuild a stopped cluster from its archive, under a new epoch.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "DIR",
+      description = "Cluster directory.")
+  private Path clusterDirectory = Path.of("");
+
+  @Option(
+      names = "--archive",
+      paramLabel = "DIR",
+      description = "Archive directory to read (default: the [archive] table).")
+  private @Nullable Path archiveDirectory;
+
+  @Option(
+      names = "--receipts",
+      paramLabel = "FILE",
+      description = "The operator's receipts, to name each lost instruction.")
+  private @Nullable Path receiptsFile;
+
+  @Option(
+      names = "--epoch",
+      paramLabel = "NUMBER",
+      description = "The new epoch (default: the configured one plus 1).")
+  private @Nullable Integer epoch;
+
+  @Option(
+      names = "--dry-run",
+      description = "Check the archived journals and report, but change nothing.")
+  private boolean isDryRun;
+
+  @Option(names = "--json", description = "Print the report as JSON.")
+  private boolean printsJson;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterRestorer restorer = createRestorer(ClusterDirectory.open(clusterDirectory));
+    ClusterRestorer.Report report = isDryRun ? restorer.checkArchive() : restorer.restoreCluster();
+    PrintWriter output = spec.commandLine().getOut();
+    if (printsJson) {
+      output.println(new String(StatementJson.encodeValue(report), StandardCharsets.UTF_8));
+    } else {
+      printReport(report, output);
+    }
+    return 0;
+  }
+
+  private ClusterRestorer createRestorer(ClusterDirectory cluster) throws IOException {
+    Archive archive =
+        archiveDirectory == null
+            ? cluster
+                .configuration()
+                .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class)
+                .createArchive(cluster.root())
+            : new DirectoryArchive(archiveDirectory);
+    try {
+      return new ClusterRestorer(
+          cluster,
+          epoch == null ? cluster.configuration().getSettings().epoch() + 1 : epoch,
+          new ArchivedHistory(archive, TrustInputs.readTrustFile(cluster.getTrustFile())),
+          receiptsFile == null ? List.of() : TrustInputs.readReceipts(receiptsFile));
+    } catch (AttestationException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private void printReport(ClusterRestorer.Report report, PrintWriter output) {
+    output.printf(
+        "%s seals 1 to %s, with statements up to period %s, as epoch %s.%nNot recovered:%n",
+        isDryRun ? "Would restore" : "Restored",
+        report.lastSeal(),
+        report.lastPeriod(),
+        report.epoch());
+    for (ClusterRestorer.JournalEnd end : report.journals()) {
+      output.printf(
+          "  %s after entry %s%s%n",
+          end.journalId() == JournalIds.DISPATCH
+              ? "instructions, fleet changes, rulesets, prices and revocations"
+              : "readings of metering shard " + (end.journalId() - 1),
+          end.lastIndex(),
+          end.lastTime().isEmpty() ? "" : " (" + end.lastTime() + ")");
+    }
+    output.printf(
+        "  statements and checkpoints after seal %s; they will be issued again and may differ%n",
+        report.lastSeal());
+    report.lostInstructionIds().forEach(id -> output.println("  acknowledged instruction " + id));
+  }
+}

@@ -1,0 +1,24 @@
+package com.rubicell.node;
+
+import com.rubicell.consensus.JournalSubscriber;
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.settler.Settler;
+import com.rubicell.transport.NodeContext;
+import java.io.IOException;
+
+/** Assembles the settler role. */
+public final class SettlerNode {
+  private SettlerNode() {}
+
+  public static void start(NodeContext context) throws IOException {
+    Environment environment = context.getEnvironment();
+    ClusterSettings settings = context.getSettings();
+    var dispatchClient =
+        new DispatchClient(environment, settings, new LeaderTracker(environment, settings));
+    dispatchClient.setRevocationListener(context.getRevocations()::revoke);
+    Settler.startSettler(context, new JournalSubscriber(environment, settings), dispatchClient);
+  }
+}

@@ -1,0 +1,184 @@
+package com.rubicell.settler;
+
+import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.attestation.StatementClaim;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.StatementDigest;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.settler.archive.SealManifest;
+import com.rubicell.settler.archive.StoredFile;
+import com.rubicell.verifier.replay.PreparedSeal;
+import com.rubicell.verifier.replay.SettledStatement;
+import com.rubicell.verifier.store.RangeSpool;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Replays and publishes each seal after the catalog's last complete one, on the replay thread.
+ * Every step can be repeated, so recovery from any failure is a new session.
+ */
+final class ReplaySession {
+  /** Bounds the work that waits for a quorum, and how long new periods may postpone corrections. */
+  private static final int MAX_OPEN_SEALS = 8;
+
+  private static final long POLL_INTERVAL_MILLIS = 25;
+
+  /** A seal with the corrections that are not yet computed and the publications in progress. */
+  private record OpenSeal(
+      long number, Deque<Long> unsettledPeriods, List<CompletableFuture<?>> publications) {
+    boolean isFinished() {
+      return unsettledPeriods.isEmpty()
+          && publications.stream().allMatch(CompletableFuture::isDone);
+    }
+  }
+
+  private final StatementStore store;
+  private final EntryFeed feed;
+  private final Publisher publisher;
+  private final JournalWriter journalWriter;
+  private final Timer publicationTimer;
+  private final RangeSpool spool;
+  private final Deque<OpenSeal> openSeals = new ArrayDeque<>();
+  private MerkleFrontier frontier;
+  private int subscribedJournalCount;
+
+  ReplaySession(
+      StatementStore store,
+      EntryFeed feed,
+      Publisher publisher,
+      JournalWriter journalWriter,
+      Timer publicationTimer)
+      throws IOException {
+    this.store = store;
+    this.feed = feed;
+    this.publisher = publisher;
+    this.journalWriter = journalWriter;
+    this.publicationTimer = publicationTimer;
+    long sealNumber = store.getCatalog().getLastCompleteSeal();
+    Optional<SealManifest> manifest = store.getCatalog().findManifest(sealNumber);
+    frontier =
+        manifest.map(seal -> MerkleFrontier.parse(seal.endFrontier())).orElse(MerkleFrontier.EMPTY);
+    spool =
+        new RangeSpool(
+            store.getDirectory(),
+            sealNumber,
+            manifest.map(SealManifest::cutIndexes).orElse(List.of()));
+  }
+
+  /** Runs until it fails or is interrupted. Journals added later are discovered from the seals. */
+  void runSession(int initialJournalCount) throws IOException, InterruptedException {
+    while (true) {
+      while (subscribedJournalCount
+          < Math.max(initialJournalCount, spool.getRequiredJournalCount())) {
+        feed.subscribeToJournal(subscribedJournalCount, spool.getNextIndex(subscribedJournalCount));
+        subscribedJournalCount++;
+      }
+      completeFinishedSeals();
+      List<Entry> entries = feed.takeEntries();
+      for (Entry entry : entries) {
+        spool.appendEntry(entry);
+      }
+      // A new seal comes first, so revision 0 waits for at most one correction.
+      if (!openNextSeal() && !settleNextCorrection() && entries.isEmpty()) {
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  private void completeFinishedSeals() throws IOException {
+    while (!openSeals.isEmpty() && openSeals.getFirst().isFinished()) {
+      OpenSeal seal = openSeals.removeFirst();
+      seal.publications().forEach(CompletableFuture::join);
+      store.getCatalog().completeSeal(seal.number());
+    }
+  }
+
+  private boolean openNextSeal() throws IOException {
+    Timer.Sample publicationTime = Timer.start();
+    Optional<RangeSpool.SealedRange> range =
+        openSeals.size() < MAX_OPEN_SEALS ? spool.completeNextSeal() : Optional.empty();
+    if (range.isEmpty()) {
+      return false;
+    }
+    long sealNumber = range.get().seal().number();
+    PreparedSeal prepared = store.getSettlement().prepareSeal(sealNumber);
+    MerkleFrontier startFrontier = frontier;
+    frontier =
+        frontier.appendLeaves(
+            prepared.dispatchHeaders().stream().map(EntryHeader::computeHash).toList());
+    var seal =
+        new OpenSeal(sealNumber, new ArrayDeque<>(prepared.revisedPeriods()), new ArrayList<>());
+    openSeals.add(seal);
+    List<Long> cutIndexes = range.get().seal().cuts().stream().map(Cut::index).toList();
+    List<StoredFile> files =
+        describeFiles(
+            Stream.concat(range.get().paths().stream(), prepared.files().stream()).toList());
+    seal.publications()
+        .add(publisher.publishSeal(sealNumber, cutIndexes, startFrontier, frontier, files));
+    for (long period : prepared.closedPeriods()) {
+      seal.publications()
+          .add(settlePeriod(seal, period).thenRun(() -> publicationTime.stop(publicationTimer)));
+    }
+    return true;
+  }
+
+  private boolean settleNextCorrection() throws IOException {
+    for (OpenSeal seal : openSeals) {
+      if (!seal.unsettledPeriods().isEmpty()) {
+        seal.publications().add(settlePeriod(seal, seal.unsettledPeriods().removeFirst()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The result completes when the revision is published and its digest is journaled. */
+  private CompletableFuture<Long> settlePeriod(OpenSeal seal, long period) throws IOException {
+    SettledStatement settled = store.getSettlement().settlePeriod(seal.number(), period);
+    StatementClaim claim = settled.claim();
+    Statement statement = settled.statement();
+    var summary =
+        new StatementSummary(
+            period,
+            claim.revision(),
+            seal.number(),
+            claim.statementDigest().toHex(),
+            statement.periodStart(),
+            statement.settlementDate(),
+            statement.settlementPeriod(),
+            Long.toString(statement.netPence()),
+            statement.readings().counted(),
+            statement.readings().expected(),
+            List.of());
+    var digestEntry =
+        new StatementDigest(period, claim.revision(), seal.number(), claim.statementDigest());
+    return publisher
+        .publishStatement(claim, describeFiles(settled.files()), summary)
+        .thenCompose(_ -> journalWriter.appendEntry(digestEntry));
+  }
+
+  private List<StoredFile> describeFiles(List<String> paths) {
+    return paths.parallelStream().map(this::describeFile).toList();
+  }
+
+  private StoredFile describeFile(String path) {
+    try {
+      return StoredFile.describeStream(
+          path, Files.newInputStream(store.getDirectory().resolve(path)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

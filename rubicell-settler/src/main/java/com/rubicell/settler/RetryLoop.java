@@ -1,0 +1,79 @@
+package com.rubicell.settler;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats a task on its own thread, whether it returns or fails, and reports the current failure.
+ */
+final class RetryLoop {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetryLoop.class);
+
+  /** A failure is no longer reported once the next attempt has run this long. */
+  private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(60);
+
+  /** One attempt. */
+  @FunctionalInterface
+  interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private record Failure(String message, long timeNanos) {}
+
+  private final String name;
+  private final Duration interval;
+  private final Task task;
+  private volatile Optional<Failure> lastFailure = Optional.empty();
+
+  RetryLoop(String name, Duration interval, Task task) {
+    this.name = name;
+    this.interval = interval;
+    this.task = task;
+  }
+
+  /**
+   * Starts the thread, which ends when interrupted. {@code errorHandler} receives any {@link
+   * Error}.
+   */
+  Thread startThread(Thread.UncaughtExceptionHandler errorHandler) {
+    return Thread.ofPlatform()
+        .name(name)
+        .daemon()
+        .uncaughtExceptionHandler(errorHandler)
+        .start(this::repeatTask);
+  }
+
+  Optional<String> findFailure() {
+    return lastFailure
+        .filter(failure -> System.nanoTime() - failure.timeNanos() < FAILURE_TIMEOUT.toNanos())
+        .map(Failure::message);
+  }
+
+  private void repeatTask() {
+    try {
+      while (true) {
+        attemptTask();
+        Thread.sleep(interval);
+      }
+    } catch (InterruptedException _) {
+      LOGGER.debug("{} stopped", name);
+    }
+  }
+
+  private void attemptTask() throws InterruptedException {
+    try {
+      task.run();
+      lastFailure = Optional.empty();
+    } catch (IOException | RuntimeException e) {
+      String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      if (!Thread.currentThread().isInterrupted() && !findFailure().equals(Optional.of(message))) {
+        LOGGER.warn("{} failed and will be retried", name, e);
+      }
+      lastFailure = Optional.of(new Failure(message, System.nanoTime()));
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package com.rubicell.settler;
+
+import com.rubicell.attestation.TrustedKey;
+import com.rubicell.consensus.JournalSubscriber;
+import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.archive.Archive;
+import com.rubicell.settler.archive.ArchiveConfiguration;
+import com.rubicell.settler.archive.Archiver;
+import com.rubicell.settler.archive.Catalog;
+import com.rubicell.settler.archive.FileCache;
+import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.query.QueryServer;
+import com.rubicell.settler.query.SettlerClient;
+import com.rubicell.settler.signing.KeyDirectory;
+import com.rubicell.settler.signing.KeyRing;
+import com.rubicell.transport.NodeContext;
+import com.rubicell.transport.NodeStatus;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One settler. Replay, archiving and key reloading each have a thread, so an unreachable archive
+ * delays no statement.
+ */
+public final class Settler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Settler.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final JournalSubscriber subscriber;
+  private final JournalWriter journalWriter;
+  private final KeyDirectory keyDirectory;
+  private final List<FileSource> remoteSources;
+  private final Catalog catalog;
+  private final StatementStore store;
+  private final Archiver archiver;
+  private final Publisher publisher;
+  private final Timer publicationTimer;
+  private final Map<String, RetryLoop> loopsByName = new TreeMap<>();
+  private final Set<TrustedKey> announcedKeys = new HashSet<>();
+  private volatile KeyRing keyRing;
+  private long lastReportedSeal;
+
+  private Settler(NodeContext context, JournalSubscriber subscriber, DispatchClient dispatchClient)
+      throws IOException {
+    this.context = context;
+    this.environment = context.getEnvironment();
+    this.subscriber = subscriber;
+    this.journalWriter = new JournalWriter(environment, dispatchClient);
+    var configuration =
+        context.getSection(SettlerConfiguration.TABLE_NAME, SettlerConfiguration.class);
+    Archive archive =
+        context
+            .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class)
+            .createArchive(Objects.requireNonNull(context.getNodeDirectory().getParent()));
+    List<NodeId> peers =
+        context.getSettings().getSettlers().stream()
+            .filter(node -> !node.equals(context.getNodeId()))
+            .toList();
+    var peerClient = new SettlerClient(environment, peers);
+    remoteSources = List.of(peerClient, archive);
+    keyDirectory = new KeyDirectory(context.getNodeId(), context.getNodeDirectory());
+    keyRing = keyDirectory.loadKeys();
+    Path directory = context.getDataDirectory();
+    catalog = new Catalog(directory);
+    var cache = new FileCache(directory, archive, peerClient, System::nanoTime);
+    store = new StatementStore(directory, catalog, cache, configuration.getReplayThreadCount());
+    archiver =
+        new Archiver(
+            catalog,
+            cache,
+            archive,
+            configuration.getRetainedSealCount(),
+            StatementStore::parseSealNumber);
+    publisher =
+        new Publisher(
+            environment, context.getSettings().clusterId(), peers, () -> keyRing, catalog);
+    publicationTimer = context.getMeterRegistry().timer("rubicell.settler.publication");
+  }
+
+  /** Starts a settler that runs until {@code context} is closed. Call it on the node thread. */
+  public static void startSettler(
+      NodeContext context, JournalSubscriber subscriber, DispatchClient dispatchClient)
+      throws IOException {
+    var settler = new Settler(context, subscriber, dispatchClient);
+    QueryServer.startServer(context.getEnvironment(), settler.store, Thread::startVirtualThread);
+    context.setStatusSource(settler::getStatus);
+    settler.registerGauge("complete.seal", settler.catalog::getLastCompleteSeal);
+    settler.registerGauge("archived.seal", settler.archiver::getLastArchivedSeal);
+    settler.registerGauge(
+        "disagreeing.peers", () -> settler.publisher.listDisagreeingPeers().size());
+    settler.startLoop("replay", settler::replayJournals);
+    settler.startLoop("archive", settler::archiveSeals);
+    settler.startLoop("keys", settler::reloadKeys);
+    settler.startLoop("report", settler::reportProgress);
+  }
+
+  private void startLoop(String name, RetryLoop.Task task) {
+    var loop = new RetryLoop(name, RETRY_INTERVAL, task);
+    loopsByName.put(name, loop);
+    registerGauge(name + ".failing", () -> loop.findFailure().isPresent() ? 1 : 0);
+    Thread thread =
+        loop.startThread((_, error) -> environment.execute(() -> stopNode(name, error)));
+    context.addShutdownTask(thread::interrupt);
+  }
+
+  private static void stopNode(String threadName, Throwable error) {
+    throw new IllegalStateException("the " + threadName + " thread failed", error);
+  }
+
+  private void registerGauge(String name, Supplier<Number> value) {
+    Gauge.builder("rubicell.settler." + name, value).register(context.getMeterRegistry());
+  }
+
+  private NodeStatus getStatus() {
+    var details = new TreeMap<String, Object>();
+    details.put("complete_seal", catalog.getLastCompleteSeal());
+    details.put("archived_seal", archiver.getLastArchivedSeal());
+    List<String> disagreeingPeers = publisher.listDisagreeingPeers();
+    if (!disagreeingPeers.isEmpty()) {
+      details.put("disagreeing_peers", disagreeingPeers);
+    }
+    loopsByName.forEach(
+        (name, loop) ->
+            loop.findFailure().ifPresent(message -> details.put(name + "_failure", message)));
+    boolean isInMinority = disagreeingPeers.size() > context.getSettings().settlerCount() / 2;
+    return new NodeStatus(store.isCaughtUp() && !isInMinority, details);
+  }
+
+  private void replayJournals() throws IOException, InterruptedException {
+    catalog.loadLocalManifests();
+    for (FileSource source : remoteSources) {
+      try {
+        catalog.adoptManifests(source, keyRing.trustFile());
+      } catch (IOException e) {
+        LOGGER.info(
+            "no seal after {} was read from {}: {}",
+            catalog.getLastCompleteSeal(),
+            source,
+            e.getMessage());
+      }
+    }
+    store.markCaughtUp();
+    try (var feed = new EntryFeed(environment, subscriber)) {
+      new ReplaySession(store, feed, publisher, journalWriter, publicationTimer)
+          .runSession(1 + context.getSettings().meteringShardCount());
+    } finally {
+      publisher.cancelPublications();
+    }
+  }
+
+  private void archiveSeals() throws IOException {
+    boolean hasAdvanced;
+    do {
+      hasAdvanced = archiver.archiveNextSeal();
+      archiver.evictFiles();
+    } while (hasAdvanced);
+  }
+
+  private void reloadKeys() throws IOException {
+    keyRing = keyDirectory.loadKeys();
+    long nextSealNumber = catalog.getLastCompleteSeal() + 1;
+    if (store.isCaughtUp() && keyRing.findSigningKey(nextSealNumber).isEmpty()) {
+      throw new IOException(
+          "no signing key in "
+              + context.getNodeDirectory()
+              + " is trusted for seal "
+              + nextSealNumber);
+    }
+  }
+
+  /** Journals archive progress and new keys. Blocks while the dispatch journal has no quorum. */
+  private void reportProgress() throws IOException {
+    long sealNumber = archiver.getLastArchivedSeal();
+    if (sealNumber > lastReportedSeal) {
+      long[] cutIndexes =
+          catalog.getManifest(sealNumber).cutIndexes().stream()
+              .mapToLong(Long::longValue)
+              .toArray();
+      journalWriter
+          .appendEntry(new ArchiveProgress(context.getNodeId().index(), sealNumber, cutIndexes))
+          .join();
+      lastReportedSeal = sealNumber;
+    }
+    for (TrustedKey key : keyRing.trustFile().keys()) {
+      if (key.signer().equals(context.getNodeId()) && announcedKeys.add(key)) {
+        journalWriter
+            .appendEntry(
+                new KeyAnnouncement(key.signer().toString(), key.key().toBytes(), key.firstSeal()))
+            .join();
+      }
+    }
+  }
+}

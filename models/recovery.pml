@@ -1,5 +1,5 @@
 /*
- * The recovery rule (Recovery.java, docs/fault-model.md). Run it with models/check-recovery.
+ * The recovery rule (Recovery.java, docs/fault-model.md). Run it with models/check recovery.
  *
  * A vote and an acknowledgement are both a promise: a durable fact that a collector (a candidate
  * or a leader) counts toward a majority. Raft is safe if two majorities always share a replica
@@ -17,8 +17,19 @@
  * Not modelled: the log copy, snapshots, and more than one contested term or entry.
  */
 
+/* MAX_DAMAGED limits the replicas that have lost state and not yet recovered. */
+#ifdef MUTATION_TWO_OLD_DISKS
+#define MAX_DAMAGED 2
+#undef N
+#define N 3
+#undef RESTARTS
+#define RESTARTS 2
+#else
+#define MAX_DAMAGED 1
+#endif
+
 #ifndef N
-#define N 3 /* replicas */
+#define N 5 /* replicas: 3 or 5 */
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1 /* in total, each with an intact or a rolled-back disk */
@@ -26,17 +37,21 @@
 #ifndef FIRST_RESTARTED
 #define FIRST_RESTARTED 0 /* replicas below this index never restart */
 #endif
-#ifndef RECOVERY_QUORUM
-#define RECOVERY_QUORUM (N / 2 + 1) /* peers */
+
+#ifdef MUTATION_QUORUM_INCLUDES_SELF
+#define RECOVERY_QUORUM (N / 2)
+#else
+#define RECOVERY_QUORUM (N / 2 + 1)
 #endif
-#ifndef DISCARD_SUPERSEDED
+#ifdef MUTATION_NO_CRASH_VECTORS
+#define DISCARD_SUPERSEDED 0
+#else
 #define DISCARD_SUPERSEDED 1
 #endif
-#ifndef INHERIT_FENCES
+#ifdef MUTATION_VOTE_IN_RECOVERED_TERM
+#define INHERIT_FENCES 0
+#else
 #define INHERIT_FENCES 1
-#endif
-#ifndef MAX_DAMAGED
-#define MAX_DAMAGED 1 /* replicas that have lost state and not yet recovered */
 #endif
 
 #define BIT(index) (1 << (index))

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomFaultTest {
   static LongStream generateSeeds() {
-    return LongStream.range(0, 120);
+    return LongStream.range(0, Long.getLong("rubicell.seeds", 120));
   }
 
   @ParameterizedTest(name = "seed={0}")

@@ -112,6 +112,17 @@ final class SimulatedReplica implements StateMachine {
   @Override
   public void applyEntry(Entry entry) {
     assertEquals(++appliedIndex, entry.header().index());
+    if (appliedIndex > cluster.history.getLastIndex()) {
+      long votersWithoutEntry =
+          cluster.replicas.stream()
+              .filter(
+                  replica ->
+                      replica.hasRecovered() && replica.getStatus().lastIndex() < appliedIndex)
+              .count();
+      assertTrue(
+          votersWithoutEntry <= cluster.replicas.size() / 2,
+          "a majority of voters lacks a committed entry");
+    }
     cluster.history.recordEntry(entry);
     appliedHash = entry.header().computeHash();
   }

@@ -39,7 +39,7 @@ public sealed interface DispatchEntry
         KeyAnnouncement,
         Revocation,
         ShardAddition,
-        RevisionRequest {
+        RevisionRequest, FleetImportEnd {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -34,7 +34,8 @@ public enum DispatchEntryType {
   KEY_ANNOUNCEMENT(38, KeyAnnouncement.class),
   REVOCATION(39, Revocation.class),
   SHARD_ADDITION(40, ShardAddition.class),
-  REVISION_REQUEST(41, RevisionRequest.class);
+  REVISION_REQUEST(41, RevisionRequest.class),
+ FLEET_IMPORT_END(42, FleetImportEnd.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

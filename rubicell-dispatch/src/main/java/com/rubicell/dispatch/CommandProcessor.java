@@ -1,0 +1,201 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.model.dispatch.ArchiveProgress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.protocol.ClusterSettings;
+import java.util.function.Consumer;
+import com.rubicell.protocol.Digest;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.KeyAnnouncement;
+import java.util.List;
+import java.util.function.LongConsumer;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import com.rubicell.model.dispatch.RefusedAttempts;
+import com.rubicell.model.dispatch.RevisionRequest;
+import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.StatementDigest;
+import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.dispatch.request.DispatchReply.BatteryError;
+import com.rubicell.dispatch.request.DispatchReply.Committed;
+import com.rubicell.dispatch.request.DispatchReply.Rejected;
+import com.rubicell.dispatch.request.DispatchRequest.Append;
+import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
+
+/**
+ * Runs commands during one leadership, one at a time: the next starts when the previous one's entry is
+ * applied, so that validation against the applied state is exact. Completing an import takes turns with them.
+ */
+final class CommandProcessor {
+  /** Leaves most of the node thread to instructions while an import is completed. */
+  private static final long IMPORT_STEP_DELAY_NANOS = 2_000_000;
+
+  private final LeaderLog log;
+  private final DispatchState state;
+  private final ClusterSettings settings;
+  private final ArrayDeque<Item> queue = new ArrayDeque<>();
+
+  /** Fleet commands that wait for the end of an import. */
+  private final List<Item> deferredItems = new ArrayList<>();
+
+  private @Nullable StagedImport stagedImport;
+  private boolean isBusy;
+
+  private record Item(NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {}
+
+  CommandProcessor(LeaderLog log, DispatchState state, ClusterSettings settings) {
+    this.log = log;
+    this.state = state;
+    this.settings = settings;
+  }
+
+  void addCommand(NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {
+    queue.add(new Item(source, command, responder));
+    processQueue();
+  }
+
+  /** Starts the next command or import step, unless one is in progress. */
+  void processQueue() {
+    if (!state.getImports().isFullyStaged()) {
+      stagedImport = null;
+      deferredItems.reversed().forEach(queue::addFirst);
+      deferredItems.clear();
+    }
+    while (!isBusy && !queue.isEmpty()) {
+      Item item = queue.removeFirst();
+      boolean changesFleet = !(item.command() instanceof Append append) || append.entry() instanceof FleetImportPart;
+      if (changesFleet && state.getImports().isFullyStaged()) {
+        deferredItems.add(item);
+      } else {
+        runCommand(item, log.getTimeMillis());
+      }
+    }
+    if (!isBusy && state.getImports().isFullyStaged() && log.isOpen()) {
+      continueImport();
+    }
+  }
+
+  private void runCommand(Item item, long timeMillis) {
+    if (!isAllowed(item.source().role(), item.command())) {
+      reject(item, item.source() + " may not send this command");
+      return;
+    }
+    switch (item.command()) {
+      case ChangeBatteries change -> changeBatteries(item, change, timeMillis);
+      case Append(FleetImportPart part) -> stageImportPart(item, part, timeMillis);
+      case Append(RulesetEntry ruleset) when ruleset.effectivePeriod() == Append.NEXT_PERIOD ->
+          appendOnce(item, new RulesetEntry(ruleset.caller(), state.getPeriod(timeMillis) + 1, ruleset.canonicalJson()), timeMillis);
+      case Append append -> appendOnce(item, append.entry(), timeMillis);
+    }
+  }
+
+  private static boolean isAllowed(NodeRole role, DispatchRequest.Command command) {
+    if (!(command instanceof Append append)) {
+      return role == NodeRole.API;
+    }
+    return switch (append.entry()) {
+      case RulesetEntry _, Baseline _, BidOfferPrices _, SystemPrice _, Revocation _, ShardAddition _, RevisionRequest _, FleetImportPart _, RefusedAttempts _ -> role == NodeRole.API;
+      case StatementDigest _, ArchiveProgress _ -> role == NodeRole.SETTLER;
+      case KeyAnnouncement _ -> true;
+      default -> false;
+    };
+  }
+
+  private void appendOnce(Item item, DispatchEntry entry, long timeMillis) {
+    Optional<Registry.Fact> fact = state.getRegistry().findFact(entry);
+    if (fact.isPresent() && (entry instanceof Revocation || fact.get().payloadHash().equals(Digest.compute(entry.encode())))) {
+      item.responder().accept(describeCommit(fact.get().index(), entry));
+    } else if (entry instanceof ShardAddition addition && addition.shard() < state.getShardCount()) {
+      item.responder().accept(describeCommit(log.getAppliedIndex(), entry));
+    } else if (fact.isPresent() && entry instanceof StatementDigest statement) {
+      reject(item, "entry " + fact.get().index() + " holds another digest for revision " + statement.revision() + " of period " + statement.period());
+    } else {
+      EntryValidator.findError(state, settings, entry, timeMillis).ifPresentOrElse(error -> reject(item, error), () -> commitEntry(item, entry, timeMillis));
+    }
+  }
+
+  private void changeBatteries(Item item, ChangeBatteries change, long timeMillis) {
+    Fleet fleet = state.getFleet();
+    List<BatteryError> errors = change.batteryIds().stream().filter(id -> fleet.findBatteryIndex(id) < 0).map(id -> new BatteryError(id, "the battery is not enrolled")).toList();
+    if (!errors.isEmpty()) {
+      item.responder().accept(new Rejected(errors.size() + " of the batteries are not enrolled", errors));
+      return;
+    }
+    int[] indexes = change.batteryIds().stream().mapToInt(fleet::findBatteryIndex).sorted().distinct().toArray();
+    DispatchEntry entry = switch (change.action()) {
+      case EXCLUDE -> new BatteryExclusion(change.caller(), true, indexes);
+      case INCLUDE -> new BatteryExclusion(change.caller(), false, indexes);
+      case RETIRE -> new BatteryRetirement(change.caller(), state.getPeriod(timeMillis) + 1, Arrays.stream(indexes).filter(index -> fleet.getBattery(index).plannedRegionIndex() != Battery.NO_REGION).toArray());
+    };
+    commitEntry(item, entry, timeMillis);
+  }
+
+  private void stageImportPart(Item item, FleetImportPart part, long timeMillis) {
+    Optional<DispatchReply.Imported> result = state.getImports().findResult(part.importId());
+    int stagedCount = state.getImports().countStagedParts(part.importId());
+    boolean isLast = part.partIndex() == part.partCount() - 1;
+    if (result.isPresent() && isLast) {
+      item.responder().accept(result.get());
+    } else if (result.isPresent() || part.partIndex() < stagedCount) {
+      item.responder().accept(describeCommit(log.getAppliedIndex(), part));
+    } else if (part.partIndex() > stagedCount) {
+      reject(item, "another import started before this one was complete; nothing was imported");
+    } else {
+      // Once the part is applied, running the command again finds the answer.
+      EntryValidator.findImportError(state, part).ifPresentOrElse(item.responder(), () -> appendEntry(part, timeMillis, _ -> queue.addFirst(item)));
+    }
+  }
+
+  private void continueImport() {
+    if (stagedImport == null) {
+      stagedImport = new StagedImport(state.getImports().getParts());
+    }
+    long timeMillis = log.getTimeMillis();
+    long index = stagedImport.createNextEntry(state, timeMillis).map(entry -> log.appendEntry(entry, timeMillis)).orElse(0L);
+    isBusy = true;
+    log.awaitApplied(index, () -> log.schedule(IMPORT_STEP_DELAY_NANOS, this::resumeQueue));
+  }
+
+  private void commitEntry(Item item, DispatchEntry entry, long timeMillis) {
+    appendEntry(entry, timeMillis, index -> item.responder().accept(describeCommit(index, entry)));
+  }
+
+  private void appendEntry(DispatchEntry entry, long timeMillis, LongConsumer onApplied) {
+    long index = log.appendEntry(entry, timeMillis);
+    isBusy = true;
+    log.awaitApplied(index, () -> {
+      onApplied.accept(index);
+      resumeQueue();
+    });
+  }
+
+  private void resumeQueue() {
+    isBusy = false;
+    processQueue();
+  }
+
+  private static Committed describeCommit(long index, DispatchEntry entry) {
+    return new Committed(index, switch (entry) {
+      case RulesetEntry ruleset -> Optional.of(ruleset.effectivePeriod());
+      case BatteryRetirement retirement -> Optional.of(retirement.effectivePeriod());
+      default -> Optional.empty();
+    });
+  }
+
+  private static void reject(Item item, String detail) {
+    item.responder().accept(new Rejected(detail, List.of()));
+  }
+}

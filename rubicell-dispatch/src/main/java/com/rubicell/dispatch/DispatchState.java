@@ -1,0 +1,113 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.dispatch.delivery.BatteryEnrolment;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.dispatch.delivery.DeliveryHost;
+import java.util.List;
+import java.util.Optional;
+import com.rubicell.dispatch.seal.SealContext;
+/** The committed state of a dispatch replica, apart from delivery and seals. */
+final class DispatchState implements DeliveryHost, SealContext {
+  private final long periodMillis;
+  private Fleet fleet = new Fleet(Fleet.Snapshot.EMPTY);
+  private Schedule schedule = new Schedule(Schedule.Snapshot.EMPTY);
+  private EventStore events = new EventStore(EventStore.Snapshot.EMPTY);
+  private Registry registry = new Registry(Registry.Snapshot.EMPTY);
+  private ImportLedger imports = new ImportLedger(ImportLedger.Snapshot.EMPTY);
+
+  record Snapshot(Fleet.Snapshot fleet, Schedule.Snapshot schedule, EventStore.Snapshot events, Registry.Snapshot registry, ImportLedger.Snapshot imports) {}
+
+  DispatchState(ClusterSettings settings) {
+    periodMillis = settings.periodSeconds() * 1000L;
+  }
+
+  Snapshot captureSnapshot() {
+    return new Snapshot(fleet.captureSnapshot(), schedule.captureSnapshot(), events.captureSnapshot(), registry.captureSnapshot(), imports.captureSnapshot());
+  }
+
+  /** Replaces every part, so callers must not keep references to the parts. */
+  void restoreSnapshot(Snapshot snapshot) {
+    fleet = new Fleet(snapshot.fleet());
+    schedule = new Schedule(snapshot.schedule());
+    events = new EventStore(snapshot.events());
+    registry = new Registry(snapshot.registry());
+    imports = new ImportLedger(snapshot.imports());
+  }
+
+  long getPeriod(long timeMillis) {
+    return Math.floorDiv(timeMillis, periodMillis);
+  }
+
+  Fleet getFleet() {
+    return fleet;
+  }
+
+  Schedule getSchedule() {
+    return schedule;
+  }
+
+  EventStore getEvents() {
+    return events;
+  }
+
+  Registry getRegistry() {
+    return registry;
+  }
+
+  ImportLedger getImports() {
+    return imports;
+  }
+
+  @Override
+  public Optional<BatteryEnrolment> findBattery(String batteryId) {
+    int index = fleet.findBatteryIndex(batteryId);
+    if (index < 0 || fleet.getBattery(index).retired()) {
+      return Optional.empty();
+    }
+    Battery battery = fleet.getBattery(index);
+    BatteryRating rating = battery.rating();
+    return Optional.of(new BatteryEnrolment(index, battery.regionIndex(), battery.regionOffset(), battery.shard(), rating.maxChargeWatts(), rating.maxDischargeWatts(), rating.capacityWattHours(), battery.enrolledFromSecond(), rating.hubId()));
+  }
+
+  @Override
+  public int getRegionCount() {
+    return fleet.getRegionCount();
+  }
+
+  @Override
+  public int getBatteryCount(int regionIndex) {
+    return fleet.getRegion(regionIndex).getOffsetCount();
+  }
+
+  @Override
+  public byte[] getAvailability(int regionIndex) {
+    return fleet.getRegion(regionIndex).getStates();
+  }
+
+  @Override
+  public List<String> getRevokedSerialNumbers() {
+    return List.copyOf(registry.getRevokedSerialNumbers());
+  }
+
+  @Override
+  public void addClosedDelivery(long instructionIndex, DeliveryCounts counts) {
+    events.updateCounters(instructionIndex, counts, 0);
+  }
+
+  @Override
+  public boolean isInitialized() {
+    return !registry.getRulesets().isEmpty();
+  }
+
+  @Override
+  public int getShardCount() {
+    return registry.getShardCount();
+  }
+
+  @Override
+  public long getArchivedIndex(int journalId) {
+    return registry.getArchivedIndex(journalId);
+  }
+}

@@ -1,0 +1,169 @@
+package com.rubicell.dispatch;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.protocol.Digest;
+import com.rubicell.dispatch.request.DispatchEvent;
+import java.util.Optional;
+import com.rubicell.protocol.RecordCodec;
+import java.nio.charset.StandardCharsets;
+import com.rubicell.dispatch.request.DispatchEvent.Decision;
+import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+
+/** Consecutive events in a few flat arrays, with their own hash table of instruction ids. */
+final class EventChunk {
+  static final int MAX_EVENT_COUNT = 8192;
+
+  private static final RecordCodec<DispatchEvent> CODEC = RecordCodec.of(DispatchEvent.class);
+
+  /** Four delivery counts, then the greatest shortfall. */
+  private static final int COUNTER_COUNT = 5;
+
+  private static final int POSITION_MASK = 0xffff;
+
+  private int eventCount;
+  private long[] indexes;
+  private long[] timesMillis;
+  private int[] idHashes;
+  private int[] endOffsets;
+  private byte[] encodedEvents;
+  private long[] counters;
+
+  /** Linear probing. A slot holds the high half of the id's hash and the event's position plus 1, or 0. */
+  private int[] slots = new int[0];
+
+  /** Whether a snapshot shares the arrays. Adding an event then finds them full, and so copies them all. */
+  private boolean isShared;
+
+  record Snapshot(long[] indexes, long[] timesMillis, int[] idHashes, int[] endOffsets, byte[] encodedEvents, long[] counters) {
+    static final Snapshot EMPTY = new Snapshot(new long[0], new long[0], new int[0], new int[0], new byte[0], new long[0]);
+  }
+
+  EventChunk(Snapshot snapshot) {
+    eventCount = snapshot.indexes().length;
+    indexes = snapshot.indexes();
+    timesMillis = snapshot.timesMillis();
+    idHashes = snapshot.idHashes();
+    endOffsets = snapshot.endOffsets();
+    encodedEvents = snapshot.encodedEvents();
+    counters = snapshot.counters();
+    isShared = true;
+    rebuildSlots();
+  }
+
+  Snapshot captureSnapshot() {
+    if (eventCount < indexes.length) {
+      resizeColumns(eventCount);
+    }
+    if (getByteCount() < encodedEvents.length) {
+      encodedEvents = Arrays.copyOf(encodedEvents, getByteCount());
+    }
+    isShared = true;
+    return new Snapshot(indexes, timesMillis, idHashes, endOffsets, encodedEvents, counters);
+  }
+
+  /** Uses SHA-256, so that a caller cannot cheaply choose ids that collide. */
+  static int hashId(String instructionId) {
+    return ByteBuffer.wrap(Digest.compute(instructionId.getBytes(StandardCharsets.UTF_8)).toBytes()).getInt();
+  }
+
+  int getEventCount() {
+    return eventCount;
+  }
+
+  int getByteCount() {
+    return getStartOffset(eventCount);
+  }
+
+  long getLastIndex() {
+    return indexes[eventCount - 1];
+  }
+
+  long getLastTimeMillis() {
+    return timesMillis[eventCount - 1];
+  }
+
+  void addEvent(long index, long timeMillis, DispatchEvent event) {
+    if (eventCount == indexes.length) {
+      resizeColumns(Math.min(MAX_EVENT_COUNT, 2 * eventCount + 16));
+      rebuildSlots();
+    }
+    byte[] encoded = CODEC.encode(event);
+    int startOffset = getByteCount();
+    if (startOffset + encoded.length > encodedEvents.length) {
+      encodedEvents = Arrays.copyOf(encodedEvents, startOffset + startOffset / 4 + encoded.length);
+    }
+    System.arraycopy(encoded, 0, encodedEvents, startOffset, encoded.length);
+    indexes[eventCount] = index;
+    timesMillis[eventCount] = timeMillis;
+    endOffsets[eventCount] = startOffset + encoded.length;
+    idHashes[eventCount] = hashId(event instanceof Decision decision ? decision.instructionId() : "#" + index);
+    insertSlot(eventCount++);
+  }
+
+  Optional<EventStatus> findDecision(String instructionId, int idHash) {
+    for (int i = idHash & (slots.length - 1); slots[i] != 0; i = (i + 1) & (slots.length - 1)) {
+      if (((slots[i] ^ idHash) & ~POSITION_MASK) == 0) {
+        EventStatus status = getEvent((slots[i] & POSITION_MASK) - 1);
+        if (status.event() instanceof Decision decision && decision.instructionId().equals(instructionId)) {
+          return Optional.of(status);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the position of the first event whose entry index is at least {@code index}. */
+  int findPosition(long index) {
+    int position = Arrays.binarySearch(indexes, 0, eventCount, index);
+    return position >= 0 ? position : -position - 1;
+  }
+
+  EventStatus getEvent(int position) {
+    int first = position * COUNTER_COUNT;
+    return new EventStatus(indexes[position], timesMillis[position], CODEC.decode(Arrays.copyOfRange(encodedEvents, getStartOffset(position), endOffsets[position])),
+        new DeliveryCounts(counters[first], counters[first + 1], counters[first + 2], counters[first + 3], 0), counters[first + 4]);
+  }
+
+  void updateCounters(long index, DeliveryCounts closedCounts, long shortfallWatts) {
+    if (isShared) {
+      counters = counters.clone();
+      isShared = false;
+    }
+    int first = findPosition(index) * COUNTER_COUNT;
+    counters[first] += closedCounts.applied();
+    counters[first + 1] += closedCounts.superseded();
+    counters[first + 2] += closedCounts.undelivered();
+    counters[first + 3] += closedCounts.unconfirmed();
+    counters[first + 4] = Math.max(counters[first + 4], shortfallWatts);
+  }
+
+  private int getStartOffset(int position) {
+    return position == 0 ? 0 : endOffsets[position - 1];
+  }
+
+  private void resizeColumns(int length) {
+    indexes = Arrays.copyOf(indexes, length);
+    timesMillis = Arrays.copyOf(timesMillis, length);
+    idHashes = Arrays.copyOf(idHashes, length);
+    endOffsets = Arrays.copyOf(endOffsets, length);
+    counters = Arrays.copyOf(counters, length * COUNTER_COUNT);
+  }
+
+  /** Sizes the table to a power of two that the columns fill at most half. */
+  private void rebuildSlots() {
+    slots = new int[4 * Integer.highestOneBit(Math.max(1, indexes.length - 1))];
+    for (int position = 0; position < eventCount; position++) {
+      insertSlot(position);
+    }
+  }
+
+  private void insertSlot(int position) {
+    int i = idHashes[position] & (slots.length - 1);
+    while (slots[i] != 0) {
+      i = (i + 1) & (slots.length - 1);
+    }
+    slots[i] = (idHashes[position] & ~POSITION_MASK) | (position + 1);
+  }
+}

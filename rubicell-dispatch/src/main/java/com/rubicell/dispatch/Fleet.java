@@ -1,0 +1,167 @@
+package com.rubicell.dispatch;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.Fields;
+import java.util.List;
+import java.util.Map;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import com.rubicell.model.dispatch.RatingChange;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+/** The committed batteries and regions. */
+final class Fleet {
+  static final int MAX_BATTERY_COUNT = 10_000_000;
+
+  /** Rehashing one map of 2,000,000 ids would stall the node thread for longer than an election timeout. */
+  private static final int ID_PARTITION_COUNT = 251;
+
+  private final List<Battery> batteries = new ArrayList<>();
+  private final List<Object2IntOpenHashMap<String>> indexByBatteryId = Stream.generate(() -> new Object2IntOpenHashMap<String>()).limit(ID_PARTITION_COUNT).toList();
+  private final List<Region> regions = new ArrayList<>();
+  private final Map<String, Integer> indexByRegionId = new TreeMap<>();
+
+  /** Moves and retirements that are journaled but not yet in effect, in journal order. */
+  private final ArrayDeque<PlannedChange> plannedChanges = new ArrayDeque<>();
+
+  /** Gives batteries new regions, or {@link Battery#NO_REGION}, from a period's start. */
+  record PlannedChange(long effectivePeriod, int[] batteryIndexes, int[] regionIndexes) {}
+
+  record Snapshot(List<String> regionIds, List<byte[]> regionStates, List<Battery> batteries, List<PlannedChange> plannedChanges) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of());
+  }
+
+  Fleet(Snapshot snapshot) {
+    for (int i = 0; i < snapshot.regionIds().size(); i++) {
+      addRegion(snapshot.regionIds().get(i), snapshot.regionStates().get(i));
+    }
+    snapshot.batteries().forEach(this::addBattery);
+    plannedChanges.addAll(snapshot.plannedChanges());
+  }
+
+  Snapshot captureSnapshot() {
+    return new Snapshot(getRegionIds(), regions.stream().map(region -> Arrays.copyOf(region.getStates(), region.getOffsetCount())).toList(), new ArrayList<>(batteries), List.copyOf(plannedChanges));
+  }
+
+  int getBatteryCount() {
+    return batteries.size();
+  }
+
+  Battery getBattery(int batteryIndex) {
+    return batteries.get(batteryIndex);
+  }
+
+  /** Returns the battery's index, or -1. */
+  int findBatteryIndex(String batteryId) {
+    return getIdPartition(batteryId).getOrDefault(batteryId, -1);
+  }
+
+  int getRegionCount() {
+    return regions.size();
+  }
+
+  Region getRegion(int regionIndex) {
+    return regions.get(regionIndex);
+  }
+
+  List<String> getRegionIds() {
+    return regions.stream().map(Region::getRegionId).toList();
+  }
+
+  /** Returns the region's index, or -1. */
+  int findRegionIndex(String regionId) {
+    return indexByRegionId.getOrDefault(regionId, -1);
+  }
+
+  void applyEnrolment(Enrolment enrolment) {
+    Fields.requireEqual("firstBatteryIndex", enrolment.firstBatteryIndex(), batteries.size());
+    enrolment.newRegionIds().forEach(regionId -> addRegion(regionId, new byte[0]));
+    for (Enrolment.Battery battery : enrolment.batteries()) {
+      int regionIndex = battery.regionIndex();
+      addBattery(new Battery(battery.batteryId(), regionIndex, getRegion(regionIndex).getOffsetCount(), regionIndex, battery.shard(), battery.rating(), enrolment.enrolledFromSecond(), false, false));
+    }
+  }
+
+  void applyRatingChange(RatingChange change) {
+    for (int i = 0; i < change.batteryIndexes().length; i++) {
+      int index = change.batteryIndexes()[i];
+      putBattery(index, getBattery(index).withRating(change.ratings().get(i)));
+    }
+  }
+
+  void applyExclusion(BatteryExclusion exclusion) {
+    for (int index : exclusion.batteryIndexes()) {
+      Battery battery = getBattery(index);
+      putBattery(index, battery.withStatus(exclusion.excluded(), battery.retired()));
+    }
+  }
+
+  void planMove(BatteryMove move) {
+    move.newRegionIds().forEach(regionId -> addRegion(regionId, new byte[0]));
+    planChange(new PlannedChange(move.effectivePeriod(), move.batteryIndexes(), move.regionIndexes()));
+  }
+
+  void planRetirement(BatteryRetirement retirement) {
+    int[] regionIndexes = new int[retirement.batteryIndexes().length];
+    Arrays.fill(regionIndexes, Battery.NO_REGION);
+    planChange(new PlannedChange(retirement.effectivePeriod(), retirement.batteryIndexes(), regionIndexes));
+  }
+
+  boolean hasDueChange(long period) {
+    return !plannedChanges.isEmpty() && plannedChanges.getFirst().effectivePeriod() <= period;
+  }
+
+  /** Puts the oldest planned change into effect, and returns its batteries. */
+  int[] applyDueChange() {
+    PlannedChange change = plannedChanges.removeFirst();
+    for (int i = 0; i < change.batteryIndexes().length; i++) {
+      int index = change.batteryIndexes()[i];
+      int regionIndex = change.regionIndexes()[i];
+      Battery battery = getBattery(index);
+      if (regionIndex == Battery.NO_REGION) {
+        putBattery(index, battery.withStatus(false, true));
+      } else if (regionIndex != battery.regionIndex()) {
+        getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
+        putBattery(index, battery.withPosition(regionIndex, getRegion(regionIndex).getOffsetCount()));
+      }
+    }
+    return change.batteryIndexes();
+  }
+
+  private void planChange(PlannedChange change) {
+    for (int i = 0; i < change.batteryIndexes().length; i++) {
+      int index = change.batteryIndexes()[i];
+      batteries.set(index, getBattery(index).withPlannedRegion(change.regionIndexes()[i]));
+    }
+    plannedChanges.add(change);
+  }
+
+  private void addRegion(String regionId, byte[] states) {
+    indexByRegionId.put(regionId, regions.size());
+    regions.add(new Region(regionId, states));
+  }
+
+  private void addBattery(Battery battery) {
+    getIdPartition(battery.batteryId()).put(battery.batteryId(), batteries.size());
+    batteries.add(battery);
+    putBattery(batteries.size() - 1, battery);
+  }
+
+  private void putBattery(int batteryIndex, Battery battery) {
+    batteries.set(batteryIndex, battery);
+    if (battery.retired()) {
+      getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
+    } else {
+      getRegion(battery.regionIndex()).putBattery(battery);
+    }
+  }
+
+  private Object2IntOpenHashMap<String> getIdPartition(String batteryId) {
+    return indexByBatteryId.get(Math.floorMod(batteryId.hashCode(), ID_PARTITION_COUNT));
+  }
+}

@@ -1,0 +1,81 @@
+package com.rubicell.dispatch;
+
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import com.rubicell.model.dispatch.FleetImportEnd;
+import com.rubicell.model.dispatch.FleetImportPart;
+import java.util.List;
+import java.util.Optional;
+import com.rubicell.dispatch.request.DispatchReply.Imported;
+
+/** The committed state of fleet imports: the parts of the current one, and the results of recent ones. */
+final class ImportLedger {
+  private static final int MAX_RESULT_COUNT = 64;
+
+  private final List<FleetImportPart> parts = new ArrayList<>();
+  private final ArrayDeque<Result> results = new ArrayDeque<>();
+  private final Set<String> stagedRegionIds = new TreeSet<>();
+private Imported progress;
+
+  record Result(long importId, Imported counts) {}
+
+  record Snapshot(List<FleetImportPart> parts, Imported progress, List<Result> results) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), new Imported(0, 0, 0, 0), List.of());
+  }
+
+  ImportLedger(Snapshot snapshot) {
+    snapshot.parts().forEach(this::addPart);
+    results.addAll(snapshot.results());
+    progress = snapshot.progress();
+  }
+
+  Snapshot captureSnapshot() {
+    return new Snapshot(getParts(), progress, List.copyOf(results));
+  }
+
+  List<FleetImportPart> getParts() {
+    return List.copyOf(parts);
+  }
+
+  int countStagedParts(long importId) {
+    return !parts.isEmpty() && parts.getFirst().importId() == importId ? parts.size() : 0;
+  }
+
+  /** Returns whether all parts of an import are committed, so that it must be completed. */
+  boolean isFullyStaged() {
+    return !parts.isEmpty() && parts.size() == parts.getFirst().partCount();
+  }
+
+  Optional<Imported> findResult(long importId) {
+    return results.stream().filter(result -> result.importId() == importId).map(Result::counts).findFirst();
+  }
+
+  /** Stages a part. A first part discards an import that was left incomplete. */
+  void applyPart(FleetImportPart part) {
+    if (part.partIndex() == 0) {
+      stagedRegionIds.clear();
+parts.clear();
+      progress = Snapshot.EMPTY.progress();
+    }
+    addPart(part);
+    addProgress(part.rows().size(), 0, 0, 0);
+  }
+
+  Set<String> getStagedRegionIds() { return stagedRegionIds; }
+
+private void addPart(FleetImportPart part) { parts.add(part); part.rows().forEach(row -> stagedRegionIds.add(row.regionId())); }
+
+void addProgress(int rowCount, int enrolledCount, int changedCount, int movedCount) {
+    progress = new Imported(progress.rowCount() + rowCount, progress.enrolledCount() + enrolledCount, progress.changedCount() + changedCount, progress.movedCount() + movedCount);
+  }
+
+  void applyEnd(FleetImportEnd end) {
+    parts.clear();
+    results.add(new Result(end.importId(), progress));
+    if (results.size() > MAX_RESULT_COUNT) {
+      results.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.consensus.Admission;
+import java.util.ArrayList;
+import com.rubicell.protocol.Cancellable;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.protocol.Environment;
+import com.rubicell.model.dispatch.Instruction;
+import java.util.List;
+import java.util.Map;
+import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.model.dispatch.Resplit;
+import java.util.TreeMap;
+/** The journal as one leadership sees it. Nothing that it schedules runs after that leadership ends. */
+final class LeaderLog {
+  private final Environment environment;
+  private final ReplicatedJournal journal;
+  private final TreeMap<Long, List<Runnable>> tasksByIndex = new TreeMap<>();
+  private final Map<Integer, Long> lastSplitIndexByRegion = new TreeMap<>();
+  private long appliedIndex;
+  private boolean isStopped;
+
+  LeaderLog(Environment environment, ReplicatedJournal journal) {
+    this.environment = environment;
+    this.journal = journal;
+    appliedIndex = journal.getNextIndex() - 1;
+  }
+
+  long getTimeMillis() {
+    return journal.getNextEntryTimeMillis();
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  boolean isOpen() {
+    return journal.getAdmission() == Admission.OPEN;
+  }
+
+  /** Appends an entry that was decided at journal time {@code timeMillis}, and returns its index. */
+  long appendEntry(DispatchEntry entry, long timeMillis) {
+    long index = journal.append(entry.getType(), entry.getHeaderPeriod(), timeMillis, entry.encode()).index();
+    if (entry instanceof Instruction instruction) {
+      instruction.regions().forEach(split -> lastSplitIndexByRegion.put(split.regionIndex(), index));
+    } else if (entry instanceof Resplit resplit) {
+      lastSplitIndexByRegion.put(resplit.split().regionIndex(), index);
+    }
+    return index;
+  }
+
+  /** Returns whether an instruction or re-split for the region is appended but not yet applied. */
+  boolean hasUnappliedSplit(int regionIndex) {
+    return lastSplitIndexByRegion.getOrDefault(regionIndex, 0L) > appliedIndex;
+  }
+
+  /** Runs {@code task} once entry {@code index} is applied, which may be now. */
+  void awaitApplied(long index, Runnable task) {
+    if (index <= appliedIndex) {
+      runWhileLeading(task);
+    } else {
+      tasksByIndex.computeIfAbsent(index, _ -> new ArrayList<>()).add(task);
+    }
+  }
+
+  /** Runs {@code task} once the applied state holds every entry that any leader committed before this call. */
+  void awaitCurrentState(Runnable task) {
+    journal.confirmCommitIndex(index -> awaitApplied(index, task));
+  }
+
+  Cancellable schedule(long delayNanos, Runnable task) {
+    return environment.schedule(delayNanos, () -> runWhileLeading(task));
+  }
+
+  void handleApplied(long index) {
+    appliedIndex = index;
+    List<Runnable> tasks = tasksByIndex.remove(index);
+    if (tasks != null) {
+      tasks.forEach(this::runWhileLeading);
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private void runWhileLeading(Runnable task) {
+    if (!isStopped && journal.isLeader()) {
+      task.run();
+    }
+  }
+}

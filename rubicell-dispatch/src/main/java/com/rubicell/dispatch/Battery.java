@@ -1,27 +1,74 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.model.dispatch.BatteryRating;
+
 /**
  * An enrolled battery. It is immutable, so that a snapshot copies only references.
  *
- * @param plannedRegionIndex its region once every journaled change has taken effect, or {@link #NO_REGION} if it will be retired
+ * @param plannedRegionIndex its region once every journaled change has taken effect, or {@link
+ *     #NO_REGION} if it will be retired
  */
-record Battery(String batteryId, int regionIndex, int regionOffset, int plannedRegionIndex, int shard, BatteryRating rating, long enrolledFromSecond, boolean excluded, boolean retired) {
+record Battery(
+    String batteryId,
+    int regionIndex,
+    int regionOffset,
+    int plannedRegionIndex,
+    int shard,
+    BatteryRating rating,
+    long enrolledFromSecond,
+    boolean excluded,
+    boolean retired) {
   static final int NO_REGION = -1;
 
   Battery withPosition(int newRegionIndex, int newRegionOffset) {
-    return new Battery(batteryId, newRegionIndex, newRegionOffset, plannedRegionIndex, shard, rating, enrolledFromSecond, excluded, retired);
+    return new Battery(
+        batteryId,
+        newRegionIndex,
+        newRegionOffset,
+        plannedRegionIndex,
+        shard,
+        rating,
+        enrolledFromSecond,
+        excluded,
+        retired);
   }
 
   Battery withPlannedRegion(int newRegionIndex) {
-    return new Battery(batteryId, regionIndex, regionOffset, newRegionIndex, shard, rating, enrolledFromSecond, excluded, retired);
+    return new Battery(
+        batteryId,
+        regionIndex,
+        regionOffset,
+        newRegionIndex,
+        shard,
+        rating,
+        enrolledFromSecond,
+        excluded,
+        retired);
   }
 
   Battery withRating(BatteryRating newRating) {
-    return new Battery(batteryId, regionIndex, regionOffset, plannedRegionIndex, shard, newRating, enrolledFromSecond, excluded, retired);
+    return new Battery(
+        batteryId,
+        regionIndex,
+        regionOffset,
+        plannedRegionIndex,
+        shard,
+        newRating,
+        enrolledFromSecond,
+        excluded,
+        retired);
   }
 
   Battery withStatus(boolean isExcluded, boolean isRetired) {
-    return new Battery(batteryId, regionIndex, regionOffset, plannedRegionIndex, shard, rating, enrolledFromSecond, isExcluded, isRetired);
+    return new Battery(
+        batteryId,
+        regionIndex,
+        regionOffset,
+        plannedRegionIndex,
+        shard,
+        rating,
+        enrolledFromSecond,
+        isExcluded,
+        isRetired);
   }
 }

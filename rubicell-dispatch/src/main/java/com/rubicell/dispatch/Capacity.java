@@ -1,12 +1,14 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.model.dispatch.Fields;
+
 /** What each battery of a region can deliver in one direction, as magnitudes by region offset. */
 record Capacity(Direction direction, int[] batteryWatts, long totalWatts) {
 
   /**
    * Returns signed setpoints whose magnitudes sum to {@code levelWatts}, which is at most {@link
-   * #totalWatts}. None exceeds its battery's capacity. Equal batteries differ by at most 1 W, which keeps the column's dictionary small.
+   * #totalWatts}. None exceeds its battery's capacity. Equal batteries differ by at most 1 W, which
+   * keeps the column's dictionary small.
    */
   int[] allocateSetpoints(long levelWatts) {
     Fields.requireRange("levelWatts", levelWatts, 0, totalWatts);

@@ -1,27 +1,20 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.BatteryError;
+import com.rubicell.dispatch.request.DispatchReply.Committed;
+import com.rubicell.dispatch.request.DispatchReply.Rejected;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.DispatchRequest.Append;
+import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
 import com.rubicell.model.dispatch.ArchiveProgress;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.protocol.ClusterSettings;
-import java.util.function.Consumer;
-import com.rubicell.protocol.Digest;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.dispatch.request.DispatchReply;
-import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.KeyAnnouncement;
-import java.util.List;
-import java.util.function.LongConsumer;
-import com.rubicell.protocol.NodeId;
-import com.rubicell.protocol.NodeRole;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.Revocation;
@@ -29,15 +22,23 @@ import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
-import com.rubicell.dispatch.request.DispatchReply.BatteryError;
-import com.rubicell.dispatch.request.DispatchReply.Committed;
-import com.rubicell.dispatch.request.DispatchReply.Rejected;
-import com.rubicell.dispatch.request.DispatchRequest.Append;
-import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs commands during one leadership, one at a time: the next starts when the previous one's entry is
- * applied, so that validation against the applied state is exact. Completing an import takes turns with them.
+ * Runs commands during one leadership, one at a time: the next starts when the previous one's entry
+ * is applied, so that validation against the applied state is exact. Completing an import takes
+ * turns with them.
  */
 final class CommandProcessor {
   /** Leaves most of the node thread to instructions while an import is completed. */
@@ -54,7 +55,8 @@ final class CommandProcessor {
   private @Nullable StagedImport stagedImport;
   private boolean isBusy;
 
-  private record Item(NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {}
+  private record Item(
+      NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {}
 
   CommandProcessor(LeaderLog log, DispatchState state, ClusterSettings settings) {
     this.log = log;
@@ -62,7 +64,8 @@ final class CommandProcessor {
     this.settings = settings;
   }
 
-  void addCommand(NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {
+  void addCommand(
+      NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {
     queue.add(new Item(source, command, responder));
     processQueue();
   }
@@ -76,7 +79,8 @@ final class CommandProcessor {
     }
     while (!isBusy && !queue.isEmpty()) {
       Item item = queue.removeFirst();
-      boolean changesFleet = !(item.command() instanceof Append append) || append.entry() instanceof FleetImportPart;
+      boolean changesFleet =
+          !(item.command() instanceof Append append) || append.entry() instanceof FleetImportPart;
       if (changesFleet && state.getImports().isFullyStaged()) {
         deferredItems.add(item);
       } else {
@@ -97,7 +101,11 @@ final class CommandProcessor {
       case ChangeBatteries change -> changeBatteries(item, change, timeMillis);
       case Append(FleetImportPart part) -> stageImportPart(item, part, timeMillis);
       case Append(RulesetEntry ruleset) when ruleset.effectivePeriod() == Append.NEXT_PERIOD ->
-          appendOnce(item, new RulesetEntry(ruleset.caller(), state.getPeriod(timeMillis) + 1, ruleset.canonicalJson()), timeMillis);
+          appendOnce(
+              item,
+              new RulesetEntry(
+                  ruleset.caller(), state.getPeriod(timeMillis) + 1, ruleset.canonicalJson()),
+              timeMillis);
       case Append append -> appendOnce(item, append.entry(), timeMillis);
     }
   }
@@ -107,7 +115,16 @@ final class CommandProcessor {
       return role == NodeRole.API;
     }
     return switch (append.entry()) {
-      case RulesetEntry _, Baseline _, BidOfferPrices _, SystemPrice _, Revocation _, ShardAddition _, RevisionRequest _, FleetImportPart _, RefusedAttempts _ -> role == NodeRole.API;
+      case RulesetEntry _,
+          Baseline _,
+          BidOfferPrices _,
+          SystemPrice _,
+          Revocation _,
+          ShardAddition _,
+          RevisionRequest _,
+          FleetImportPart _,
+          RefusedAttempts _ ->
+          role == NodeRole.API;
       case StatementDigest _, ArchiveProgress _ -> role == NodeRole.SETTLER;
       case KeyAnnouncement _ -> true;
       default -> false;
@@ -116,30 +133,61 @@ final class CommandProcessor {
 
   private void appendOnce(Item item, DispatchEntry entry, long timeMillis) {
     Optional<Registry.Fact> fact = state.getRegistry().findFact(entry);
-    if (fact.isPresent() && (entry instanceof Revocation || fact.get().payloadHash().equals(Digest.compute(entry.encode())))) {
+    if (fact.isPresent()
+        && (entry instanceof Revocation
+            || fact.get().payloadHash().equals(Digest.compute(entry.encode())))) {
       item.responder().accept(describeCommit(fact.get().index(), entry));
-    } else if (entry instanceof ShardAddition addition && addition.shard() < state.getShardCount()) {
+    } else if (entry instanceof ShardAddition addition
+        && addition.shard() < state.getShardCount()) {
       item.responder().accept(describeCommit(log.getAppliedIndex(), entry));
     } else if (fact.isPresent() && entry instanceof StatementDigest statement) {
-      reject(item, "entry " + fact.get().index() + " holds another digest for revision " + statement.revision() + " of period " + statement.period());
+      reject(
+          item,
+          "entry "
+              + fact.get().index()
+              + " holds another digest for revision "
+              + statement.revision()
+              + " of period "
+              + statement.period());
     } else {
-      EntryValidator.findError(state, settings, entry, timeMillis).ifPresentOrElse(error -> reject(item, error), () -> commitEntry(item, entry, timeMillis));
+      EntryValidator.findError(state, settings, entry, timeMillis)
+          .ifPresentOrElse(
+              error -> reject(item, error), () -> commitEntry(item, entry, timeMillis));
     }
   }
 
   private void changeBatteries(Item item, ChangeBatteries change, long timeMillis) {
     Fleet fleet = state.getFleet();
-    List<BatteryError> errors = change.batteryIds().stream().filter(id -> fleet.findBatteryIndex(id) < 0).map(id -> new BatteryError(id, "the battery is not enrolled")).toList();
+    List<BatteryError> errors =
+        change.batteryIds().stream()
+            .filter(id -> fleet.findBatteryIndex(id) < 0)
+            .map(id -> new BatteryError(id, "the battery is not enrolled"))
+            .toList();
     if (!errors.isEmpty()) {
-      item.responder().accept(new Rejected(errors.size() + " of the batteries are not enrolled", errors));
+      item.responder()
+          .accept(new Rejected(errors.size() + " of the batteries are not enrolled", errors));
       return;
     }
-    int[] indexes = change.batteryIds().stream().mapToInt(fleet::findBatteryIndex).sorted().distinct().toArray();
-    DispatchEntry entry = switch (change.action()) {
-      case EXCLUDE -> new BatteryExclusion(change.caller(), true, indexes);
-      case INCLUDE -> new BatteryExclusion(change.caller(), false, indexes);
-      case RETIRE -> new BatteryRetirement(change.caller(), state.getPeriod(timeMillis) + 1, Arrays.stream(indexes).filter(index -> fleet.getBattery(index).plannedRegionIndex() != Battery.NO_REGION).toArray());
-    };
+    int[] indexes =
+        change.batteryIds().stream()
+            .mapToInt(fleet::findBatteryIndex)
+            .sorted()
+            .distinct()
+            .toArray();
+    DispatchEntry entry =
+        switch (change.action()) {
+          case EXCLUDE -> new BatteryExclusion(change.caller(), true, indexes);
+          case INCLUDE -> new BatteryExclusion(change.caller(), false, indexes);
+          case RETIRE ->
+              new BatteryRetirement(
+                  change.caller(),
+                  state.getPeriod(timeMillis) + 1,
+                  Arrays.stream(indexes)
+                      .filter(
+                          index ->
+                              fleet.getBattery(index).plannedRegionIndex() != Battery.NO_REGION)
+                      .toArray());
+        };
     commitEntry(item, entry, timeMillis);
   }
 
@@ -155,7 +203,9 @@ final class CommandProcessor {
       reject(item, "another import started before this one was complete; nothing was imported");
     } else {
       // Once the part is applied, running the command again finds the answer.
-      EntryValidator.findImportError(state, part).ifPresentOrElse(item.responder(), () -> appendEntry(part, timeMillis, _ -> queue.addFirst(item)));
+      EntryValidator.findImportError(state, part)
+          .ifPresentOrElse(
+              item.responder(), () -> appendEntry(part, timeMillis, _ -> queue.addFirst(item)));
     }
   }
 
@@ -164,7 +214,11 @@ final class CommandProcessor {
       stagedImport = new StagedImport(state.getImports().getParts());
     }
     long timeMillis = log.getTimeMillis();
-    long index = stagedImport.createNextEntry(state, timeMillis).map(entry -> log.appendEntry(entry, timeMillis)).orElse(0L);
+    long index =
+        stagedImport
+            .createNextEntry(state, timeMillis)
+            .map(entry -> log.appendEntry(entry, timeMillis))
+            .orElse(0L);
     isBusy = true;
     log.awaitApplied(index, () -> log.schedule(IMPORT_STEP_DELAY_NANOS, this::resumeQueue));
   }
@@ -176,10 +230,12 @@ final class CommandProcessor {
   private void appendEntry(DispatchEntry entry, long timeMillis, LongConsumer onApplied) {
     long index = log.appendEntry(entry, timeMillis);
     isBusy = true;
-    log.awaitApplied(index, () -> {
-      onApplied.accept(index);
-      resumeQueue();
-    });
+    log.awaitApplied(
+        index,
+        () -> {
+          onApplied.accept(index);
+          resumeQueue();
+        });
   }
 
   private void resumeQueue() {
@@ -188,11 +244,13 @@ final class CommandProcessor {
   }
 
   private static Committed describeCommit(long index, DispatchEntry entry) {
-    return new Committed(index, switch (entry) {
-      case RulesetEntry ruleset -> Optional.of(ruleset.effectivePeriod());
-      case BatteryRetirement retirement -> Optional.of(retirement.effectivePeriod());
-      default -> Optional.empty();
-    });
+    return new Committed(
+        index,
+        switch (entry) {
+          case RulesetEntry ruleset -> Optional.of(ruleset.effectivePeriod());
+          case BatteryRetirement retirement -> Optional.of(retirement.effectivePeriod());
+          default -> Optional.empty();
+        });
   }
 
   private static void reject(Item item, String detail) {

@@ -1,28 +1,31 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.consensus.Admission;
-import com.rubicell.model.dispatch.AvailabilityEntry;
-import com.rubicell.protocol.ClusterSettings;
-import java.util.function.Consumer;
+import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.dispatch.delivery.DeliveryCoordinator;
 import com.rubicell.dispatch.request.DispatchClient;
-import com.rubicell.dispatch.request.DispatchReply;
-import com.rubicell.dispatch.request.DispatchRequest;
-import com.rubicell.protocol.Environment;
-import com.rubicell.model.dispatch.EpochChange;
-import com.rubicell.model.dispatch.Genesis;
-import java.util.LinkedHashSet;
-import java.util.List;
-import com.rubicell.protocol.NodeId;
-import com.rubicell.consensus.ReplicatedJournal;
-import com.rubicell.settlement.Ruleset;
-import com.rubicell.model.dispatch.RulesetEntry;
-import com.rubicell.dispatch.seal.SealCoordinator;
-import java.util.Set;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.seal.SealCoordinator;
+import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.EpochChange;
+import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settlement.Ruleset;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
-/** Everything that a replica does only while it leads. Clients resend what an ended leadership leaves unanswered. */
+/**
+ * Everything that a replica does only while it leads. Clients resend what an ended leadership
+ * leaves unanswered.
+ */
 final class DispatchLeader {
   private static final int MAX_OPEN_CALL_COUNT = 16_384;
   private static final long TICK_INTERVAL_NANOS = 20_000_000;
@@ -45,7 +48,14 @@ final class DispatchLeader {
 
   private record CallId(NodeId source, long requestId) {}
 
-  DispatchLeader(Environment environment, ClusterSettings settings, ReplicatedJournal journal, DispatchState state, DeliveryCoordinator delivery, SealCoordinator seals, ParallelLoop parallelLoop) {
+  DispatchLeader(
+      Environment environment,
+      ClusterSettings settings,
+      ReplicatedJournal journal,
+      DispatchState state,
+      DeliveryCoordinator delivery,
+      SealCoordinator seals,
+      ParallelLoop parallelLoop) {
     this.environment = environment;
     this.journal = journal;
     this.state = state;
@@ -61,29 +71,40 @@ final class DispatchLeader {
 
   Admission getAdmission() {
     Admission admission = journal.getAdmission();
-    return admission == Admission.OPEN && openCalls.size() >= MAX_OPEN_CALL_COUNT / 2 ? Admission.OVERLOADED : admission;
+    return admission == Admission.OPEN && openCalls.size() >= MAX_OPEN_CALL_COUNT / 2
+        ? Admission.OVERLOADED
+        : admission;
   }
 
   /** Starts a call, or drops it if it is in progress or cannot be served now. */
   void handleCall(NodeId source, DispatchCall call) {
-    boolean isAdmitted = log.isOpen() || !DispatchClient.needsAdmission(call.request())
-        || (call.request() instanceof DispatchRequest.Submit retry && instructions.hasEntry(retry.instruction().instructionId()));
+    boolean isAdmitted =
+        log.isOpen()
+            || !DispatchClient.needsAdmission(call.request())
+            || (call.request() instanceof DispatchRequest.Submit retry
+                && instructions.hasEntry(retry.instruction().instructionId()));
     var callId = new CallId(source, call.requestId());
     if (!isAdmitted || openCalls.size() >= MAX_OPEN_CALL_COUNT || !openCalls.add(callId)) {
       return;
     }
-    Consumer<DispatchReply> responder = reply -> {
-      openCalls.remove(callId);
-      environment.send(source, new DispatchAnswer(call.requestId(), reply));
-    };
-    log.awaitApplied(setupIndex, () -> {
-      switch (call.request()) {
-        case DispatchRequest.Submit retry when instructions.hasEntry(retry.instruction().instructionId()) -> instructions.processSubmission(retry, responder);
-        case DispatchRequest.Submit submission -> submissions.addSubmission(submission, responder);
-        case DispatchRequest.Command command -> commands.addCommand(source, command, responder);
-        case DispatchRequest.Query query -> queries.addQuery(query, responder);
-      }
-    });
+    Consumer<DispatchReply> responder =
+        reply -> {
+          openCalls.remove(callId);
+          environment.send(source, new DispatchAnswer(call.requestId(), reply));
+        };
+    log.awaitApplied(
+        setupIndex,
+        () -> {
+          switch (call.request()) {
+            case DispatchRequest.Submit retry
+                when instructions.hasEntry(retry.instruction().instructionId()) ->
+                instructions.processSubmission(retry, responder);
+            case DispatchRequest.Submit submission ->
+                submissions.addSubmission(submission, responder);
+            case DispatchRequest.Command command -> commands.addCommand(source, command, responder);
+            case DispatchRequest.Query query -> queries.addQuery(query, responder);
+          }
+        });
   }
 
   void handleApplied(long index) {
@@ -94,14 +115,29 @@ final class DispatchLeader {
     log.stop();
   }
 
-  /** Appends whatever earlier leaders did not commit of genesis, the first ruleset and the epoch. */
+  /**
+   * Appends whatever earlier leaders did not commit of genesis, the first ruleset and the epoch.
+   */
   private void appendSetupEntries(ClusterSettings settings) {
     long timeMillis = log.getTimeMillis();
     if (state.getShardCount() == 0) {
-      setupIndex = log.appendEntry(new Genesis(settings.clusterId(), settings.periodSeconds(), settings.settlementStartSecond(), settings.meteringShardCount()), timeMillis);
+      setupIndex =
+          log.appendEntry(
+              new Genesis(
+                  settings.clusterId(),
+                  settings.periodSeconds(),
+                  settings.settlementStartSecond(),
+                  settings.meteringShardCount()),
+              timeMillis);
     }
     if (!state.isInitialized()) {
-      setupIndex = log.appendEntry(new RulesetEntry("node:" + environment.getNodeId(), state.getPeriod(settings.settlementStartSecond() * 1000), Ruleset.createDefault(settings.assessmentWindowSeconds()).toCanonicalJson()), timeMillis);
+      setupIndex =
+          log.appendEntry(
+              new RulesetEntry(
+                  "node:" + environment.getNodeId(),
+                  state.getPeriod(settings.settlementStartSecond() * 1000),
+                  Ruleset.createDefault(settings.assessmentWindowSeconds()).toCanonicalJson()),
+              timeMillis);
     }
     if (state.getRegistry().getEpoch() < settings.epoch()) {
       setupIndex = log.appendEntry(new EpochChange(settings.epoch()), timeMillis);
@@ -112,8 +148,11 @@ final class DispatchLeader {
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
     resplits.planResplits();
     commands.processQueue();
-    // A move or retirement takes effect at the first entry of its period, so an idle journal needs one.
-    if (state.getFleet().hasDueChange(state.getPeriod(log.getTimeMillis())) && fleetChangeIndex <= log.getAppliedIndex() && log.isOpen()) {
+    // A move or retirement takes effect at the first entry of its period, so an idle journal needs
+    // one.
+    if (state.getFleet().hasDueChange(state.getPeriod(log.getTimeMillis()))
+        && fleetChangeIndex <= log.getAppliedIndex()
+        && log.isOpen()) {
       fleetChangeIndex = log.appendEntry(new AvailabilityEntry(List.of()), log.getTimeMillis());
     }
   }

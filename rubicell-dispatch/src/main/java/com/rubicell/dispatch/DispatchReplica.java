@@ -1,62 +1,65 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.consensus.StateMachine;
+import com.rubicell.dispatch.delivery.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.dispatch.delivery.DeliverySnapshot;
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
+import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
+import com.rubicell.dispatch.seal.SealCoordinator;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
-import java.util.Arrays;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
-import java.util.BitSet;
-import com.rubicell.protocol.ClusterSettings;
-import java.util.function.Consumer;
-import com.rubicell.dispatch.delivery.DeliveryCoordinator;
-import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.model.dispatch.DeliveryEntry;
-import com.rubicell.dispatch.delivery.DeliverySnapshot;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.model.dispatch.Enrolment;
-import com.rubicell.journal.Entry;
-import com.rubicell.journal.EntryHeader;
-import com.rubicell.protocol.Environment;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
-import com.rubicell.protocol.FormatException;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.Instruction;
-import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.KeyAnnouncement;
-import java.util.List;
-import com.rubicell.protocol.NodeId;
-import com.rubicell.protocol.NodeRole;
-import org.jspecify.annotations.Nullable;
 import com.rubicell.model.dispatch.RatingChange;
-import com.rubicell.protocol.RecordCodec;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.RegionSplit;
-import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Seal;
-import com.rubicell.dispatch.seal.SealCoordinator;
-import java.util.Set;
 import com.rubicell.model.dispatch.ShardAddition;
-import com.rubicell.consensus.StateMachine;
 import com.rubicell.model.dispatch.StatementDigest;
-import java.util.function.Supplier;
 import com.rubicell.model.dispatch.SystemPrice;
-import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
-import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
-import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.RecordCodec;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The state machine of the dispatch journal, with its ends of the request, delivery and seal protocols. */
+/**
+ * The state machine of the dispatch journal, with its ends of the request, delivery and seal
+ * protocols.
+ */
 public final class DispatchReplica implements StateMachine {
   private static final byte SNAPSHOT_VERSION = 1;
 
@@ -70,10 +73,12 @@ public final class DispatchReplica implements StateMachine {
   private final SealCoordinator seals;
   private @Nullable DispatchLeader leader;
 
-  private record Snapshot(byte version, DispatchState.Snapshot state, DeliverySnapshot delivery, byte[] seals) {}
+  private record Snapshot(
+      byte version, DispatchState.Snapshot state, DeliverySnapshot delivery, byte[] seals) {}
 
   /** Creates a replica that runs on the node thread alone. */
-  public DispatchReplica(Environment environment, ClusterSettings settings, ReplicatedJournal journal) {
+  public DispatchReplica(
+      Environment environment, ClusterSettings settings, ReplicatedJournal journal) {
     this(environment, settings, journal, ParallelLoop.SEQUENTIAL, _ -> {});
   }
 
@@ -83,7 +88,12 @@ public final class DispatchReplica implements StateMachine {
    * @param parallelLoop splits the regions of a large instruction; it cannot change the result
    * @param revocationListener receives each revoked serial number at least once
    */
-  public DispatchReplica(Environment environment, ClusterSettings settings, ReplicatedJournal journal, ParallelLoop parallelLoop, Consumer<String> revocationListener) {
+  public DispatchReplica(
+      Environment environment,
+      ClusterSettings settings,
+      ReplicatedJournal journal,
+      ParallelLoop parallelLoop,
+      Consumer<String> revocationListener) {
     this.environment = environment;
     this.settings = settings;
     this.journal = journal;
@@ -128,7 +138,8 @@ public final class DispatchReplica implements StateMachine {
 
   @Override
   public void handleLeadershipGained(long term) {
-    leader = new DispatchLeader(environment, settings, journal, state, delivery, seals, parallelLoop);
+    leader =
+        new DispatchLeader(environment, settings, journal, state, delivery, seals, parallelLoop);
     delivery.onLeadershipGained();
     seals.handleLeadershipGained(term);
   }
@@ -148,17 +159,26 @@ public final class DispatchReplica implements StateMachine {
     DispatchState.Snapshot stateSnapshot = state.captureSnapshot();
     DeliverySnapshot deliverySnapshot = delivery.captureSnapshot();
     Supplier<byte[]> sealSnapshot = seals.captureSnapshot();
-    return () -> RecordCodec.of(Snapshot.class).encode(new Snapshot(SNAPSHOT_VERSION, stateSnapshot, deliverySnapshot, sealSnapshot.get()));
+    return () ->
+        RecordCodec.of(Snapshot.class)
+            .encode(
+                new Snapshot(
+                    SNAPSHOT_VERSION, stateSnapshot, deliverySnapshot, sealSnapshot.get()));
   }
 
   @Override
   public void restoreSnapshot(EntryHeader lastHeader, byte[] bytes) {
     if (bytes.length > 0 && bytes[0] != SNAPSHOT_VERSION) {
-      throw new FormatException("the dispatch snapshot version must be " + SNAPSHOT_VERSION + ", but was " + bytes[0]);
+      throw new FormatException(
+          "the dispatch snapshot version must be " + SNAPSHOT_VERSION + ", but was " + bytes[0]);
     }
     Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(bytes);
     state.restoreSnapshot(snapshot.state());
-    delivery.restoreSnapshot(snapshot.delivery(), snapshot.state().schedule().assignments().stream().map(Schedule.Assignment::toRegionSetpoints).toList());
+    delivery.restoreSnapshot(
+        snapshot.delivery(),
+        snapshot.state().schedule().assignments().stream()
+            .map(Schedule.Assignment::toRegionSetpoints)
+            .toList());
     seals.restoreSnapshot(lastHeader, snapshot.seals());
     state.getRevokedSerialNumbers().forEach(revocationListener);
     journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));
@@ -171,12 +191,35 @@ public final class DispatchReplica implements StateMachine {
       case Genesis genesis -> requireMatchingSettings(genesis);
       case Instruction instruction -> applyInstruction(header, instruction);
       case Resplit resplit -> {
-        assignSetpoints(header, resplit.instructionIndex(), new Profile(resplit.startMillis(), resplit.pointOffsetsMillis(), resplit.split().levelWatts()), resplit.split());
-        state.getEvents().updateCounters(resplit.instructionIndex(), DeliveryCounts.ZERO, Math.abs(findPeak(resplit.shortfallWatts())));
+        assignSetpoints(
+            header,
+            resplit.instructionIndex(),
+            new Profile(
+                resplit.startMillis(), resplit.pointOffsetsMillis(), resplit.split().levelWatts()),
+            resplit.split());
+        state
+            .getEvents()
+            .updateCounters(
+                resplit.instructionIndex(),
+                DeliveryCounts.ZERO,
+                Math.abs(findPeak(resplit.shortfallWatts())));
       }
-      case Refusal refusal -> addEvent(header, new DispatchEvent.InstructionRefused(refusal.instructionId(), refusal.requestDigest(), refusal.reason(), refusal.availableWatts(), refusal.detail()));
-      case StatementDigest statement -> addEvent(header, new DispatchEvent.StatementPublished(statement));
-      case AvailabilityEntry availability -> availability.regions().forEach(changes -> fleet.getRegion(changes.regionIndex()).applyAvailability(changes));
+      case Refusal refusal ->
+          addEvent(
+              header,
+              new DispatchEvent.InstructionRefused(
+                  refusal.instructionId(),
+                  refusal.requestDigest(),
+                  refusal.reason(),
+                  refusal.availableWatts(),
+                  refusal.detail()));
+      case StatementDigest statement ->
+          addEvent(header, new DispatchEvent.StatementPublished(statement));
+      case AvailabilityEntry availability ->
+          availability
+              .regions()
+              .forEach(
+                  changes -> fleet.getRegion(changes.regionIndex()).applyAvailability(changes));
       case GatewayRegistration registration -> delivery.applyRegistration(registration);
       case DeliveryEntry deliveries -> delivery.applyDelivery(deliveries);
       case FleetImportPart part -> state.getImports().applyPart(part);
@@ -200,14 +243,27 @@ public final class DispatchReplica implements StateMachine {
         delivery.invalidateRevocations();
         revocationListener.accept(revocation.serialNumber());
       }
-      case ArchiveProgress _ -> journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));
-      case EpochChange _, RefusedAttempts _, RulesetEntry _, Baseline _, BidOfferPrices _, SystemPrice _, Seal _, KeyAnnouncement _, ShardAddition _, RevisionRequest _ -> {}
+      case ArchiveProgress _ ->
+          journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));
+      case EpochChange _,
+          RefusedAttempts _,
+          RulesetEntry _,
+          Baseline _,
+          BidOfferPrices _,
+          SystemPrice _,
+          Seal _,
+          KeyAnnouncement _,
+          ShardAddition _,
+          RevisionRequest _ -> {}
     }
   }
 
   private void requireMatchingSettings(Genesis genesis) {
-    if (!genesis.clusterId().equals(settings.clusterId()) || genesis.periodSeconds() != settings.periodSeconds() || genesis.settlementStartSecond() != settings.settlementStartSecond()) {
-      throw new IllegalStateException("the journal was created with " + genesis + ", but the configuration has " + settings);
+    if (!genesis.clusterId().equals(settings.clusterId())
+        || genesis.periodSeconds() != settings.periodSeconds()
+        || genesis.settlementStartSecond() != settings.settlementStartSecond()) {
+      throw new IllegalStateException(
+          "the journal was created with " + genesis + ", but the configuration has " + settings);
     }
   }
 
@@ -215,17 +271,36 @@ public final class DispatchReplica implements StateMachine {
     var regions = new BitSet();
     for (RegionSplit split : instruction.regions()) {
       regions.set(split.regionIndex());
-      var profile = new Profile(instruction.startMillis(), instruction.pointOffsetsMillis(), split.levelWatts());
-      state.getSchedule().addLevel(new Schedule.Level(split.regionIndex(), header.index(), instruction.issuedAtMillis(), profile));
+      var profile =
+          new Profile(
+              instruction.startMillis(), instruction.pointOffsetsMillis(), split.levelWatts());
+      state
+          .getSchedule()
+          .addLevel(
+              new Schedule.Level(
+                  split.regionIndex(), header.index(), instruction.issuedAtMillis(), profile));
       if (instruction.startMillis() <= header.timeMillis()) {
         assignSetpoints(header, header.index(), profile, split);
       }
     }
-    addEvent(header, new DispatchEvent.InstructionAccepted(instruction.instructionId(), instruction.requestDigest(), header.computeHash(), instruction.startMillis(), (int) (instruction.getEndMillis() - instruction.startMillis()), findPeak(instruction.totalWatts()), instruction.price(), regions.toByteArray()));
+    addEvent(
+        header,
+        new DispatchEvent.InstructionAccepted(
+            instruction.instructionId(),
+            instruction.requestDigest(),
+            header.computeHash(),
+            instruction.startMillis(),
+            (int) (instruction.getEndMillis() - instruction.startMillis()),
+            findPeak(instruction.totalWatts()),
+            instruction.price(),
+            regions.toByteArray()));
   }
 
-  private void assignSetpoints(EntryHeader header, long instructionIndex, Profile profile, RegionSplit split) {
-    var assignment = new Schedule.Assignment(header.index(), instructionIndex, header.timeMillis(), profile, split);
+  private void assignSetpoints(
+      EntryHeader header, long instructionIndex, Profile profile, RegionSplit split) {
+    var assignment =
+        new Schedule.Assignment(
+            header.index(), instructionIndex, header.timeMillis(), profile, split);
     state.getSchedule().setAssignment(assignment);
     delivery.setCurrentSetpoints(assignment.toRegionSetpoints());
   }
@@ -235,7 +310,8 @@ public final class DispatchReplica implements StateMachine {
   }
 
   private static long findPeak(long[] watts) {
-    return Arrays.stream(watts).reduce(0, (peak, next) -> Math.abs(next) > Math.abs(peak) ? next : peak);
+    return Arrays.stream(watts)
+        .reduce(0, (peak, next) -> Math.abs(next) > Math.abs(peak) ? next : peak);
   }
 
   private void handleCall(NodeId source, DispatchCall call) {
@@ -248,7 +324,12 @@ public final class DispatchReplica implements StateMachine {
     if (leader != null) {
       List<String> serialNumbers = state.getRegistry().getRevokedSerialNumbers();
       int firstIndex = Math.clamp(probe.knownRevocationCount(), 0, serialNumbers.size());
-      environment.send(source, new AdmissionReport(leader.getAdmission(), firstIndex, List.copyOf(serialNumbers.subList(firstIndex, serialNumbers.size()))));
+      environment.send(
+          source,
+          new AdmissionReport(
+              leader.getAdmission(),
+              firstIndex,
+              List.copyOf(serialNumbers.subList(firstIndex, serialNumbers.size()))));
     }
   }
 }

@@ -1,13 +1,14 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.BatteryEnrolment;
-import com.rubicell.model.dispatch.BatteryRating;
-import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.dispatch.delivery.DeliveryHost;
+import com.rubicell.dispatch.seal.SealContext;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.protocol.ClusterSettings;
 import java.util.List;
 import java.util.Optional;
-import com.rubicell.dispatch.seal.SealContext;
+
 /** The committed state of a dispatch replica, apart from delivery and seals. */
 final class DispatchState implements DeliveryHost, SealContext {
   private final long periodMillis;
@@ -17,14 +18,24 @@ final class DispatchState implements DeliveryHost, SealContext {
   private Registry registry = new Registry(Registry.Snapshot.EMPTY);
   private ImportLedger imports = new ImportLedger(ImportLedger.Snapshot.EMPTY);
 
-  record Snapshot(Fleet.Snapshot fleet, Schedule.Snapshot schedule, EventStore.Snapshot events, Registry.Snapshot registry, ImportLedger.Snapshot imports) {}
+  record Snapshot(
+      Fleet.Snapshot fleet,
+      Schedule.Snapshot schedule,
+      EventStore.Snapshot events,
+      Registry.Snapshot registry,
+      ImportLedger.Snapshot imports) {}
 
   DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(fleet.captureSnapshot(), schedule.captureSnapshot(), events.captureSnapshot(), registry.captureSnapshot(), imports.captureSnapshot());
+    return new Snapshot(
+        fleet.captureSnapshot(),
+        schedule.captureSnapshot(),
+        events.captureSnapshot(),
+        registry.captureSnapshot(),
+        imports.captureSnapshot());
   }
 
   /** Replaces every part, so callers must not keep references to the parts. */
@@ -68,7 +79,17 @@ final class DispatchState implements DeliveryHost, SealContext {
     }
     Battery battery = fleet.getBattery(index);
     BatteryRating rating = battery.rating();
-    return Optional.of(new BatteryEnrolment(index, battery.regionIndex(), battery.regionOffset(), battery.shard(), rating.maxChargeWatts(), rating.maxDischargeWatts(), rating.capacityWattHours(), battery.enrolledFromSecond(), rating.hubId()));
+    return Optional.of(
+        new BatteryEnrolment(
+            index,
+            battery.regionIndex(),
+            battery.regionOffset(),
+            battery.shard(),
+            rating.maxChargeWatts(),
+            rating.maxDischargeWatts(),
+            rating.capacityWattHours(),
+            battery.enrolledFromSecond(),
+            rating.hubId()));
   }
 
   @Override

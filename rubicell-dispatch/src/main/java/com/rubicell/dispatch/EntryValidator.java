@@ -1,32 +1,36 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.request.DispatchReply.BatteryError;
+import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.model.dispatch.ArchiveProgress;
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.settlement.Ruleset;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import com.rubicell.settlement.Ruleset;
-import com.rubicell.model.dispatch.RulesetEntry;
 import java.util.Set;
-import com.rubicell.model.dispatch.ShardAddition;
-import com.rubicell.model.dispatch.SystemPrice;
 import java.util.TreeSet;
-import com.rubicell.dispatch.request.DispatchReply.BatteryError;
-import com.rubicell.dispatch.request.DispatchReply.Rejected;
 
-/** Checks an entry that another node proposes. A journaled entry cannot be withdrawn, and settlement must be able to replay it. */
+/**
+ * Checks an entry that another node proposes. A journaled entry cannot be withdrawn, and settlement
+ * must be able to replay it.
+ */
 final class EntryValidator {
   private EntryValidator() {}
 
-  static Optional<String> findError(DispatchState state, ClusterSettings settings, DispatchEntry entry, long timeMillis) {
+  static Optional<String> findError(
+      DispatchState state, ClusterSettings settings, DispatchEntry entry, long timeMillis) {
     try {
       validateEntry(state, settings, entry, state.getPeriod(timeMillis));
       return Optional.empty();
@@ -45,22 +49,36 @@ final class EntryValidator {
     List<BatteryError> errors = new ArrayList<>();
     for (FleetImportPart.Row row : part.rows()) {
       regionIds.add(row.regionId());
-      Optional<String> error = batteryIds.add(row.batteryId()) ? StagedImport.findRowError(fleet, row, part.allowChanges()) : Optional.of("the battery has more than one row");
+      Optional<String> error =
+          batteryIds.add(row.batteryId())
+              ? StagedImport.findRowError(fleet, row, part.allowChanges())
+              : Optional.of("the battery has more than one row");
       error.ifPresent(detail -> errors.add(new BatteryError(row.batteryId(), detail)));
     }
     if (!errors.isEmpty()) {
-      return Optional.of(new Rejected("rows conflict with the enrolled fleet; nothing was imported", errors));
+      return Optional.of(
+          new Rejected("rows conflict with the enrolled fleet; nothing was imported", errors));
     }
     if (regionIds.size() > InstructionRequest.MAX_REGION_COUNT) {
-      return Optional.of(new Rejected("a fleet may have " + InstructionRequest.MAX_REGION_COUNT + " regions, but the import would make it at least " + regionIds.size(), List.of()));
+      return Optional.of(
+          new Rejected(
+              "a fleet may have "
+                  + InstructionRequest.MAX_REGION_COUNT
+                  + " regions, but the import would make it at least "
+                  + regionIds.size(),
+              List.of()));
     }
     if (fleet.getBatteryCount() >= Fleet.MAX_BATTERY_COUNT) {
-      return Optional.of(new Rejected("the fleet has reached the limit of " + Fleet.MAX_BATTERY_COUNT + " batteries", List.of()));
+      return Optional.of(
+          new Rejected(
+              "the fleet has reached the limit of " + Fleet.MAX_BATTERY_COUNT + " batteries",
+              List.of()));
     }
     return Optional.empty();
   }
 
-  private static void validateEntry(DispatchState state, ClusterSettings settings, DispatchEntry entry, long currentPeriod) {
+  private static void validateEntry(
+      DispatchState state, ClusterSettings settings, DispatchEntry entry, long currentPeriod) {
     switch (entry) {
       case RulesetEntry proposal -> {
         requireFuturePeriod("effective period", proposal.effectivePeriod(), currentPeriod);
@@ -74,10 +92,23 @@ final class EntryValidator {
         requireFuturePeriod("the period of a baseline", baseline.period(), currentPeriod);
         for (Baseline.Segment segment : baseline.segments()) {
           Fields.requireRange("regionIndex", segment.regionIndex(), 0, state.getRegionCount() - 1L);
-          Fields.requireRange("startOffsetSeconds", segment.startOffsetSeconds(), 0, settings.periodSeconds() - 1L);
-          Fields.requireRange("endOffsetSeconds", segment.endOffsetSeconds(), segment.startOffsetSeconds() + 1L, settings.periodSeconds());
-          Fields.requireRange("startWatts", segment.startWatts(), -InstructionRequest.MAX_WATTS, InstructionRequest.MAX_WATTS);
-          Fields.requireRange("endWatts", segment.endWatts(), -InstructionRequest.MAX_WATTS, InstructionRequest.MAX_WATTS);
+          Fields.requireRange(
+              "startOffsetSeconds", segment.startOffsetSeconds(), 0, settings.periodSeconds() - 1L);
+          Fields.requireRange(
+              "endOffsetSeconds",
+              segment.endOffsetSeconds(),
+              segment.startOffsetSeconds() + 1L,
+              settings.periodSeconds());
+          Fields.requireRange(
+              "startWatts",
+              segment.startWatts(),
+              -InstructionRequest.MAX_WATTS,
+              InstructionRequest.MAX_WATTS);
+          Fields.requireRange(
+              "endWatts",
+              segment.endWatts(),
+              -InstructionRequest.MAX_WATTS,
+              InstructionRequest.MAX_WATTS);
         }
       }
       case BidOfferPrices prices -> {
@@ -89,19 +120,32 @@ final class EntryValidator {
         }
       }
       case SystemPrice price -> requirePrice("price", price.price());
-      case ShardAddition addition -> Fields.requireEqual("the next shard", addition.shard(), state.getShardCount());
-      case ArchiveProgress progress -> Fields.requireRange("lastIndexByJournalId.length", progress.lastIndexByJournalId().length, 1, state.getShardCount() + 1L);
+      case ShardAddition addition ->
+          Fields.requireEqual("the next shard", addition.shard(), state.getShardCount());
+      case ArchiveProgress progress ->
+          Fields.requireRange(
+              "lastIndexByJournalId.length",
+              progress.lastIndexByJournalId().length,
+              1,
+              state.getShardCount() + 1L);
       default -> {}
     }
   }
 
   private static void requirePrice(String fieldName, long price) {
-    Fields.requireRange(fieldName, price, -InstructionRequest.MAX_PRICE, InstructionRequest.MAX_PRICE);
+    Fields.requireRange(
+        fieldName, price, -InstructionRequest.MAX_PRICE, InstructionRequest.MAX_PRICE);
   }
 
   private static void requireFuturePeriod(String fieldName, long period, long currentPeriod) {
     if (period <= currentPeriod) {
-      throw new IllegalArgumentException(fieldName + " must be after the current period " + currentPeriod + ", but period " + period + " has already begun");
+      throw new IllegalArgumentException(
+          fieldName
+              + " must be after the current period "
+              + currentPeriod
+              + ", but period "
+              + period
+              + " has already begun");
     }
   }
 }

@@ -1,15 +1,15 @@
 package com.rubicell.dispatch;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import com.rubicell.dispatch.delivery.DeliveryCounts;
-import com.rubicell.protocol.Digest;
 import com.rubicell.dispatch.request.DispatchEvent;
-import java.util.Optional;
-import com.rubicell.protocol.RecordCodec;
-import java.nio.charset.StandardCharsets;
 import com.rubicell.dispatch.request.DispatchEvent.Decision;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.RecordCodec;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Optional;
 
 /** Consecutive events in a few flat arrays, with their own hash table of instruction ids. */
 final class EventChunk {
@@ -30,14 +30,27 @@ final class EventChunk {
   private byte[] encodedEvents;
   private long[] counters;
 
-  /** Linear probing. A slot holds the high half of the id's hash and the event's position plus 1, or 0. */
+  /**
+   * Linear probing. A slot holds the high half of the id's hash and the event's position plus 1, or
+   * 0.
+   */
   private int[] slots = new int[0];
 
-  /** Whether a snapshot shares the arrays. Adding an event then finds them full, and so copies them all. */
+  /**
+   * Whether a snapshot shares the arrays. Adding an event then finds them full, and so copies them
+   * all.
+   */
   private boolean isShared;
 
-  record Snapshot(long[] indexes, long[] timesMillis, int[] idHashes, int[] endOffsets, byte[] encodedEvents, long[] counters) {
-    static final Snapshot EMPTY = new Snapshot(new long[0], new long[0], new int[0], new int[0], new byte[0], new long[0]);
+  record Snapshot(
+      long[] indexes,
+      long[] timesMillis,
+      int[] idHashes,
+      int[] endOffsets,
+      byte[] encodedEvents,
+      long[] counters) {
+    static final Snapshot EMPTY =
+        new Snapshot(new long[0], new long[0], new int[0], new int[0], new byte[0], new long[0]);
   }
 
   EventChunk(Snapshot snapshot) {
@@ -65,7 +78,8 @@ final class EventChunk {
 
   /** Uses SHA-256, so that a caller cannot cheaply choose ids that collide. */
   static int hashId(String instructionId) {
-    return ByteBuffer.wrap(Digest.compute(instructionId.getBytes(StandardCharsets.UTF_8)).toBytes()).getInt();
+    return ByteBuffer.wrap(Digest.compute(instructionId.getBytes(StandardCharsets.UTF_8)).toBytes())
+        .getInt();
   }
 
   int getEventCount() {
@@ -98,7 +112,8 @@ final class EventChunk {
     indexes[eventCount] = index;
     timesMillis[eventCount] = timeMillis;
     endOffsets[eventCount] = startOffset + encoded.length;
-    idHashes[eventCount] = hashId(event instanceof Decision decision ? decision.instructionId() : "#" + index);
+    idHashes[eventCount] =
+        hashId(event instanceof Decision decision ? decision.instructionId() : "#" + index);
     insertSlot(eventCount++);
   }
 
@@ -106,7 +121,8 @@ final class EventChunk {
     for (int i = idHash & (slots.length - 1); slots[i] != 0; i = (i + 1) & (slots.length - 1)) {
       if (((slots[i] ^ idHash) & ~POSITION_MASK) == 0) {
         EventStatus status = getEvent((slots[i] & POSITION_MASK) - 1);
-        if (status.event() instanceof Decision decision && decision.instructionId().equals(instructionId)) {
+        if (status.event() instanceof Decision decision
+            && decision.instructionId().equals(instructionId)) {
           return Optional.of(status);
         }
       }
@@ -122,8 +138,14 @@ final class EventChunk {
 
   EventStatus getEvent(int position) {
     int first = position * COUNTER_COUNT;
-    return new EventStatus(indexes[position], timesMillis[position], CODEC.decode(Arrays.copyOfRange(encodedEvents, getStartOffset(position), endOffsets[position])),
-        new DeliveryCounts(counters[first], counters[first + 1], counters[first + 2], counters[first + 3], 0), counters[first + 4]);
+    return new EventStatus(
+        indexes[position],
+        timesMillis[position],
+        CODEC.decode(
+            Arrays.copyOfRange(encodedEvents, getStartOffset(position), endOffsets[position])),
+        new DeliveryCounts(
+            counters[first], counters[first + 1], counters[first + 2], counters[first + 3], 0),
+        counters[first + 4]);
   }
 
   void updateCounters(long index, DeliveryCounts closedCounts, long shortfallWatts) {

@@ -1,16 +1,17 @@
 package com.rubicell.dispatch;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 
 /**
- * The outcomes and published statements of the last 24 hours. Events expire a chunk at a time, and a snapshot
- * shares the chunks' arrays, so no operation copies or rehashes the millions of events of a busy day.
+ * The outcomes and published statements of the last 24 hours. Events expire a chunk at a time, and
+ * a snapshot shares the chunks' arrays, so no operation copies or rehashes the millions of events
+ * of a busy day.
  */
 final class EventStore {
   static final long RETENTION_MILLIS = 86_400_000;
@@ -33,7 +34,8 @@ final class EventStore {
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(expiredIndex, expiredTimeMillis, chunks.stream().map(EventChunk::captureSnapshot).toList());
+    return new Snapshot(
+        expiredIndex, expiredTimeMillis, chunks.stream().map(EventChunk::captureSnapshot).toList());
   }
 
   /** Returns the index of the newest event that was discarded, or 0. */
@@ -49,7 +51,9 @@ final class EventStore {
   void addEvent(long index, long timeMillis, DispatchEvent event) {
     if (chunks.isEmpty() || chunks.getLast().getEventCount() == EventChunk.MAX_EVENT_COUNT) {
       long byteCount = chunks.stream().mapToLong(EventChunk::getByteCount).sum();
-      while (!chunks.isEmpty() && (chunks.getFirst().getLastTimeMillis() < timeMillis - RETENTION_MILLIS || byteCount > MAX_ENCODED_BYTES)) {
+      while (!chunks.isEmpty()
+          && (chunks.getFirst().getLastTimeMillis() < timeMillis - RETENTION_MILLIS
+              || byteCount > MAX_ENCODED_BYTES)) {
         EventChunk expired = chunks.removeFirst();
         byteCount -= expired.getByteCount();
         expiredIndex = expired.getLastIndex();
@@ -86,7 +90,9 @@ final class EventStore {
     List<EventStatus> events = new ArrayList<>();
     for (EventChunk chunk : chunks) {
       if (chunk.getLastIndex() > afterIndex && events.size() < limit) {
-        for (int i = chunk.findPosition(afterIndex + 1); i < chunk.getEventCount() && events.size() < limit; i++) {
+        for (int i = chunk.findPosition(afterIndex + 1);
+            i < chunk.getEventCount() && events.size() < limit;
+            i++) {
           events.add(chunk.getEvent(i));
         }
       }

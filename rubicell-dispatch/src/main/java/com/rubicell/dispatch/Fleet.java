@@ -1,28 +1,33 @@
 package com.rubicell.dispatch;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.RatingChange;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import com.rubicell.model.dispatch.RatingChange;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /** The committed batteries and regions. */
 final class Fleet {
   static final int MAX_BATTERY_COUNT = 10_000_000;
 
-  /** Rehashing one map of 2,000,000 ids would stall the node thread for longer than an election timeout. */
+  /**
+   * Rehashing one map of 2,000,000 ids would stall the node thread for longer than an election
+   * timeout.
+   */
   private static final int ID_PARTITION_COUNT = 251;
 
   private final List<Battery> batteries = new ArrayList<>();
-  private final List<Object2IntOpenHashMap<String>> indexByBatteryId = Stream.generate(() -> new Object2IntOpenHashMap<String>()).limit(ID_PARTITION_COUNT).toList();
+  private final List<Object2IntOpenHashMap<String>> indexByBatteryId =
+      Stream.generate(() -> new Object2IntOpenHashMap<String>()).limit(ID_PARTITION_COUNT).toList();
   private final List<Region> regions = new ArrayList<>();
   private final Map<String, Integer> indexByRegionId = new TreeMap<>();
 
@@ -32,7 +37,11 @@ final class Fleet {
   /** Gives batteries new regions, or {@link Battery#NO_REGION}, from a period's start. */
   record PlannedChange(long effectivePeriod, int[] batteryIndexes, int[] regionIndexes) {}
 
-  record Snapshot(List<String> regionIds, List<byte[]> regionStates, List<Battery> batteries, List<PlannedChange> plannedChanges) {
+  record Snapshot(
+      List<String> regionIds,
+      List<byte[]> regionStates,
+      List<Battery> batteries,
+      List<PlannedChange> plannedChanges) {
     static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of());
   }
 
@@ -45,7 +54,13 @@ final class Fleet {
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(getRegionIds(), regions.stream().map(region -> Arrays.copyOf(region.getStates(), region.getOffsetCount())).toList(), new ArrayList<>(batteries), List.copyOf(plannedChanges));
+    return new Snapshot(
+        getRegionIds(),
+        regions.stream()
+            .map(region -> Arrays.copyOf(region.getStates(), region.getOffsetCount()))
+            .toList(),
+        new ArrayList<>(batteries),
+        List.copyOf(plannedChanges));
   }
 
   int getBatteryCount() {
@@ -83,7 +98,17 @@ final class Fleet {
     enrolment.newRegionIds().forEach(regionId -> addRegion(regionId, new byte[0]));
     for (Enrolment.Battery battery : enrolment.batteries()) {
       int regionIndex = battery.regionIndex();
-      addBattery(new Battery(battery.batteryId(), regionIndex, getRegion(regionIndex).getOffsetCount(), regionIndex, battery.shard(), battery.rating(), enrolment.enrolledFromSecond(), false, false));
+      addBattery(
+          new Battery(
+              battery.batteryId(),
+              regionIndex,
+              getRegion(regionIndex).getOffsetCount(),
+              regionIndex,
+              battery.shard(),
+              battery.rating(),
+              enrolment.enrolledFromSecond(),
+              false,
+              false));
     }
   }
 
@@ -103,13 +128,16 @@ final class Fleet {
 
   void planMove(BatteryMove move) {
     move.newRegionIds().forEach(regionId -> addRegion(regionId, new byte[0]));
-    planChange(new PlannedChange(move.effectivePeriod(), move.batteryIndexes(), move.regionIndexes()));
+    planChange(
+        new PlannedChange(move.effectivePeriod(), move.batteryIndexes(), move.regionIndexes()));
   }
 
   void planRetirement(BatteryRetirement retirement) {
     int[] regionIndexes = new int[retirement.batteryIndexes().length];
     Arrays.fill(regionIndexes, Battery.NO_REGION);
-    planChange(new PlannedChange(retirement.effectivePeriod(), retirement.batteryIndexes(), regionIndexes));
+    planChange(
+        new PlannedChange(
+            retirement.effectivePeriod(), retirement.batteryIndexes(), regionIndexes));
   }
 
   boolean hasDueChange(long period) {
@@ -127,7 +155,8 @@ final class Fleet {
         putBattery(index, battery.withStatus(false, true));
       } else if (regionIndex != battery.regionIndex()) {
         getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
-        putBattery(index, battery.withPosition(regionIndex, getRegion(regionIndex).getOffsetCount()));
+        putBattery(
+            index, battery.withPosition(regionIndex, getRegion(regionIndex).getOffsetCount()));
       }
     }
     return change.batteryIndexes();

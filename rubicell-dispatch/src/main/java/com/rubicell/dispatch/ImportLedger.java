@@ -1,23 +1,26 @@
 package com.rubicell.dispatch;
 
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import com.rubicell.dispatch.request.DispatchReply.Imported;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import com.rubicell.dispatch.request.DispatchReply.Imported;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** The committed state of fleet imports: the parts of the current one, and the results of recent ones. */
+/**
+ * The committed state of fleet imports: the parts of the current one, and the results of recent
+ * ones.
+ */
 final class ImportLedger {
   private static final int MAX_RESULT_COUNT = 64;
 
   private final List<FleetImportPart> parts = new ArrayList<>();
   private final ArrayDeque<Result> results = new ArrayDeque<>();
   private final Set<String> stagedRegionIds = new TreeSet<>();
-private Imported progress;
+  private Imported progress;
 
   record Result(long importId, Imported counts) {}
 
@@ -49,26 +52,39 @@ private Imported progress;
   }
 
   Optional<Imported> findResult(long importId) {
-    return results.stream().filter(result -> result.importId() == importId).map(Result::counts).findFirst();
+    return results.stream()
+        .filter(result -> result.importId() == importId)
+        .map(Result::counts)
+        .findFirst();
   }
 
   /** Stages a part. A first part discards an import that was left incomplete. */
   void applyPart(FleetImportPart part) {
     if (part.partIndex() == 0) {
       stagedRegionIds.clear();
-parts.clear();
+      parts.clear();
       progress = Snapshot.EMPTY.progress();
     }
     addPart(part);
     addProgress(part.rows().size(), 0, 0, 0);
   }
 
-  Set<String> getStagedRegionIds() { return stagedRegionIds; }
+  Set<String> getStagedRegionIds() {
+    return stagedRegionIds;
+  }
 
-private void addPart(FleetImportPart part) { parts.add(part); part.rows().forEach(row -> stagedRegionIds.add(row.regionId())); }
+  private void addPart(FleetImportPart part) {
+    parts.add(part);
+    part.rows().forEach(row -> stagedRegionIds.add(row.regionId()));
+  }
 
-void addProgress(int rowCount, int enrolledCount, int changedCount, int movedCount) {
-    progress = new Imported(progress.rowCount() + rowCount, progress.enrolledCount() + enrolledCount, progress.changedCount() + changedCount, progress.movedCount() + movedCount);
+  void addProgress(int rowCount, int enrolledCount, int changedCount, int movedCount) {
+    progress =
+        new Imported(
+            progress.rowCount() + rowCount,
+            progress.enrolledCount() + enrolledCount,
+            progress.changedCount() + changedCount,
+            progress.movedCount() + movedCount);
   }
 
   void applyEnd(FleetImportEnd end) {

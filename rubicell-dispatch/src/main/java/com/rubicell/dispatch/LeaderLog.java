@@ -1,17 +1,20 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.consensus.Admission;
-import java.util.ArrayList;
-import com.rubicell.protocol.Cancellable;
+import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.protocol.Environment;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.protocol.Cancellable;
+import com.rubicell.protocol.Environment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import com.rubicell.consensus.ReplicatedJournal;
-import com.rubicell.model.dispatch.Resplit;
 import java.util.TreeMap;
-/** The journal as one leadership sees it. Nothing that it schedules runs after that leadership ends. */
+
+/**
+ * The journal as one leadership sees it. Nothing that it schedules runs after that leadership ends.
+ */
 final class LeaderLog {
   private final Environment environment;
   private final ReplicatedJournal journal;
@@ -38,11 +41,18 @@ final class LeaderLog {
     return journal.getAdmission() == Admission.OPEN;
   }
 
-  /** Appends an entry that was decided at journal time {@code timeMillis}, and returns its index. */
+  /**
+   * Appends an entry that was decided at journal time {@code timeMillis}, and returns its index.
+   */
   long appendEntry(DispatchEntry entry, long timeMillis) {
-    long index = journal.append(entry.getType(), entry.getHeaderPeriod(), timeMillis, entry.encode()).index();
+    long index =
+        journal
+            .append(entry.getType(), entry.getHeaderPeriod(), timeMillis, entry.encode())
+            .index();
     if (entry instanceof Instruction instruction) {
-      instruction.regions().forEach(split -> lastSplitIndexByRegion.put(split.regionIndex(), index));
+      instruction
+          .regions()
+          .forEach(split -> lastSplitIndexByRegion.put(split.regionIndex(), index));
     } else if (entry instanceof Resplit resplit) {
       lastSplitIndexByRegion.put(resplit.split().regionIndex(), index);
     }
@@ -63,7 +73,10 @@ final class LeaderLog {
     }
   }
 
-  /** Runs {@code task} once the applied state holds every entry that any leader committed before this call. */
+  /**
+   * Runs {@code task} once the applied state holds every entry that any leader committed before
+   * this call.
+   */
   void awaitCurrentState(Runnable task) {
     journal.confirmCommitIndex(index -> awaitApplied(index, task));
   }

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import java.util.Arrays;
+
 /** Power that is linear between points, whose offsets count from {@code startMillis}. */
 record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
 
@@ -14,15 +15,27 @@ record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
       return 0;
     }
     int index = findSegment(timeMillis);
-    long segmentMillis = offsetsMillis[index + 1] - offsetsMillis[index];
-    return watts[index] + Proportions.scaleValue(watts[index + 1] - watts[index], timeMillis - startMillis - offsetsMillis[index], segmentMillis);
+    int segmentMillis = offsetsMillis[index + 1] - offsetsMillis[index];
+    return watts[index]
+        + Proportions.scaleValue(
+            watts[index + 1] - watts[index],
+            timeMillis - startMillis - offsetsMillis[index],
+            segmentMillis);
   }
 
-  /** Returns the profile without the segments that ended by {@code timeMillis}. The last segment always remains. */
+  /**
+   * Returns the profile without the segments that ended by {@code timeMillis}. The last segment
+   * always remains.
+   */
   Profile dropSegmentsBefore(long timeMillis) {
     int first = findSegment(timeMillis);
     int shiftMillis = offsetsMillis[first];
-    return new Profile(startMillis + shiftMillis, Arrays.stream(offsetsMillis, first, offsetsMillis.length).map(offset -> offset - shiftMillis).toArray(), Arrays.copyOfRange(watts, first, watts.length));
+    return new Profile(
+        startMillis + shiftMillis,
+        Arrays.stream(offsetsMillis, first, offsetsMillis.length)
+            .map(offset -> offset - shiftMillis)
+            .toArray(),
+        Arrays.copyOfRange(watts, first, watts.length));
   }
 
   /** Returns the point with the greatest power in a direction, or -1 if no point has any. */
@@ -39,18 +52,24 @@ record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
   }
 
   /**
-   * Returns how long the peak power in a direction takes to move the energy that the profile moves in that
-   * direction from {@code fromMillis}. It is an upper bound: flow in the other direction is not credited.
+   * Returns how long the peak power in a direction takes to move the energy that the profile moves
+   * in that direction from {@code fromMillis}. It is an upper bound: flow in the other direction is
+   * not credited.
    */
   long computeFullPowerMillis(Direction direction, long fromMillis) {
     long peakWatts = direction.getMagnitude(watts[findPeakIndex(direction)]);
     long totalMillis = 0;
     for (int i = 0; i + 1 < watts.length; i++) {
       long segmentStartMillis = startMillis + offsetsMillis[i];
-      long remainingMillis = startMillis + offsetsMillis[i + 1] - Math.max(fromMillis, segmentStartMillis);
+      long remainingMillis =
+          startMillis + offsetsMillis[i + 1] - Math.max(fromMillis, segmentStartMillis);
       if (remainingMillis > 0) {
         long firstWatts = fromMillis > segmentStartMillis ? computeWatts(fromMillis) : watts[i];
-        totalMillis += Proportions.scaleValue(remainingMillis, direction.getMagnitude(firstWatts) + direction.getMagnitude(watts[i + 1]), 2 * peakWatts);
+        totalMillis +=
+            Proportions.scaleValue(
+                remainingMillis,
+                direction.getMagnitude(firstWatts) + direction.getMagnitude(watts[i + 1]),
+                2 * peakWatts);
       }
     }
     return Math.max(1, totalMillis);
@@ -58,7 +77,8 @@ record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
 
   private int findSegment(long timeMillis) {
     int index = 0;
-    while (index + 2 < offsetsMillis.length && startMillis + offsetsMillis[index + 1] <= timeMillis) {
+    while (index + 2 < offsetsMillis.length
+        && startMillis + offsetsMillis[index + 1] <= timeMillis) {
       index++;
     }
     return index;

@@ -1,12 +1,14 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import com.rubicell.model.dispatch.RegionAvailability;
+
 /** The columns of one region that a split reads, by region offset. An offset is never reused. */
 final class Region {
-  private static final int STATE_COUNT = RegionAvailability.AVAILABLE + RegionAvailability.CHARGE_LEVEL_COUNT;
+  private static final int STATE_COUNT =
+      RegionAvailability.AVAILABLE + RegionAvailability.CHARGE_LEVEL_COUNT;
   private static final int FRACTION_BITS = 20;
   private static final long MILLIS_PER_HOUR = 3_600_000;
 
@@ -86,12 +88,18 @@ final class Region {
     changeCount++;
   }
 
-  /** Returns the power that each battery can hold for a duration, from the unfavourable end of its charge level. */
+  /**
+   * Returns the power that each battery can hold for a duration, from the unfavourable end of its
+   * charge level.
+   */
   Capacity computeCapacity(Direction direction, long durationMillis) {
     long[] wattsPerWattHour = new long[STATE_COUNT];
     for (int level = 0; level < RegionAvailability.CHARGE_LEVEL_COUNT; level++) {
-      long usableLevels = direction == Direction.EXPORT ? level : RegionAvailability.CHARGE_LEVEL_COUNT - 1 - level;
-      long factor = ((usableLevels * MILLIS_PER_HOUR) << FRACTION_BITS) / (RegionAvailability.CHARGE_LEVEL_COUNT * durationMillis);
+      long usableLevels =
+          direction == Direction.EXPORT ? level : RegionAvailability.CHARGE_LEVEL_COUNT - 1 - level;
+      long factor =
+          ((usableLevels * MILLIS_PER_HOUR) << FRACTION_BITS)
+              / (RegionAvailability.CHARGE_LEVEL_COUNT * durationMillis);
       // The bound keeps the product with a capacity below 2^63.
       wattsPerWattHour[RegionAvailability.AVAILABLE + level] = Math.min(factor, 1L << 32);
     }
@@ -99,33 +107,45 @@ final class Region {
     int[] batteryWatts = new int[offsetCount];
     long totalWatts = 0;
     for (int i = 0; i < batteryWatts.length; i++) {
-      long watts = Math.min(limitWatts[i], (capacityWattHours[i] * wattsPerWattHour[states[i] & (STATE_COUNT - 1)]) >>> FRACTION_BITS);
+      long watts =
+          Math.min(
+              limitWatts[i],
+              (capacityWattHours[i] * wattsPerWattHour[states[i] & (STATE_COUNT - 1)])
+                  >>> FRACTION_BITS);
       batteryWatts[i] = (int) watts;
       totalWatts += watts;
     }
     return new Capacity(direction, batteryWatts, totalWatts);
   }
 
-  /** Counts the batteries that are not excluded by state, with every charge level under {@link RegionAvailability#AVAILABLE}. */
+  /**
+   * Counts the batteries that are not excluded by state, with every charge level under {@link
+   * RegionAvailability#AVAILABLE}.
+   */
   int[] countByState() {
     int[] counts = new int[RegionAvailability.AVAILABLE + 1];
     for (int i = 0; i < offsetCount; i++) {
       counts[Math.min(states[i], RegionAvailability.AVAILABLE)]++;
     }
-    streamOffsetsOutOfService().forEach(offset -> counts[Math.min(states[offset], RegionAvailability.AVAILABLE)]--);
+    streamOffsetsOutOfService()
+        .forEach(offset -> counts[Math.min(states[offset], RegionAvailability.AVAILABLE)]--);
     return counts;
   }
 
-  /** Returns whether a battery that is excluded, or has left the region, has a setpoint other than 0. */
-boolean hasSetpointOutOfService(int[] setpoints) {
- return streamOffsetsOutOfService().anyMatch(offset -> offset < setpoints.length && setpoints[offset] != 0);
-}
+  /**
+   * Returns whether a battery that is excluded, or has left the region, has a setpoint other than
+   * 0.
+   */
+  boolean hasSetpointOutOfService(int[] setpoints) {
+    return streamOffsetsOutOfService()
+        .anyMatch(offset -> offset < setpoints.length && setpoints[offset] != 0);
+  }
 
-private IntStream streamOffsetsOutOfService() {
- return IntStream.concat(vacatedOffsets.stream(), excludedOffsets.stream());
-}
+  private IntStream streamOffsetsOutOfService() {
+    return IntStream.concat(vacatedOffsets.stream(), excludedOffsets.stream());
+  }
 
-int countExcluded() {
+  int countExcluded() {
     return excludedOffsets.cardinality();
   }
 }

@@ -1,29 +1,33 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.ArchiveProgress;
-import java.util.ArrayList;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
-import java.util.Collections;
-import com.rubicell.protocol.Digest;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.Genesis;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.rubicell.model.dispatch.KeyAnnouncement;
-import java.util.LinkedHashMap;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Optional;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
-/** The committed administrative state: shards, rulesets, revocations, archive progress and what makes commands idempotent. */
+import com.rubicell.protocol.Digest;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The committed administrative state: shards, rulesets, revocations, archive progress and what
+ * makes commands idempotent.
+ */
 final class Registry {
   private static final int MAX_FACT_COUNT = 20_000;
 
@@ -37,8 +41,15 @@ final class Registry {
   /** The latest entry about a subject, such as the system price of one period. */
   record Fact(String subject, long index, Digest payloadHash) {}
 
-  record Snapshot(int epoch, int[] shardSizes, long[] archivedIndexes, List<RulesetEntry> rulesets, List<String> revokedSerialNumbers, List<Fact> facts) {
-    static final Snapshot EMPTY = new Snapshot(1, new int[0], new long[0], List.of(), List.of(), List.of());
+  record Snapshot(
+      int epoch,
+      int[] shardSizes,
+      long[] archivedIndexes,
+      List<RulesetEntry> rulesets,
+      List<String> revokedSerialNumbers,
+      List<Fact> facts) {
+    static final Snapshot EMPTY =
+        new Snapshot(1, new int[0], new long[0], List.of(), List.of(), List.of());
   }
 
   Registry(Snapshot snapshot) {
@@ -51,21 +62,30 @@ final class Registry {
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(epoch, copyShardSizes(), archivedIndexes.toLongArray(), List.copyOf(rulesets), List.copyOf(revokedSerialNumbers), List.copyOf(factBySubject.values()));
+    return new Snapshot(
+        epoch,
+        copyShardSizes(),
+        archivedIndexes.toLongArray(),
+        List.copyOf(rulesets),
+        List.copyOf(revokedSerialNumbers),
+        List.copyOf(factBySubject.values()));
   }
 
   /** Returns the subject of an entry whose repetition would add nothing. */
   static Optional<String> findSubject(DispatchEntry entry) {
-    Optional<Object> key = switch (entry) {
-      case RulesetEntry ruleset -> Optional.of(ruleset.effectivePeriod());
-      case Baseline _, BidOfferPrices _, SystemPrice _ -> Optional.of(entry.getHeaderPeriod());
-      case StatementDigest statement -> Optional.of(statement.period() + "/" + statement.revision());
-      case ArchiveProgress progress -> Optional.of(progress.settlerIndex());
-      case KeyAnnouncement announcement -> Optional.of(announcement.signerName() + "/" + announcement.firstSeal());
-      case Revocation revocation -> Optional.of(revocation.serialNumber());
-      case RefusedAttempts attempts -> Optional.of(attempts.apiIndex());
-      default -> Optional.empty();
-    };
+    Optional<Object> key =
+        switch (entry) {
+          case RulesetEntry ruleset -> Optional.of(ruleset.effectivePeriod());
+          case Baseline _, BidOfferPrices _, SystemPrice _ -> Optional.of(entry.getHeaderPeriod());
+          case StatementDigest statement ->
+              Optional.of(statement.period() + "/" + statement.revision());
+          case ArchiveProgress progress -> Optional.of(progress.settlerIndex());
+          case KeyAnnouncement announcement ->
+              Optional.of(announcement.signerName() + "/" + announcement.firstSeal());
+          case Revocation revocation -> Optional.of(revocation.serialNumber());
+          case RefusedAttempts attempts -> Optional.of(attempts.apiIndex());
+          default -> Optional.empty();
+        };
     return key.map(value -> entry.getType() + "/" + value);
   }
 
@@ -78,7 +98,8 @@ final class Registry {
       case Genesis genesis -> shardSizes.size(genesis.shardCount());
       case EpochChange change -> epoch = change.epoch();
       case ShardAddition _ -> shardSizes.add(0);
-      case Enrolment enrolment -> enrolment.batteries().forEach(battery -> shardSizes.elements()[battery.shard()]++);
+      case Enrolment enrolment ->
+          enrolment.batteries().forEach(battery -> shardSizes.elements()[battery.shard()]++);
       case RulesetEntry ruleset -> rulesets.add(ruleset);
       case Revocation revocation -> revokedSerialNumbers.add(revocation.serialNumber());
       case ArchiveProgress progress -> {
@@ -90,7 +111,11 @@ final class Registry {
       }
       default -> {}
     }
-    findSubject(entry).ifPresent(subject -> factBySubject.putLast(subject, new Fact(subject, header.index(), header.payloadHash())));
+    findSubject(entry)
+        .ifPresent(
+            subject ->
+                factBySubject.putLast(
+                    subject, new Fact(subject, header.index(), header.payloadHash())));
     if (factBySubject.size() > MAX_FACT_COUNT) {
       factBySubject.pollFirstEntry();
     }

@@ -1,13 +1,19 @@
 package com.rubicell.dispatch;
 
-import java.util.Arrays;
-import java.util.Map;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.TreeMap;
-/** Journals a re-split when an instruction starts, or when a region's setpoints no longer fit its batteries. */
+
+/**
+ * Journals a re-split when an instruction starts, or when a region's setpoints no longer fit its
+ * batteries.
+ */
 final class ResplitPlanner {
-  /** An error above 1/200 of the level is corrected at once. Settlement's default tolerance is 1/50. */
+  /**
+   * An error above 1/200 of the level is corrected at once. Settlement's default tolerance is 1/50.
+   */
   private static final long MATERIAL_ERROR_DIVISOR = 200;
 
   /** A re-split sends a packet to every battery of the region, so smaller errors wait this long. */
@@ -23,14 +29,21 @@ final class ResplitPlanner {
 
   private record Check(long timeMillis, long changeCount, long setpointIndex, Misfit misfit) {}
 
-  private enum Misfit { NONE, MINOR, MATERIAL }
+  private enum Misfit {
+    NONE,
+    MINOR,
+    MATERIAL
+  }
 
   ResplitPlanner(LeaderLog log, DispatchState state) {
     this.log = log;
     this.state = state;
   }
 
-  /** Examines regions in rotation, until all are done or the turn's share of the node thread is used. */
+  /**
+   * Examines regions in rotation, until all are done or the turn's share of the node thread is
+   * used.
+   */
   void planResplits() {
     int regionCount = state.getRegionCount();
     long timeMillis = log.getTimeMillis();
@@ -47,7 +60,8 @@ final class ResplitPlanner {
 
   /** Returns whether the region's batteries had to be read. */
   private boolean planRegion(int regionIndex, long timeMillis) {
-    Schedule.Level level = state.getSchedule().findStartedLevel(regionIndex, timeMillis).orElse(null);
+    Schedule.Level level =
+        state.getSchedule().findStartedLevel(regionIndex, timeMillis).orElse(null);
     if (level == null) {
       return false;
     }
@@ -57,17 +71,28 @@ final class ResplitPlanner {
       return true;
     }
     Check check = lastCheckByRegion.get(regionIndex);
-    if (timeMillis >= level.profile().getEndMillis() || timeMillis - Math.max(assignment.timeMillis(), check == null ? 0 : check.timeMillis()) < CHECK_INTERVAL_MILLIS) {
+    if (timeMillis >= level.profile().getEndMillis()
+        || timeMillis - Math.max(assignment.timeMillis(), check == null ? 0 : check.timeMillis())
+            < CHECK_INTERVAL_MILLIS) {
       return false;
     }
     Region region = state.getFleet().getRegion(regionIndex);
     boolean hasReadBatteries = false;
-    if (check == null || check.changeCount() != region.getChangeCount() || check.setpointIndex() != assignment.setpointIndex()) {
-      check = new Check(timeMillis, region.getChangeCount(), assignment.setpointIndex(), assessMisfit(region, level, assignment, timeMillis));
+    if (check == null
+        || check.changeCount() != region.getChangeCount()
+        || check.setpointIndex() != assignment.setpointIndex()) {
+      check =
+          new Check(
+              timeMillis,
+              region.getChangeCount(),
+              assignment.setpointIndex(),
+              assessMisfit(region, level, assignment, timeMillis));
       lastCheckByRegion.put(regionIndex, check);
       hasReadBatteries = true;
     }
-    if (check.misfit() == Misfit.MATERIAL || (check.misfit() == Misfit.MINOR && timeMillis - assignment.timeMillis() >= MINOR_ERROR_DELAY_MILLIS)) {
+    if (check.misfit() == Misfit.MATERIAL
+        || (check.misfit() == Misfit.MINOR
+            && timeMillis - assignment.timeMillis() >= MINOR_ERROR_DELAY_MILLIS)) {
       appendResplit(level, timeMillis);
       return true;
     }
@@ -75,10 +100,12 @@ final class ResplitPlanner {
   }
 
   /**
-   * Compares setpoints with capacities at the remaining peak in each direction. The error is the power that
-   * is assigned but cannot be delivered, or that could be delivered in addition, whichever is greater.
+   * Compares setpoints with capacities at the remaining peak in each direction. The error is the
+   * power that is assigned but cannot be delivered, or that could be delivered in addition,
+   * whichever is greater.
    */
-  private static Misfit assessMisfit(Region region, Schedule.Level level, Schedule.Assignment assignment, long timeMillis) {
+  private static Misfit assessMisfit(
+      Region region, Schedule.Level level, Schedule.Assignment assignment, long timeMillis) {
     Profile remaining = level.profile().dropSegmentsBefore(timeMillis);
     int droppedPointCount = assignment.profile().watts().length - remaining.watts().length;
     Misfit misfit = Misfit.NONE;
@@ -95,8 +122,10 @@ final class ResplitPlanner {
       }
       long peakWatts = Math.abs(remaining.watts()[peakIndex]);
       long assignedWatts = Math.abs(assignment.profile().watts()[droppedPointCount + peakIndex]);
-      long errorWatts = Math.max(assignedWatts, Math.min(peakWatts, capacity.totalWatts())) - deliverableWatts;
-      if (errorWatts * MATERIAL_ERROR_DIVISOR > peakWatts || region.hasSetpointOutOfService(setpoints)) {
+      long errorWatts =
+          Math.max(assignedWatts, Math.min(peakWatts, capacity.totalWatts())) - deliverableWatts;
+      if (errorWatts * MATERIAL_ERROR_DIVISOR > peakWatts
+          || region.hasSetpointOutOfService(setpoints)) {
         return Misfit.MATERIAL;
       }
       misfit = errorWatts > 0 ? Misfit.MINOR : misfit;
@@ -106,9 +135,17 @@ final class ResplitPlanner {
 
   private void appendResplit(Schedule.Level level, long timeMillis) {
     Profile remaining = level.profile().dropSegmentsBefore(timeMillis);
-    RegionSplit split = Splitter.splitLevel(state.getFleet(), level.regionIndex(), remaining, timeMillis);
+    RegionSplit split =
+        Splitter.splitLevel(state.getFleet(), level.regionIndex(), remaining, timeMillis);
     long[] shortfallWatts = new long[remaining.watts().length];
     Arrays.setAll(shortfallWatts, point -> remaining.watts()[point] - split.levelWatts()[point]);
-    log.appendEntry(new Resplit(level.instructionIndex(), remaining.startMillis(), remaining.offsetsMillis(), shortfallWatts, split), timeMillis);
+    log.appendEntry(
+        new Resplit(
+            level.instructionIndex(),
+            remaining.startMillis(),
+            remaining.offsetsMillis(),
+            shortfallWatts,
+            split),
+        timeMillis);
   }
 }

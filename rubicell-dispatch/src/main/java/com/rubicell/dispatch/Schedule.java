@@ -1,14 +1,18 @@
 package com.rubicell.dispatch;
 
-import java.util.ArrayDeque;
+import com.rubicell.dispatch.delivery.RegionSetpoints;
 import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.RegionSplit;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import com.rubicell.dispatch.delivery.RegionSetpoints;
-import com.rubicell.model.dispatch.RegionSplit;
 import java.util.TreeMap;
-/** For each region, the accepted levels that are or will be in force, and the setpoints that batteries follow. */
+
+/**
+ * For each region, the accepted levels that are or will be in force, and the setpoints that
+ * batteries follow.
+ */
 final class Schedule {
   private final Map<Integer, ArrayDeque<Level>> levelsByRegion = new TreeMap<>();
   private final Map<Integer, Assignment> assignmentByRegion = new TreeMap<>();
@@ -17,16 +21,28 @@ final class Schedule {
   record Level(int regionIndex, long instructionIndex, long issuedAtMillis, Profile profile) {}
 
   /** The setpoints of the entry {@code setpointIndex}. {@code profile} holds their sums. */
-  record Assignment(long setpointIndex, long instructionIndex, long timeMillis, Profile profile, RegionSplit split) {
+  record Assignment(
+      long setpointIndex,
+      long instructionIndex,
+      long timeMillis,
+      Profile profile,
+      RegionSplit split) {
     RegionSetpoints toRegionSetpoints() {
       int[][] decodedColumns = new int[split.columns().size()][];
-      return new RegionSetpoints(split.regionIndex(), setpointIndex, instructionIndex, profile.startMillis(), profile.offsetsMillis(), IntColumn.countValues(split.columns().getFirst()), point -> {
-        int columnIndex = split.columnIndexes()[point];
-        if (decodedColumns[columnIndex] == null) {
-          decodedColumns[columnIndex] = split.decodeSetpoints(point);
-        }
-        return decodedColumns[columnIndex];
-      });
+      return new RegionSetpoints(
+          split.regionIndex(),
+          setpointIndex,
+          instructionIndex,
+          profile.startMillis(),
+          profile.offsetsMillis(),
+          IntColumn.countValues(split.columns().getFirst()),
+          point -> {
+            int columnIndex = split.columnIndexes()[point];
+            if (decodedColumns[columnIndex] == null) {
+              decodedColumns[columnIndex] = split.decodeSetpoints(point);
+            }
+            return decodedColumns[columnIndex];
+          });
     }
   }
 
@@ -40,13 +56,19 @@ final class Schedule {
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(levelsByRegion.values().stream().flatMap(ArrayDeque::stream).toList(), List.copyOf(assignmentByRegion.values()));
+    return new Snapshot(
+        levelsByRegion.values().stream().flatMap(ArrayDeque::stream).toList(),
+        List.copyOf(assignmentByRegion.values()));
   }
 
-  /** Adds the newest level. It replaces older ones from its start, so a region's starts stay ascending. */
+  /**
+   * Adds the newest level. It replaces older ones from its start, so a region's starts stay
+   * ascending.
+   */
   void addLevel(Level level) {
     ArrayDeque<Level> levels = getLevels(level.regionIndex());
-    while (!levels.isEmpty() && levels.getLast().profile().startMillis() >= level.profile().startMillis()) {
+    while (!levels.isEmpty()
+        && levels.getLast().profile().startMillis() >= level.profile().startMillis()) {
       levels.removeLast();
     }
     levels.add(level);
@@ -55,18 +77,21 @@ final class Schedule {
   void setAssignment(Assignment assignment) {
     assignmentByRegion.put(assignment.split().regionIndex(), assignment);
     ArrayDeque<Level> levels = getLevels(assignment.split().regionIndex());
-    while (!levels.isEmpty() && levels.getFirst().instructionIndex() < assignment.instructionIndex()) {
+    while (!levels.isEmpty()
+        && levels.getFirst().instructionIndex() < assignment.instructionIndex()) {
       levels.removeFirst();
     }
   }
 
-  /** Returns the issue time of the region's newest instruction, whose level is never removed, or 0. */
-long getLatestIssueMillis(int regionIndex) {
- ArrayDeque<Level> levels = getLevels(regionIndex);
- return levels.isEmpty() ? 0 : levels.getLast().issuedAtMillis();
-}
+  /**
+   * Returns the issue time of the region's newest instruction, whose level is never removed, or 0.
+   */
+  long getLatestIssueMillis(int regionIndex) {
+    ArrayDeque<Level> levels = getLevels(regionIndex);
+    return levels.isEmpty() ? 0 : levels.getLast().issuedAtMillis();
+  }
 
-Optional<Assignment> findAssignment(int regionIndex) {
+  Optional<Assignment> findAssignment(int regionIndex) {
     return Optional.ofNullable(assignmentByRegion.get(regionIndex));
   }
 

@@ -1,11 +1,12 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.RegionSplit;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import com.rubicell.model.column.IntColumn;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import com.rubicell.model.dispatch.RegionSplit;
+
 /** Divides a profile among regions and their batteries, pro rata to what each can deliver. */
 final class Splitter {
   /** The shortest time for which a re-split requires a battery to hold its setpoint. */
@@ -20,14 +21,21 @@ final class Splitter {
 
   record Feasible(List<RegionSplit> regions) implements Result {}
 
-  /** The signed peak power that was requested, and the most that is available for {@code durationMillis}. */
-  record Infeasible(long requestedWatts, long availableWatts, long durationMillis) implements Result {}
+  /**
+   * The signed peak power that was requested, and the most that is available for {@code
+   * durationMillis}.
+   */
+  record Infeasible(long requestedWatts, long availableWatts, long durationMillis)
+      implements Result {}
 
   /** Splits a new instruction, which must be feasible for its whole duration. */
-  static Result splitInstruction(Fleet fleet, int[] regionIndexes, Profile profile, ParallelLoop parallelLoop) {
+  static Result splitInstruction(
+      Fleet fleet, int[] regionIndexes, Profile profile, ParallelLoop parallelLoop) {
     int regionCount = regionIndexes.length;
-    int batteryCount = Arrays.stream(regionIndexes).map(index -> fleet.getRegion(index).getOffsetCount()).sum();
-    ParallelLoop loop = batteryCount >= MIN_PARALLEL_BATTERY_COUNT ? parallelLoop : ParallelLoop.SEQUENTIAL;
+    int batteryCount =
+        Arrays.stream(regionIndexes).map(index -> fleet.getRegion(index).getOffsetCount()).sum();
+    ParallelLoop loop =
+        batteryCount >= MIN_PARALLEL_BATTERY_COUNT ? parallelLoop : ParallelLoop.SEQUENTIAL;
     Capacity[][] capacities = new Capacity[regionCount][Direction.values().length];
     long[][] levelWatts = new long[regionCount][profile.watts().length];
     for (Direction direction : Direction.values()) {
@@ -38,11 +46,14 @@ final class Splitter {
       long peakWatts = profile.watts()[peakIndex];
       long durationMillis = profile.computeFullPowerMillis(direction, profile.startMillis());
       long[] regionWatts = new long[regionCount];
-      loop.runIterations(regionCount, i -> {
-        Capacity capacity = fleet.getRegion(regionIndexes[i]).computeCapacity(direction, durationMillis);
-        capacities[i][getCapacityIndex(peakWatts)] = capacity;
-        regionWatts[i] = capacity.totalWatts();
-      });
+      loop.runIterations(
+          regionCount,
+          i -> {
+            Capacity capacity =
+                fleet.getRegion(regionIndexes[i]).computeCapacity(direction, durationMillis);
+            capacities[i][getCapacityIndex(peakWatts)] = capacity;
+            regionWatts[i] = capacity.totalWatts();
+          });
       long availableWatts = Arrays.stream(regionWatts).sum();
       if (availableWatts < Math.abs(peakWatts)) {
         return new Infeasible(peakWatts, direction.getSign() * availableWatts, durationMillis);
@@ -58,13 +69,16 @@ final class Splitter {
       }
     }
     RegionSplit[] splits = new RegionSplit[regionCount];
-    loop.runIterations(regionCount, i -> splits[i] = encodeSplit(fleet, regionIndexes[i], levelWatts[i], capacities[i]));
+    loop.runIterations(
+        regionCount,
+        i -> splits[i] = encodeSplit(fleet, regionIndexes[i], levelWatts[i], capacities[i]));
     return new Feasible(List.of(splits));
   }
 
   /**
-   * Splits a region's accepted level again, up to what is available. If the batteries cannot hold the
-   * level to its end, they hold it for as long as they can: capacity may return before they are empty.
+   * Splits a region's accepted level again, up to what is available. If the batteries cannot hold
+   * the level to its end, they hold it for as long as they can: capacity may return before they are
+   * empty.
    */
   static RegionSplit splitLevel(Fleet fleet, int regionIndex, Profile level, long timeMillis) {
     Region region = fleet.getRegion(regionIndex);
@@ -76,7 +90,8 @@ final class Splitter {
         continue;
       }
       long peakWatts = level.watts()[peakIndex];
-      long horizonMillis = Math.max(MIN_HORIZON_MILLIS, level.computeFullPowerMillis(direction, timeMillis));
+      long horizonMillis =
+          Math.max(MIN_HORIZON_MILLIS, level.computeFullPowerMillis(direction, timeMillis));
       Capacity capacity = region.computeCapacity(direction, horizonMillis);
       while (capacity.totalWatts() < Math.abs(peakWatts) && horizonMillis > MIN_HORIZON_MILLIS) {
         horizonMillis = Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4);
@@ -96,7 +111,8 @@ final class Splitter {
     return watts > 0 ? 0 : 1;
   }
 
-  private static RegionSplit encodeSplit(Fleet fleet, int regionIndex, long[] levelWatts, Capacity[] capacities) {
+  private static RegionSplit encodeSplit(
+      Fleet fleet, int regionIndex, long[] levelWatts, Capacity[] capacities) {
     var distinctLevels = new LongArrayList();
     List<byte[]> columns = new ArrayList<>();
     byte[] columnIndexes = new byte[levelWatts.length];
@@ -104,7 +120,11 @@ final class Splitter {
       long watts = levelWatts[point];
       if (!distinctLevels.contains(watts)) {
         distinctLevels.add(watts);
-        columns.add(IntColumn.encode(watts == 0 ? new int[fleet.getRegion(regionIndex).getOffsetCount()] : capacities[getCapacityIndex(watts)].allocateSetpoints(Math.abs(watts))));
+        columns.add(
+            IntColumn.encode(
+                watts == 0
+                    ? new int[fleet.getRegion(regionIndex).getOffsetCount()]
+                    : capacities[getCapacityIndex(watts)].allocateSetpoints(Math.abs(watts))));
       }
       columnIndexes[point] = (byte) distinctLevels.indexOf(watts);
     }

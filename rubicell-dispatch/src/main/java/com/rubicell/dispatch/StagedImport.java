@@ -1,23 +1,24 @@
 package com.rubicell.dispatch;
 
-import java.util.ArrayList;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
-import java.util.stream.IntStream;
+import com.rubicell.model.dispatch.FleetImportPart.Row;
+import com.rubicell.model.dispatch.RatingChange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import com.rubicell.model.dispatch.RatingChange;
 import java.util.TreeMap;
-import com.rubicell.model.dispatch.FleetImportPart.Row;
+import java.util.stream.IntStream;
 
 /**
- * The leader's progress in turning a fully staged import into fleet entries. Each step compares rows with the
- * committed fleet, so a new leader starts again from the first part and skips what is done.
+ * The leader's progress in turning a fully staged import into fleet entries. Each step compares
+ * rows with the committed fleet, so a new leader starts again from the first part and skips what is
+ * done.
  */
 final class StagedImport {
   private final List<FleetImportPart> parts;
@@ -42,7 +43,18 @@ final class StagedImport {
     if (allowChanges || (regionId.equals(row.regionId()) && rating.equals(row.rating()))) {
       return Optional.empty();
     }
-    return Optional.of("the battery is already enrolled with region_id " + regionId + ", max_charge_w " + rating.maxChargeWatts() + ", max_discharge_w " + rating.maxDischargeWatts() + ", capacity_wh " + rating.capacityWattHours() + " and hub_id '" + rating.hubId() + "', and this import allows no changes");
+    return Optional.of(
+        "the battery is already enrolled with region_id "
+            + regionId
+            + ", max_charge_w "
+            + rating.maxChargeWatts()
+            + ", max_discharge_w "
+            + rating.maxDischargeWatts()
+            + ", capacity_wh "
+            + rating.capacityWattHours()
+            + " and hub_id '"
+            + rating.hubId()
+            + "', and this import allows no changes");
   }
 
   /** Examines one part. Returns the next entry to append, or nothing if that part is done. */
@@ -61,7 +73,8 @@ final class StagedImport {
         newRows.add(row);
       } else if (!fleet.getBattery(index).rating().equals(row.rating())) {
         changedRows.add(row);
-      } else if (fleet.getBattery(index).plannedRegionIndex() != fleet.findRegionIndex(row.regionId())) {
+      } else if (fleet.getBattery(index).plannedRegionIndex()
+          != fleet.findRegionIndex(row.regionId())) {
         movedRows.add(row);
       }
     }
@@ -69,19 +82,33 @@ final class StagedImport {
       return Optional.of(createEnrolment(state, part, newRows, timeMillis));
     }
     if (!changedRows.isEmpty()) {
-      return Optional.of(new RatingChange(part.caller(), findBatteryIndexes(fleet, changedRows), changedRows.stream().map(Row::rating).toList()));
+      return Optional.of(
+          new RatingChange(
+              part.caller(),
+              findBatteryIndexes(fleet, changedRows),
+              changedRows.stream().map(Row::rating).toList()));
     }
     if (!movedRows.isEmpty()) {
       List<String> newRegionIds = new ArrayList<>();
       int[] regionIndexes = assignRegionIndexes(fleet, movedRows, newRegionIds);
-      return Optional.of(new BatteryMove(part.caller(), state.getPeriod(timeMillis) + 1, newRegionIds, findBatteryIndexes(fleet, movedRows), regionIndexes));
+      return Optional.of(
+          new BatteryMove(
+              part.caller(),
+              state.getPeriod(timeMillis) + 1,
+              newRegionIds,
+              findBatteryIndexes(fleet, movedRows),
+              regionIndexes));
     }
     partIndex++;
     return Optional.empty();
   }
 
-  /** Gives runs of consecutive batteries to the least loaded shard, because a run makes a reading's battery column nearly free. */
-  private static Enrolment createEnrolment(DispatchState state, FleetImportPart part, List<Row> rows, long timeMillis) {
+  /**
+   * Gives runs of consecutive batteries to the least loaded shard, because a run makes a reading's
+   * battery column nearly free.
+   */
+  private static Enrolment createEnrolment(
+      DispatchState state, FleetImportPart part, List<Row> rows, long timeMillis) {
     List<String> newRegionIds = new ArrayList<>();
     int[] regionIndexes = assignRegionIndexes(state.getFleet(), rows, newRegionIds);
     int[] shardSizes = state.getRegistry().copyShardSizes();
@@ -90,28 +117,47 @@ final class StagedImport {
     int shard = 0;
     for (int i = 0; i < rows.size(); i++) {
       if (i % runLength == 0) {
-        shard = IntStream.range(0, shardSizes.length).reduce((best, next) -> shardSizes[next] < shardSizes[best] ? next : best).orElseThrow();
+        shard =
+            IntStream.range(0, shardSizes.length)
+                .reduce((best, next) -> shardSizes[next] < shardSizes[best] ? next : best)
+                .orElseThrow();
       }
       shardSizes[shard]++;
-      batteries.add(new Enrolment.Battery(rows.get(i).batteryId(), regionIndexes[i], shard, rows.get(i).rating()));
+      batteries.add(
+          new Enrolment.Battery(
+              rows.get(i).batteryId(), regionIndexes[i], shard, rows.get(i).rating()));
     }
-    return new Enrolment(part.caller(), part.enrolledFromSecond().orElse(timeMillis / 1000), newRegionIds, state.getFleet().getBatteryCount(), batteries);
+    return new Enrolment(
+        part.caller(),
+        part.enrolledFromSecond().orElse(timeMillis / 1000),
+        newRegionIds,
+        state.getFleet().getBatteryCount(),
+        batteries);
   }
 
   private static int[] findBatteryIndexes(Fleet fleet, List<Row> rows) {
     return rows.stream().mapToInt(row -> fleet.findBatteryIndex(row.batteryId())).toArray();
   }
 
-  /** Returns each row's region index, and adds regions that do not exist yet to {@code newRegionIds}. */
+  /**
+   * Returns each row's region index, and adds regions that do not exist yet to {@code
+   * newRegionIds}.
+   */
   private static int[] assignRegionIndexes(Fleet fleet, List<Row> rows, List<String> newRegionIds) {
     Map<String, Integer> indexByRegionId = new TreeMap<>();
-    return rows.stream().mapToInt(row -> indexByRegionId.computeIfAbsent(row.regionId(), regionId -> {
-      int index = fleet.findRegionIndex(regionId);
-      if (index >= 0) {
-        return index;
-      }
-      newRegionIds.add(regionId);
-      return fleet.getRegionCount() + newRegionIds.size() - 1;
-    })).toArray();
+    return rows.stream()
+        .mapToInt(
+            row ->
+                indexByRegionId.computeIfAbsent(
+                    row.regionId(),
+                    regionId -> {
+                      int index = fleet.findRegionIndex(regionId);
+                      if (index >= 0) {
+                        return index;
+                      }
+                      newRegionIds.add(regionId);
+                      return fleet.getRegionCount() + newRegionIds.size() - 1;
+                    }))
+        .toArray();
   }
 }

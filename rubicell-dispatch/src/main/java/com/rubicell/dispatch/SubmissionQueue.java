@@ -1,18 +1,21 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.Consumer;
-import com.rubicell.dispatch.request.DispatchReply;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import java.util.function.Consumer;
 
-/** Orders submissions: first come, first served, except that one waits up to 100 ms for the id that it names as {@code after}. */
+/**
+ * Orders submissions: first come, first served, except that one waits up to 100 ms for the id that
+ * it names as {@code after}.
+ */
 final class SubmissionQueue {
   private static final long HOLD_TIMEOUT_NANOS = 100_000_000;
 
@@ -63,16 +66,20 @@ final class SubmissionQueue {
     item.isHeld = true;
     heldByAfterId.computeIfAbsent(item.getAfterId(), _ -> new ArrayList<>()).add(item);
     heldById.putIfAbsent(item.getId(), item);
-    log.schedule(HOLD_TIMEOUT_NANOS, () -> {
-      // Releasing the head of a chain of held submissions keeps the chain's order.
-      while (item.isHeld) {
-        releaseItem(findChainHead(item));
-      }
-      processItems();
-    });
+    log.schedule(
+        HOLD_TIMEOUT_NANOS,
+        () -> {
+          // Releasing the head of a chain of held submissions keeps the chain's order.
+          while (item.isHeld) {
+            releaseItem(findChainHead(item));
+          }
+          processItems();
+        });
   }
 
-  /** Returns whether the id will have an entry before any submission that is released from now on. */
+  /**
+   * Returns whether the id will have an entry before any submission that is released from now on.
+   */
   private boolean isOrdered(String instructionId) {
     return readyIds.contains(instructionId) || processor.hasEntry(instructionId);
   }
@@ -89,7 +96,8 @@ final class SubmissionQueue {
   /** Makes an item ready, and after it every item that was held for it, directly or not. */
   private void releaseItem(Item first) {
     if (first.isHeld) {
-      heldByAfterId.computeIfPresent(first.getAfterId(), (_, items) -> items.remove(first) && items.isEmpty() ? null : items);
+      heldByAfterId.computeIfPresent(
+          first.getAfterId(), (_, items) -> items.remove(first) && items.isEmpty() ? null : items);
     }
     var released = new ArrayDeque<>(List.of(first));
     while (!released.isEmpty()) {
@@ -114,10 +122,12 @@ final class SubmissionQueue {
     }
     if (!readyItems.isEmpty() || setpointCount >= SETPOINTS_PER_TURN) {
       isTurnScheduled = true;
-      log.schedule(log.isOpen() ? 50_000 : RETRY_DELAY_NANOS, () -> {
-        isTurnScheduled = false;
-        processItems();
-      });
+      log.schedule(
+          log.isOpen() ? 50_000 : RETRY_DELAY_NANOS,
+          () -> {
+            isTurnScheduled = false;
+            processItems();
+          });
     }
   }
 }

@@ -39,7 +39,8 @@ public sealed interface DispatchEntry
         KeyAnnouncement,
         Revocation,
         ShardAddition,
-        RevisionRequest, FleetImportEnd {
+        RevisionRequest,
+        FleetImportEnd {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -20,6 +20,7 @@
     <module>rubicell-transport</module>
     <module>rubicell-replica</module>
     <module>rubicell-verifier</module>
+    <module>rubicell-vectors</module>
     <module>rubicell-settler</module>
     <module>rubicell-client</module>
     <module>rubicell-gateway</module>
@@ -120,6 +121,11 @@
       <dependency>
         <groupId>com.rubicell</groupId>
         <artifactId>rubicell-verifier</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rubicell</groupId>
+        <artifactId>rubicell-vectors</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -23,6 +23,7 @@ public final class BatterySession {
   final DeliveryMonitor monitor = new DeliveryMonitor();
   final GatewayRegion region;
   final int offset;
+ final int capacityWattHours;
   boolean isAttached = true;
   boolean isQueued;
   long statusMillis = NO_TIME;
@@ -51,6 +52,7 @@ public final class BatterySession {
     this.handle = handle;
     this.region = region;
     this.offset = enrolment.regionOffset();
+ this.capacityWattHours = enrolment.capacityWattHours();
   }
 
   public BatteryEnrolment getEnrolment() {
@@ -79,10 +81,15 @@ public final class BatterySession {
     long level =
         (long) RegionAvailability.CHARGE_LEVEL_COUNT
             * stateOfChargeWattHours
-            / Math.max(1, enrolment.capacityWattHours());
+            / Math.max(1, capacityWattHours);
     return (byte)
         (RegionAvailability.AVAILABLE
             + Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
+  }
+
+  /** Reads a field of each object that sending a setpoint uses, to bring it into the cache. */
+  long readParts() {
+    return link.getBootId() + link.getFailureCount() + firstAttempt.setpointIndex + (monitor.isObserving() ? 1 : 0);
   }
 
   int getAttemptCount() {

@@ -195,7 +195,7 @@ public final class GatewayDelivery implements EnrolmentView {
     session.meteredWatts = joules;
     long journalTimeMillis = clock.getJournalTimeMillis(session.statusMillis);
     session.monitor.discardAtChargeLimit(
-        session.stateOfChargeWattHours, session.getEnrolment().capacityWattHours());
+        session.stateOfChargeWattHours, session.capacityWattHours);
     session.monitor.recordReading(second, joules, journalTimeMillis);
     if (!session.monitor.isObserving()) {
       sender.startObservation(session, journalTimeMillis);

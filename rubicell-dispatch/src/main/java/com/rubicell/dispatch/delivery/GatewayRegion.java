@@ -21,7 +21,10 @@ final class GatewayRegion {
   /** Regions are fanned out in the order of this time. */
   long dueMillis;
 
-  boolean hasRosterChanged;
+  /** Never read. Storing it keeps the compiler from removing the loads of a prefetch. */
+ long prefetchSum;
+
+ boolean hasRosterChanged;
   boolean hasNewBattery;
 
   /**

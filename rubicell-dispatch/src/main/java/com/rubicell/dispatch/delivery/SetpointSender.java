@@ -27,6 +27,7 @@ final class SetpointSender {
   private static final int PIPELINE_INTERVAL_MILLIS = 20;
 
   private static final int MAX_ATTEMPT_COUNT = 6;
+ private static final int PREFETCH_ROW_COUNT = 32;
 
   /**
    * After this many consecutive expired setpoints, a resend waits for the battery's next status.
@@ -250,6 +251,9 @@ final class SetpointSender {
         batch != null && region.remainingRowCount > 0 && rowCount < maxRowCount && !isSliceFull;
         rowCount++) {
       int row = region.cursorRow < batch.getBatteryCount() ? region.cursorRow : 0;
+      if (rowCount % PREFETCH_ROW_COUNT == 0) {
+        prefetchSessions(region, batch, row);
+      }
       region.cursorRow = row + 1;
       region.remainingRowCount--;
       BatterySession session = region.findSession(batch.getOffset(row));
@@ -258,6 +262,24 @@ final class SetpointSender {
       }
     }
     return rowCount;
+  }
+
+  /**
+   * Reads the next sessions in a loop that is short enough for the processor to overlap their cache
+   * misses. See journal/setpoint-pacing.md.
+   */
+  private void prefetchSessions(GatewayRegion region, SetpointBatch batch, int firstRow) {
+    int endRow = Math.min(firstRow + PREFETCH_ROW_COUNT, batch.getBatteryCount());
+    long sum = 0;
+    for (int row = firstRow; row < endRow; row++) {
+      BatterySession session = region.findSession(batch.getOffset(row));
+      sum += session == null ? 0 : session.sentIndex + session.getAttemptCount();
+    }
+    for (int row = firstRow; row < endRow; row++) {
+      BatterySession session = region.findSession(batch.getOffset(row));
+      sum += session == null ? 0 : session.readParts();
+    }
+    region.prefetchSum = sum;
   }
 
   private void sendSetpoint(BatterySession session, SetpointBatch batch, int row, long nowMillis) {

@@ -12,6 +12,7 @@
  * covers drift and the mapping to uptime.
  *
  * Each MUTATION_* macro removes one rule, and must make the assertion fail.
+ * Run it with `models/check barrier`.
  */
 
 #define WINDOW 2

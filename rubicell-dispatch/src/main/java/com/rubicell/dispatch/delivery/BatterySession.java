@@ -23,7 +23,7 @@ public final class BatterySession {
   final DeliveryMonitor monitor = new DeliveryMonitor();
   final GatewayRegion region;
   final int offset;
- final int capacityWattHours;
+  final int capacityWattHours;
   boolean isAttached = true;
   boolean isQueued;
   long statusMillis = NO_TIME;
@@ -52,7 +52,7 @@ public final class BatterySession {
     this.handle = handle;
     this.region = region;
     this.offset = enrolment.regionOffset();
- this.capacityWattHours = enrolment.capacityWattHours();
+    this.capacityWattHours = enrolment.capacityWattHours();
   }
 
   public BatteryEnrolment getEnrolment() {
@@ -89,7 +89,10 @@ public final class BatterySession {
 
   /** Reads a field of each object that sending a setpoint uses, to bring it into the cache. */
   long readParts() {
-    return link.getBootId() + link.getFailureCount() + firstAttempt.setpointIndex + (monitor.isObserving() ? 1 : 0);
+    return link.getBootId()
+        + link.getFailureCount()
+        + firstAttempt.setpointIndex
+        + (monitor.isObserving() ? 1 : 0);
   }
 
   int getAttemptCount() {

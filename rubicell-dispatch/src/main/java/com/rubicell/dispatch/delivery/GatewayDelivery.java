@@ -194,8 +194,7 @@ public final class GatewayDelivery implements EnrolmentView {
   public void recordReading(BatterySession session, long second, int joules) {
     session.meteredWatts = joules;
     long journalTimeMillis = clock.getJournalTimeMillis(session.statusMillis);
-    session.monitor.discardAtChargeLimit(
-        session.stateOfChargeWattHours, session.capacityWattHours);
+    session.monitor.discardAtChargeLimit(session.stateOfChargeWattHours, session.capacityWattHours);
     session.monitor.recordReading(second, joules, journalTimeMillis);
     if (!session.monitor.isObserving()) {
       sender.startObservation(session, journalTimeMillis);

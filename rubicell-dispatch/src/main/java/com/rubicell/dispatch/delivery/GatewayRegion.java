@@ -22,9 +22,9 @@ final class GatewayRegion {
   long dueMillis;
 
   /** Never read. Storing it keeps the compiler from removing the loads of a prefetch. */
- long prefetchSum;
+  long prefetchSum;
 
- boolean hasRosterChanged;
+  boolean hasRosterChanged;
   boolean hasNewBattery;
 
   /**

@@ -27,7 +27,7 @@ final class SetpointSender {
   private static final int PIPELINE_INTERVAL_MILLIS = 20;
 
   private static final int MAX_ATTEMPT_COUNT = 6;
- private static final int PREFETCH_ROW_COUNT = 32;
+  private static final int PREFETCH_ROW_COUNT = 32;
 
   /**
    * After this many consecutive expired setpoints, a resend waits for the battery's next status.

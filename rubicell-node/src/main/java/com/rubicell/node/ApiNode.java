@@ -5,6 +5,8 @@ import com.rubicell.api.ApiServer;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.api.FleetRoutes;
 import com.rubicell.api.InstructionRoutes;
+import com.rubicell.api.MarketRoutes;
+import com.rubicell.api.RulesetRoutes;
 import com.rubicell.api.StatementRoutes;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
@@ -36,6 +38,8 @@ public final class ApiNode {
           new FleetRoutes(access).register(router);
           AdministrationRoutes.register(router, access, context);
           statementRoutes.register(router);
+          new RulesetRoutes(access, context.getSettings().periodSeconds()).register(router);
+          new MarketRoutes(context, client, access).register(router);
         });
     context.setStatusSource(() -> new NodeStatus(client.hasQuorum(), Map.of()));
   }

@@ -2,10 +2,10 @@ package com.rubicell.simulator.check;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.client.operator.InstructionResult.Status;
 import com.rubicell.simulator.check.Violations.Kind;
 import com.rubicell.simulator.history.InstructionRecord;
 import com.rubicell.simulator.history.InstructionRecord.Answer;
-import com.rubicell.simulator.history.InstructionRecord.Status;
 import com.rubicell.simulator.history.OperatorHistory;
 import com.rubicell.simulator.history.OperatorHistory.ObservedStatement;
 import com.rubicell.simulator.workload.Workload;

@@ -3,13 +3,15 @@ package com.rubicell.simulator.check;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import com.rubicell.client.operator.InstructionResult.Status;
+import com.rubicell.client.operator.OperatorInstruction.Point;
 import com.rubicell.simulator.check.PublishedJournal.Decision;
 import com.rubicell.simulator.check.PublishedJournal.SetpointColumn;
 import com.rubicell.simulator.check.Violations.Kind;
 import com.rubicell.simulator.history.InstructionRecord;
 import com.rubicell.simulator.history.InstructionRecord.Answer;
-import com.rubicell.simulator.history.InstructionRecord.Status;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -81,13 +83,23 @@ final class InstructionCheck {
 
   private void checkSplit(InstructionRecord record) {
     List<SetpointColumn> columns = columnsByIndex.getOrDefault(record.answer().index(), List.of());
-    long totalWatts = columns.stream().mapToLong(SetpointColumn::peakTotalWatts).sum();
+    long[] missingWatts =
+        record.instruction().listPoints().stream().mapToLong(Point::powerWatts).toArray();
+    for (SetpointColumn column : columns) {
+      long[] totalWatts = Arrays.copyOf(column.totalWatts(), missingWatts.length);
+      Arrays.setAll(missingWatts, point -> missingWatts[point] - totalWatts[point]);
+    }
     Set<String> regionIds = columns.stream().map(SetpointColumn::regionId).collect(toSet());
-    if (totalWatts != record.instruction().powerWatts()
+    if (Arrays.stream(missingWatts).anyMatch(watts -> watts != 0)
         || !regionIds.equals(Set.copyOf(listRegionIds(record)))) {
       violations.add(
           Kind.P1_WRONG_SPLIT,
-          record.instruction() + " has setpoints of " + totalWatts + " W in " + regionIds);
+          record.instruction()
+              + " has setpoints in "
+              + regionIds
+              + " that lack "
+              + Arrays.toString(missingWatts)
+              + " W");
     }
   }
 

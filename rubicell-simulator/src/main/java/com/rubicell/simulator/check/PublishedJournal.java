@@ -1,5 +1,6 @@
 package com.rubicell.simulator.check;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -18,7 +19,7 @@ public record PublishedJournal(
    * The setpoints of one entry, an instruction or a re-split, for one region.
    *
    * @param initialWatts each battery's power at the first profile point
-   * @param peakTotalWatts the region's total at the profile point of largest magnitude
+   * @param totalWatts the sum of the region's setpoints at each profile point
    * @param applied the offsets that the journal records as applied
    * @param notApplied the offsets that the journal records as certainly not applied
    */
@@ -27,7 +28,11 @@ public record PublishedJournal(
       long instructionIndex,
       String regionId,
       int[] initialWatts,
-      long peakTotalWatts,
+      long[] totalWatts,
       BitSet applied,
-      BitSet notApplied) {}
+      BitSet notApplied) {
+    boolean hasPower() {
+      return Arrays.stream(totalWatts).anyMatch(watts -> watts != 0);
+    }
+  }
 }

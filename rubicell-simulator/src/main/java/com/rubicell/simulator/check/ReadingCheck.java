@@ -23,7 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Checks that statements count each acknowledged reading exactly once (P3), battery by battery. */
 final class ReadingCheck {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
-  private static final List<String> TOTALS_COLUMNS = List.of("battery_id", "readings", "metered_j");
+  private static final List<String> TOTALS_COLUMNS =
+      List.of("battery_id", "readings_counted", "metered_j");
 
   private record BatteryTotal(String batteryId, int readingCount, long joules) {}
 
@@ -160,7 +161,9 @@ final class ReadingCheck {
           TOTALS_COLUMNS,
           row ->
               new BatteryTotal(
-                  row.getText("battery_id"), row.getInt("readings"), row.getLong("metered_j")));
+                  row.getText("battery_id"),
+                  row.getInt("readings_counted"),
+                  row.getLong("metered_j")));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -65,7 +65,7 @@ final class RegionTimeline {
       timeline.columns.put(
           column.entryIndex(),
           new ColumnState(column, recordsByIndex.get(column.instructionIndex())));
-      timeline.wasInstructed |= column.peakTotalWatts() != 0;
+      timeline.wasInstructed |= column.hasPower();
     }
     return timelines;
   }
@@ -155,7 +155,7 @@ final class RegionTimeline {
 
   private static boolean isSendOverdue(ColumnState state, long endNanos) {
     InstructionRecord record = state.record;
-    if (record == null || state.isResplit() || state.column.peakTotalWatts() == 0) {
+    if (record == null || state.isResplit() || !state.column.hasPower()) {
       return false;
     }
     long startNanos =

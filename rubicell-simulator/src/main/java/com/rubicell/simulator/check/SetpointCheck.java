@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * times at which the operator received acknowledgements (P2).
  */
 final class SetpointCheck {
-  /** A simulated battery notices the expiry of its lease at its next reading. */
-  private static final long LEASE_MARGIN_NANOS = SECONDS.toNanos(2);
 
   private final List<FleetRow> fleet;
   private final CheckOptions options;
@@ -193,8 +191,7 @@ final class SetpointCheck {
       }
       long overrunNanos = timeNanos - state.supersededNanos;
       maxOverrunNanos = Math.max(maxOverrunNanos, overrunNanos);
-      if (overrunNanos
-          > SECONDS.toNanos(options.settings().holdTimeoutSeconds()) + LEASE_MARGIN_NANOS) {
+      if (overrunNanos > SECONDS.toNanos(options.settings().holdTimeoutSeconds())) {
         addViolation(
             Kind.P2_LEASE_OVERRUN,
             row,

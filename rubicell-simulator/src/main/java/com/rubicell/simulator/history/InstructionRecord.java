@@ -1,5 +1,6 @@
 package com.rubicell.simulator.history;
 
+import com.rubicell.client.operator.InstructionResult.Status;
 import com.rubicell.simulator.workload.ScheduledInstruction;
 
 /** One instruction as the operator sent it and the answer it received, in epoch nanoseconds. */
@@ -9,13 +10,6 @@ public record InstructionRecord(
     long submittedNanos,
     long answeredNanos,
     Answer answer) {
-
-  /** What the operator knows about an instruction. */
-  public enum Status {
-    ACCEPTED,
-    REFUSED,
-    UNRESOLVED
-  }
 
   /** An answer. Fields that do not apply to its status are empty or 0. */
   public record Answer(

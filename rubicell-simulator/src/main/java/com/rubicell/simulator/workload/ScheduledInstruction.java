@@ -1,13 +1,17 @@
 package com.rubicell.simulator.workload;
 
+import com.rubicell.client.operator.OperatorInstruction.Point;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.settlement.Money;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One row of {@code instructions.csv}.
  *
  * @param regionIds the target regions; empty for the whole fleet
- * @param rampSeconds the duration of a ramp from 0 W at the start and to 0 W at the end, or 0
+ * @param profile the points that replace constant power, or empty
  * @param startDelayMillis the time from submission to {@code start_at}, or 0 to start on acceptance
  */
 public record ScheduledInstruction(
@@ -17,5 +21,24 @@ public record ScheduledInstruction(
     long powerWatts,
     int durationSeconds,
     BigDecimal pricePerMegawattHour,
-    int rampSeconds,
-    int startDelayMillis) {}
+    List<Point> profile,
+    int startDelayMillis) {
+
+  InstructionRequest createRequest(long issuedAtMillis) {
+    return new InstructionRequest(
+        instructionId,
+        issuedAtMillis,
+        regionIds,
+        pricePerMegawattHour.movePointRight(Money.PRICE_SCALE).longValueExact(),
+        startDelayMillis == 0 ? Optional.empty() : Optional.of(issuedAtMillis + startDelayMillis),
+        listPoints().stream().mapToInt(Point::offsetMillis).toArray(),
+        listPoints().stream().mapToLong(Point::powerWatts).toArray());
+  }
+
+  /** Returns the points of the profile, or the two points of constant power. */
+  public List<Point> listPoints() {
+    return profile.isEmpty()
+        ? List.of(new Point(0, powerWatts), new Point(durationSeconds * 1_000, powerWatts))
+        : profile;
+  }
+}

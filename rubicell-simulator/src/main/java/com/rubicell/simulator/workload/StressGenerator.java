@@ -1,5 +1,6 @@
 package com.rubicell.simulator.workload;
 
+import com.rubicell.client.operator.OperatorInstruction.Point;
 import com.rubicell.model.csv.FleetRow;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -124,17 +125,30 @@ final class StressGenerator {
             ? Arrays.stream(regionWatts).sum()
             : Arrays.stream(regions).mapToLong(region -> regionWatts[region]).sum();
     boolean isExport = random.nextBoolean();
-    long powerWatts = (long) (ratedWatts * random.nextDouble(0.02, MAX_UTILIZATION));
+    int durationSeconds = random.nextInt(60, 301);
+    long powerWatts =
+        (long) ((isExport ? ratedWatts : -ratedWatts) * random.nextDouble(0.02, MAX_UTILIZATION));
     long pricePence = isExport ? random.nextLong(8_000, 40_000) : random.nextLong(-5_000, 6_000);
     return new ScheduledInstruction(
         offsetMillis,
         "instruction-" + index,
         formatRegionIds(regions),
-        isExport ? powerWatts : -powerWatts,
-        random.nextInt(60, 301),
+        powerWatts,
+        durationSeconds,
         BigDecimal.valueOf(pricePence * 1_000, 5),
-        hasProfiles && random.nextBoolean() ? random.nextInt(1, 10) : 0,
+        hasProfiles && random.nextBoolean()
+            ? generateRamps(powerWatts, durationSeconds * 1_000)
+            : List.of(),
         hasProfiles && random.nextInt(4) == 0 ? random.nextInt(200, 3_000) : 0);
+  }
+
+  private List<Point> generateRamps(long watts, int durationMillis) {
+    int rampMillis = random.nextInt(1, 10) * 1_000;
+    return List.of(
+        new Point(0, watts / 10),
+        new Point(rampMillis, watts),
+        new Point(durationMillis - rampMillis, watts),
+        new Point(durationMillis, 0));
   }
 
   /** Returns the cumulative Zipf weights of the regions. */

@@ -1,10 +1,13 @@
 package com.rubicell.simulator.workload;
 
+import com.rubicell.client.operator.OperatorInstruction.Point;
 import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.csv.CsvWriter;
 import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.settlement.Money;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
@@ -13,6 +16,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Reads and writes {@code fleet.csv}, {@code instructions.csv} and the optional {@code events.csv}.
@@ -29,9 +34,10 @@ public final class WorkloadDirectory {
           "power_w",
           "duration_s",
           "price_per_mwh",
-          "ramp_s",
+          "profile",
           "start_delay_ms");
-  private static final int PRICE_SCALE = 5;
+  private static final Pattern PROFILE =
+      Pattern.compile("0=-?\\d{1,12}(\\|\\d{1,8}=-?\\d{1,12}){1,7}");
 
   private WorkloadDirectory() {}
 
@@ -71,7 +77,9 @@ public final class WorkloadDirectory {
             row.powerWatts(),
             row.durationSeconds(),
             row.pricePerMegawattHour(),
-            row.rampSeconds(),
+            row.profile().stream()
+                .map(point -> point.offsetMillis() + "=" + point.powerWatts())
+                .collect(Collectors.joining("|")),
             row.startDelayMillis());
       }
     }
@@ -93,16 +101,36 @@ public final class WorkloadDirectory {
     return regionIds.isEmpty() ? "*" : String.join("|", regionIds);
   }
 
+  private static List<Point> parseProfile(CsvRow row) {
+    if (!row.hasValue("profile")) {
+      return List.of();
+    }
+    if (!PROFILE.matcher(row.getText("profile")).matches()) {
+      throw row.createError(
+          "profile", "must be 2 to 8 offset_ms=power_w pairs joined with |, from offset 0");
+    }
+    return Arrays.stream(row.getText("profile").split("\\|", -1))
+        .map(pair -> pair.split("=", -1))
+        .map(parts -> new Point(Integer.parseInt(parts[0]), Long.parseLong(parts[1])))
+        .toList();
+  }
+
   private static ScheduledInstruction parseInstruction(CsvRow row) {
-    int durationSeconds = row.getInt("duration_s", 1, Integer.MAX_VALUE);
-    return new ScheduledInstruction(
-        row.getInt("offset_ms", 0, Integer.MAX_VALUE),
-        row.getIdentifier("instruction_id"),
-        parseRegionIds(row, "region_ids"),
-        row.getLong("power_w"),
-        durationSeconds,
-        BigDecimal.valueOf(row.getScaledDecimal("price_per_mwh", PRICE_SCALE), PRICE_SCALE),
-        row.hasValue("ramp_s") ? row.getInt("ramp_s", 0, (durationSeconds - 1) / 2) : 0,
-        row.hasValue("start_delay_ms") ? row.getInt("start_delay_ms", 0, Integer.MAX_VALUE) : 0);
+
+    var instruction =
+        new ScheduledInstruction(
+            row.getInt("offset_ms", 0, Integer.MAX_VALUE),
+            row.getIdentifier("instruction_id"),
+            parseRegionIds(row, "region_ids"),
+            row.getLong("power_w"),
+            row.getInt("duration_s", 1, InstructionRequest.MAX_DURATION_MILLIS / 1_000),
+            BigDecimal.valueOf(
+                row.getScaledDecimal("price_per_mwh", Money.PRICE_SCALE), Money.PRICE_SCALE),
+            parseProfile(row),
+            row.hasValue("start_delay_ms")
+                ? row.getInt("start_delay_ms", 0, Integer.MAX_VALUE)
+                : 0);
+    instruction.createRequest(0); // Throws if a limit of the API is exceeded.
+    return instruction;
   }
 }

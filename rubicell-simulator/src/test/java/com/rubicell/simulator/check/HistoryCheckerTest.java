@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.operator.InstructionResult.Status;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.simulator.check.PublishedJournal.Decision;
@@ -16,7 +17,6 @@ import com.rubicell.simulator.history.BatteryRecorder;
 import com.rubicell.simulator.history.HistoryClock;
 import com.rubicell.simulator.history.InstructionRecord;
 import com.rubicell.simulator.history.InstructionRecord.Answer;
-import com.rubicell.simulator.history.InstructionRecord.Status;
 import com.rubicell.simulator.history.OperatorHistory;
 import com.rubicell.simulator.history.OperatorHistory.ObservedStatement;
 import com.rubicell.simulator.workload.ScheduledInstruction;
@@ -90,7 +90,13 @@ final class HistoryCheckerTest {
                 run.columns.set(
                     0,
                     new SetpointColumn(
-                        10, 10, "north", new int[] {500}, 499, new BitSet(), new BitSet()))),
+                        10,
+                        10,
+                        "north",
+                        new int[] {500},
+                        new long[] {500, 499},
+                        new BitSet(),
+                        new BitSet()))),
         new Defect(
             "uncommitted setpoint",
             Kind.P1_SETPOINT_NOT_JOURNALED,
@@ -260,13 +266,26 @@ final class HistoryCheckerTest {
       decisions.add(new Decision(id, index, "hash", true));
       columns.add(
           new SetpointColumn(
-              index, index, "north", new int[] {500}, 500, new BitSet(), new BitSet()));
+              index,
+              index,
+              "north",
+              new int[] {500},
+              new long[] {500, 500},
+              new BitSet(),
+              new BitSet()));
     }
 
     private void addRecord(String id, int offsetMillis, int startDelayMillis, Answer answer) {
       var instruction =
           new ScheduledInstruction(
-              offsetMillis, id, List.of("north"), 500, 60, BigDecimal.ONE, 0, startDelayMillis);
+              offsetMillis,
+              id,
+              List.of("north"),
+              500,
+              60,
+              BigDecimal.ONE,
+              List.of(),
+              startDelayMillis);
       long nanos = startEpochNanos + offsetMillis * 1_000_000L;
       records.add(new InstructionRecord(instruction, nanos, nanos, nanos + 50_000_000, answer));
       finalAnswers.put(id, answer);
@@ -303,7 +322,8 @@ final class HistoryCheckerTest {
           .write(directory);
       Path totalsFile =
           Files.writeString(
-              directory.resolve("totals.csv"), "battery_id,readings,metered_j\n" + latestTotals);
+              directory.resolve("totals.csv"),
+              "battery_id,readings_counted,metered_j\n" + latestTotals);
       var workload =
           new Workload(
               List.of(new FleetRow("b", "north", 1_000, 1_000, 1_000, 500, 10, Optional.empty())),

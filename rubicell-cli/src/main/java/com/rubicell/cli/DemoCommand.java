@@ -1,0 +1,100 @@
+package com.rubicell.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.simulator.bench.Benchmark;
+import com.rubicell.simulator.bench.BenchmarkOptions;
+import com.rubicell.simulator.bench.RunDirectory;
+import com.rubicell.simulator.workload.GeneratorOptions;
+import com.rubicell.simulator.workload.NamedWorkload;
+import com.rubicell.simulator.workload.Workload;
+import com.rubicell.simulator.workload.WorkloadEvent.Outage;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the main job at a scale that two cores can carry. */
+@Command(
+    name = "demo",
+    description =
+        "Start a cluster and a simulated fleet, dispatch through a leader pause, settle and verify.")
+public final class DemoCommand implements Callable<Integer> {
+  private static final int BATTERY_COUNT = 400;
+  private static final int INSTRUCTIONS_PER_MINUTE = 600;
+  private static final int DURATION_SECONDS = 20;
+  private static final BenchmarkOptions OPTIONS = new BenchmarkOptions(10, 6, false, true, 2, 2, 0);
+
+  /** Its backlog reaches into closed periods, which therefore get corrections. */
+  private static final Outage OUTAGE = new Outage(3_000, List.of(), 3_000, 40, 20, 10, true);
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "An empty directory for the cluster and its statements (default: a new temporary directory).")
+  private @Nullable Path dataDirectory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var directory =
+        new RunDirectory(
+            dataDirectory == null
+                ? Files.createTempDirectory("rubicell-demo-")
+                : dataDirectory.toAbsolutePath());
+    long seed = ThreadLocalRandom.current().nextLong();
+    Workload workload =
+        NamedWorkload.LEADER_PAUSE
+            .generateWorkload(
+                new GeneratorOptions(
+                    BATTERY_COUNT, INSTRUCTIONS_PER_MINUTE, DURATION_SECONDS, seed))
+            .addEvents(List.of(OUTAGE));
+    try (Benchmark benchmark = new Benchmark(workload, OPTIONS, directory, new ProgressLog())) {
+      JsonNode report = benchmark.runWorkload();
+      printSummary(report, directory);
+      return ReportOption.reportFailures(report);
+    }
+  }
+
+  private static void printSummary(JsonNode report, RunDirectory directory) {
+    System.out.printf(
+        Locale.ROOT,
+        """
+
+        Instructions  %d submitted, %d accepted, %d refused
+        Latency       acknowledged in %.0f ms (p50), %.0f ms (p99), over simulated field links
+        Leader pause  %s stopped for 2 s; the slowest acknowledgement around it took %.0f ms
+        Readings      %,d acknowledged, %,d counted
+        Statements    %d signed, of which %d corrections; net total GBP %s
+        Verification  %d of %d reproduced offline
+        Promises      %d violations in the client histories
+        Files         %s
+
+        To verify again: bin/rubicell verify %s --trust %s
+        """,
+        report.at("/instructions/submitted").asInt(),
+        report.at("/instructions/accepted").asInt(),
+        report.at("/instructions/refused").asInt(),
+        report.at("/ack_ms/p50").asDouble(),
+        report.at("/ack_ms/p99").asDouble(),
+        report.at("/faults/0/nodes/0").asText(),
+        report.at("/faults/0/ack_ms/max").asDouble(),
+        report.at("/readings/acknowledged").asLong(),
+        report.at("/readings/counted").asLong(),
+        report.at("/statements/published").asInt(),
+        report.at("/statements/corrections").asInt(),
+        BigDecimal.valueOf(report.path("net_pence").asLong(), 2),
+        report.at("/statements/verified").asInt(),
+        report.at("/statements/published").asInt(),
+        report.path("violations").asLong(),
+        directory.root(),
+        directory.getBundles(),
+        directory.getTrustFile());
+  }
+}

@@ -1,0 +1,82 @@
+package com.rubicell.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.transport.AccessRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Publishes and lists settlement rulesets. */
+@Command(name = "ruleset", description = "Publish and list settlement rulesets.")
+public final class RulesetCommand {
+  private static final String PATH = "/v1/rulesets";
+
+  @Command(name = "list", description = "List every journaled ruleset with its digest.")
+  void listRulesets(
+      @Mixin ConnectionOptions connection,
+      @Option(names = "--json", description = "Print JSON.") boolean printsJson)
+      throws IOException {
+    try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
+      JsonNode body = client.getJson(PATH);
+      if (printsJson) {
+        IO.println(body.toPrettyString());
+        return;
+      }
+      for (JsonNode entry : body.path("rulesets")) {
+        System.out.printf(
+            "From %s, published by %s%n  sha256 %s%n  %s%n",
+            entry.path("effective_from").asText(),
+            entry.path("caller").asText(),
+            entry.path("sha256").asText(),
+            entry.path("ruleset"));
+      }
+    }
+  }
+
+  @Command(name = "publish", description = "Journal a ruleset for a period that has not begun.")
+  void publishRuleset(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "FILE", description = "JSON with algorithm and parameters.")
+          Path file,
+      @Option(
+              names = "--from",
+              paramLabel = "TIME",
+              description =
+                  "A period boundary, such as 2027-01-31T17:30:00Z (default: the next one).")
+          Optional<Instant> from)
+      throws IOException {
+    Ruleset ruleset = Ruleset.parse(Files.readAllBytes(file));
+    try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+      int periodSeconds = client.getJson(PATH).path("period_s").asInt();
+      String query =
+          from.map(time -> "?effective_period=" + convertToPeriod(time, periodSeconds)).orElse("");
+      JsonNode result =
+          client
+              .send("POST", PATH + query, "application/json", ruleset.toCanonicalJson())
+              .requireSuccess()
+              .parseJson();
+      IO.println(
+          ruleset.version()
+              + " with sha256 "
+              + ruleset.computeDigest().toHex()
+              + " applies from "
+              + Instant.ofEpochSecond(result.path("effective_period").asLong() * periodSeconds));
+    }
+  }
+
+  private static long convertToPeriod(Instant time, int periodSeconds) {
+    if (time.getNano() != 0 || time.getEpochSecond() % periodSeconds != 0) {
+      throw new IllegalArgumentException(
+          "--from must be the start of a " + periodSeconds + " s period, but was " + time);
+    }
+    return time.getEpochSecond() / periodSeconds;
+  }
+}

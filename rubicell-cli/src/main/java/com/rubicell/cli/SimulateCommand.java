@@ -1,0 +1,210 @@
+package com.rubicell.cli;
+
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.simulator.bench.Administration;
+import com.rubicell.simulator.bench.AuditorRun;
+import com.rubicell.simulator.bench.FleetRun;
+import com.rubicell.simulator.bench.OperatorRun;
+import com.rubicell.simulator.check.CheckOptions;
+import com.rubicell.simulator.check.HistoryChecker;
+import com.rubicell.simulator.history.InstructionRecord;
+import com.rubicell.simulator.history.OperatorHistory;
+import com.rubicell.simulator.workload.Workload;
+import com.rubicell.simulator.workload.WorkloadDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The parts of a benchmark as separate commands, for any cluster and any number of hosts. */
+@Command(name = "simulate", description = "Run one part of a benchmark against any cluster.")
+public final class SimulateCommand {
+  private static final String START_DESCRIPTION =
+      "The time of offset 0, such as 2027-01-31T17:30:00Z; give every part the same (default: when ready).";
+  private static final String HISTORY_DESCRIPTION = "The directory of client histories.";
+
+  /** The cluster and workload that all parts of a run share. */
+  static final class RunOptions {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
+    @Option(
+        names = "--workload",
+        required = true,
+        paramLabel = "DIR",
+        description = "Workload directory.")
+    private Path workloadDirectory = Path.of("");
+
+    ClusterDirectory openCluster() throws IOException {
+      return cluster.open();
+    }
+
+    Workload readWorkload() throws IOException {
+      return WorkloadDirectory.readWorkload(workloadDirectory);
+    }
+  }
+
+  @Command(name = "workload", description = "Write a workload directory.")
+  void writeWorkload(
+      @Mixin WorkloadOptions options,
+      @Option(
+              names = "--output",
+              required = true,
+              paramLabel = "DIR",
+              description = "The directory to write.")
+          Path outputDirectory)
+      throws IOException {
+    WorkloadDirectory.writeWorkload(options.loadWorkload(), outputDirectory);
+  }
+
+  @Command(
+      name = "enrol",
+      description = "Enrol a workload's fleet from the cluster's settlement_start.")
+  void enrolFleet(@Mixin RunOptions run) throws IOException, InterruptedException {
+    Administration.enrolFleet(run.openCluster(), run.readWorkload().fleet());
+  }
+
+  @Command(
+      name = "fleet",
+      description = "Simulate a workload's batteries and record their history.")
+  void simulateFleet(
+      @Mixin RunOptions run,
+      @Option(
+              names = "--history",
+              required = true,
+              paramLabel = "DIR",
+              description = HISTORY_DESCRIPTION)
+          Path historyDirectory,
+      @Option(names = "--start-at", paramLabel = "TIME", description = START_DESCRIPTION)
+          Optional<Instant> startTime,
+      @Option(
+              names = "--start-from-stdin",
+              description = "Read --start-at from standard input, and exit when that closes.")
+          boolean usesStandardInput,
+      @Option(
+              names = "--parts",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "The number of processes that share the fleet.")
+          int partCount,
+      @Option(
+              names = "--part",
+              paramLabel = "I",
+              defaultValue = "0",
+              description = "This process's index, from 0.")
+          int partIndex,
+      @Option(
+              names = "--threads",
+              paramLabel = "N",
+              defaultValue = "2",
+              description = "Event loops (default: 2).")
+          int threadCount,
+      @Option(names = "--no-link-delay", description = "Ignore link_rtt_ms.")
+          boolean ignoresLinkDelay)
+      throws IOException, InterruptedException {
+    CompletableFuture<Optional<Instant>> start =
+        usesStandardInput ? readStartTime() : CompletableFuture.completedFuture(startTime);
+    var options = new FleetRun.Options(partIndex, partCount, threadCount, !ignoresLinkDelay);
+    try (FleetRun fleet =
+        new FleetRun(run.openCluster(), run.readWorkload(), historyDirectory, options)) {
+      fleet.waitUntilConnected();
+      IO.println(FleetRun.READY_LINE);
+      long remainingCount =
+          fleet.replayWorkload(toEpochNanos(start.join().orElseGet(Instant::now)));
+      IO.println("finished with " + remainingCount + " unacknowledged readings");
+    }
+  }
+
+  @Command(
+      name = "operator",
+      description = "Submit a workload's instructions and record the answers.")
+  void simulateOperator(
+      @Mixin RunOptions run,
+      @Option(
+              names = "--history",
+              required = true,
+              paramLabel = "DIR",
+              description = HISTORY_DESCRIPTION)
+          Path historyDirectory,
+      @Option(names = "--start-at", paramLabel = "TIME", description = START_DESCRIPTION)
+          Optional<Instant> startTime,
+      @Option(
+              names = "--warm-up-s",
+              paramLabel = "N",
+              defaultValue = "0",
+              description = "Unmeasured load before offset 0.")
+          int warmUpSeconds)
+      throws IOException, InterruptedException {
+    var operator = new OperatorRun(run.openCluster(), run.readWorkload(), new ProgressLog());
+    Instant earliestStart = Instant.now().plusSeconds(warmUpSeconds + 2L);
+    Instant start = startTime.orElse(earliestStart);
+    if (start.isBefore(earliestStart)) {
+      throw new IllegalArgumentException(
+          "--start-at must be after " + earliestStart + ", but was " + start);
+    }
+    OperatorHistory history =
+        operator.replayWorkload(toEpochNanos(start), warmUpSeconds, historyDirectory);
+    IO.println(
+        HistoryChecker.summarizeAnswers(
+            history.instructions().stream().filter(InstructionRecord::isMeasured).toList()));
+  }
+
+  @Command(
+      name = "check",
+      description = "Export and verify all statements, and check the histories against them.")
+  int checkHistories(
+      @Mixin RunOptions run,
+      @Mixin ReportOption reportOption,
+      @Option(
+              names = "--history",
+              required = true,
+              paramLabel = "DIR",
+              description = HISTORY_DESCRIPTION)
+          Path historyDirectory,
+      @Option(
+              names = "--bundles",
+              required = true,
+              paramLabel = "DIR",
+              description = "Export bundles here.")
+          Path bundlesDirectory,
+      @Option(
+              names = "--clock-error-ms",
+              paramLabel = "N",
+              defaultValue = "0",
+              description = "The largest clock difference between the simulators' hosts.")
+          int clockErrorMillis,
+      @Option(names = "--no-link-delay", description = "The fleet ran with --no-link-delay.")
+          boolean ignoresLinkDelay)
+      throws IOException, InterruptedException {
+    ClusterDirectory cluster = run.openCluster();
+    var options =
+        new CheckOptions(
+            cluster.configuration().getSettings(), !ignoresLinkDelay, clockErrorMillis);
+    return reportOption.writeReport(
+        new AuditorRun(cluster, run.readWorkload(), options, new ProgressLog())
+            .auditRun(historyDirectory, bundlesDirectory));
+  }
+
+  /** Standard input closes when the parent process dies, even from SIGKILL. */
+  private static CompletableFuture<Optional<Instant>> readStartTime() {
+    CompletableFuture<String> firstLine = new CompletableFuture<>();
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              for (String line = IO.readln(); line != null; line = IO.readln()) {
+                firstLine.complete(line);
+              }
+              Runtime.getRuntime().halt(1);
+            });
+    return firstLine.thenApply(line -> Optional.of(Instant.parse(line)));
+  }
+
+  private static long toEpochNanos(Instant time) {
+    return ChronoUnit.NANOS.between(Instant.EPOCH, time);
+  }
+}

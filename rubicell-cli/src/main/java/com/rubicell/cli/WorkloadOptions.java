@@ -1,0 +1,100 @@
+package com.rubicell.cli;
+
+import com.rubicell.simulator.workload.EventsCsv;
+import com.rubicell.simulator.workload.GeneratorOptions;
+import com.rubicell.simulator.workload.NamedWorkload;
+import com.rubicell.simulator.workload.Workload;
+import com.rubicell.simulator.workload.WorkloadDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Option;
+
+/** The options that select or generate a workload. */
+final class WorkloadOptions {
+  @Option(
+      names = "--workload",
+      required = true,
+      paramLabel = "NAME|DIR",
+      description =
+          "stress, leader-pause, reconnect-storm, ruleset-change, profiles, random-faults, or a workload directory.")
+  private String name = "";
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "Multiplies a named workload's 180,000 batteries and its power (default: 1).")
+  private double scale = 1;
+
+  @Option(
+      names = "--instructions-per-minute",
+      paramLabel = "N",
+      description = "The instruction rate of a named workload (default: 2000).")
+  private int instructionsPerMinute = 2_000;
+
+  @Option(
+      names = "--duration-s",
+      paramLabel = "N",
+      description = "The length of a named workload (default: 60).")
+  private int durationSeconds = 60;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The seed of a named workload (default: random).")
+  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--batteries-per-connection",
+      paramLabel = "N",
+      description = "Put N batteries behind each hub.")
+  private int batteriesPerConnection = 1;
+
+  @Option(
+      names = "--event",
+      paramLabel = "ROW",
+      description = "An additional row of events.csv, such as 20000,kill,gateway,2000.")
+  private List<String> eventRows = new ArrayList<>();
+
+  String getName() {
+    return name;
+  }
+
+  long getSeed() {
+    return seed;
+  }
+
+  Workload loadWorkload() throws IOException {
+    if (batteriesPerConnection < 1) {
+      throw new IllegalArgumentException(
+          "--batteries-per-connection must be at least 1, but was " + batteriesPerConnection);
+    }
+    Workload workload = loadBaseWorkload();
+    workload = workload.addEvents(EventsCsv.parseEvents(eventRows, workload.listRegionIds()));
+    return batteriesPerConnection == 1 ? workload : workload.assignHubs(batteriesPerConnection);
+  }
+
+  private Workload loadBaseWorkload() throws IOException {
+    Optional<NamedWorkload> named = NamedWorkload.findByLabel(name);
+    if (named.isPresent()) {
+      int batteryCount = (int) Math.rint(scale * GeneratorOptions.FULL_BATTERY_COUNT);
+      return named
+          .get()
+          .generateWorkload(
+              new GeneratorOptions(batteryCount, instructionsPerMinute, durationSeconds, seed));
+    }
+    if (!Files.isDirectory(Path.of(name))) {
+      throw new IllegalArgumentException(
+          "--workload must be a directory or one of "
+              + Arrays.stream(NamedWorkload.values()).map(NamedWorkload::getLabel).toList()
+              + ", but was "
+              + name);
+    }
+    return WorkloadDirectory.readWorkload(Path.of(name));
+  }
+}

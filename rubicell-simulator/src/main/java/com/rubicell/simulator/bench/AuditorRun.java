@@ -1,0 +1,151 @@
+package com.rubicell.simulator.bench;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.simulator.check.BundleReader;
+import com.rubicell.simulator.check.CheckOptions;
+import com.rubicell.simulator.check.HistoryChecker;
+import com.rubicell.simulator.check.PublishedStatement;
+import com.rubicell.simulator.history.HistoryClock;
+import com.rubicell.simulator.history.InstructionRecord;
+import com.rubicell.simulator.history.InstructionRecord.Answer;
+import com.rubicell.simulator.workload.Workload;
+import com.rubicell.transport.AccessRole;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * After a run: waits for settlement, downloads and verifies every bundle, and checks the histories.
+ */
+public final class AuditorRun {
+  /** Waiting ends when no new statement has appeared for this long. */
+  private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(90);
+
+  /** The time in which the delivery records of the last instruction reach the journal. */
+  private static final int DELIVERY_RECORD_SECONDS = 1;
+
+  private final ClusterDirectory cluster;
+  private final Workload workload;
+  private final CheckOptions options;
+  private final Consumer<String> progress;
+
+  public AuditorRun(
+      ClusterDirectory cluster,
+      Workload workload,
+      CheckOptions options,
+      Consumer<String> progress) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  /** Returns the report, without the figures that only the servers' host can measure. */
+  public ObjectNode auditRun(Path historyDirectory, Path bundlesDirectory)
+      throws IOException, InterruptedException {
+    HistoryChecker checker = new HistoryChecker(workload, historyDirectory, options);
+    BundleReader reader =
+        new BundleReader(
+            workload.fleet(),
+            cluster.getTrustFile(),
+            historyDirectory.resolve(OperatorRun.RECEIPTS_FILE));
+    List<PublishedStatement> statements = new ArrayList<>();
+    Map<Long, Long> netPenceByPeriod = new HashMap<>();
+    try (ApiClient auditor = cluster.createApiClient(AccessRole.AUDITOR);
+        TaskGroup<Map<String, Answer>> lookup = new TaskGroup<>()) {
+      lookup.startTask(() -> fetchAnswers(checker.getOperatorHistory().instructions()));
+      StatementClient client = new StatementClient(auditor);
+      List<StatementSummary> summaries = waitForSettlement(client, checker);
+      progress.accept("Exporting and verifying " + summaries.size() + " statements");
+      for (StatementSummary summary : summaries) {
+        Path bundle = bundlesDirectory.resolve(summary.formatBundleName());
+        Polling.waitForValue(
+            "bundle " + summary.formatBundleName(),
+            () -> {
+              client.exportBundle(summary.period(), summary.revision(), bundle);
+              return Optional.of(bundle);
+            });
+        statements.add(reader.readBundle(bundle, summary.equals(summaries.getLast())));
+        netPenceByPeriod.put(summary.period(), Long.parseLong(summary.netPence()));
+      }
+      progress.accept("Checking the client histories");
+      ObjectNode report =
+          checker.checkRun(reader.getJournal(), statements, lookup.waitForResults().getFirst());
+      long readingCount = Math.max(1, report.at("/readings/counted").asLong());
+      return report
+          .put(
+              "bytes_per_reading", Math.round(1e3 * reader.getMeteringBytes() / readingCount) / 1e3)
+          .put("net_pence", netPenceByPeriod.values().stream().mapToLong(Long::longValue).sum());
+    }
+  }
+
+  /**
+   * Waits until the period of the batteries' last event has a statement and all acknowledged
+   * readings are counted. After a timeout, the checker reports whatever is missing.
+   */
+  private List<StatementSummary> waitForSettlement(StatementClient client, HistoryChecker checker)
+      throws IOException, InterruptedException {
+    ClusterSettings settings = options.settings();
+    Map<Long, Long> expectedCounts = checker.countAcknowledgedReadings();
+    long lastEntrySecond = checker.getLastEventSecond() + DELIVERY_RECORD_SECONDS;
+    expectedCounts.putIfAbsent(
+        Math.max(settings.settlementStartSecond(), lastEntrySecond - settings.closeGraceSeconds())
+            / settings.periodSeconds(),
+        0L);
+    long lastPeriod =
+        expectedCounts.keySet().stream().mapToLong(Long::longValue).max().orElseThrow();
+    long sealNanos =
+        TimeUnit.SECONDS.toNanos(
+            (lastPeriod + 1) * settings.periodSeconds() + settings.closeGraceSeconds());
+    progress.accept(
+        "Waiting "
+            + Math.max(0, TimeUnit.NANOSECONDS.toSeconds(sealNanos - HistoryClock.getEpochNanos()))
+            + " s for the last period to close");
+    HistoryClock.sleepUntil(sealNanos);
+    List<StatementSummary> summaries = List.of();
+    long progressNanos = System.nanoTime();
+    while (!expectedCounts.isEmpty()
+        && System.nanoTime() - progressNanos < SETTLEMENT_TIMEOUT.toNanos()) {
+      Thread.sleep(250);
+      int previousCount = summaries.size();
+      summaries =
+          Polling.waitForValue(
+              "the list of statements", () -> Optional.of(client.listStatements()));
+      if (summaries.size() > previousCount) {
+        progressNanos = System.nanoTime();
+      }
+      for (StatementSummary summary : summaries) {
+        expectedCounts.computeIfPresent(
+            summary.period(), (_, count) -> summary.readingsCounted() >= count ? null : count);
+      }
+    }
+    return summaries;
+  }
+
+  private Map<String, Answer> fetchAnswers(List<InstructionRecord> records)
+      throws IOException, InterruptedException {
+    Map<String, Answer> answers = new HashMap<>();
+    try (OperatorConnection connection = new OperatorConnection(cluster)) {
+      for (InstructionRecord record : records) {
+        String id = record.instruction().instructionId();
+        answers.put(
+            id,
+            Polling.waitForValue(
+                "the outcome of " + id, () -> Optional.of(connection.fetchAnswer(id))));
+      }
+    }
+    return answers;
+  }
+}

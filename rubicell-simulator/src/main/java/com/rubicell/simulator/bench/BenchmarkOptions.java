@@ -1,0 +1,28 @@
+package com.rubicell.simulator.bench;
+
+/**
+ * How a benchmark runs its cluster.
+ *
+ * @param gatewayCount the number of gateways, or 0 for as many as the fleet needs
+ * @param shardCount the number of metering shards, or 0 for as many as the fleet needs
+ * @param electionTimeoutMillis the dispatch election timeout, or 0 for the cluster's default
+ */
+public record BenchmarkOptions(
+    int periodSeconds,
+    int warmUpSeconds,
+    boolean isPlaintext,
+    boolean hasLinkDelay,
+    int gatewayCount,
+    int shardCount,
+    int electionTimeoutMillis) {
+  public BenchmarkOptions {
+    if (periodSeconds < 1 || 1_800 % periodSeconds != 0) {
+      throw new IllegalArgumentException(
+          "the period must divide 1800 s, but was " + periodSeconds + " s");
+    }
+    if (warmUpSeconds < 0) {
+      throw new IllegalArgumentException(
+          "the warm-up must not be negative, but was " + warmUpSeconds + " s");
+    }
+  }
+}

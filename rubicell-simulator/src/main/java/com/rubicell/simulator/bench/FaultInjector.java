@@ -1,0 +1,192 @@
+package com.rubicell.simulator.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.rubicell.journal.JournalIds;
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.simulator.history.HistoryClock;
+import com.rubicell.simulator.workload.WorkloadEvent.Fault;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultKind;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultTarget;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+
+/** Applies faults to the processes and disks of a local cluster. Faults may overlap in time. */
+final class FaultInjector {
+  /** A fault, the nodes that it affected, and its actual interval in epoch nanoseconds. */
+  record InjectedFault(Fault fault, List<NodeId> nodes, long startNanos, long endNanos) {}
+
+  /** Targets are resolved this early, so that the status queries do not delay the fault. */
+  private static final long RESOLUTION_LEAD_NANOS = MILLISECONDS.toNanos(250);
+
+  private final LocalCluster cluster;
+  private final Path diskCopyDirectory;
+  private final Consumer<String> progress;
+  private final Set<NodeId> faultyNodes = ConcurrentHashMap.newKeySet();
+
+  FaultInjector(LocalCluster cluster, Path diskCopyDirectory, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.diskCopyDirectory = diskCopyDirectory;
+    this.progress = progress;
+  }
+
+  /** Copies each node's disk, while the node is paused, if one of {@code faults} restores it. */
+  void copyDisks(List<Fault> faults) throws IOException, InterruptedException {
+    if (faults.stream().noneMatch(fault -> fault.kind() == FaultKind.ROLLBACK_DISK)) {
+      return;
+    }
+    for (NodeId node : cluster.getNodes()) {
+      cluster.pauseNode(node);
+      PathUtils.copyDirectory(
+          cluster.getDirectory().getDataDirectory(node),
+          Files.createDirectories(getDiskCopy(node)));
+      cluster.resumeNode(node);
+    }
+  }
+
+  /** Waits for the fault's offset after {@code workloadStartNanos}, applies it and ends it. */
+  InjectedFault injectFault(Fault fault, long workloadStartNanos)
+      throws IOException, InterruptedException {
+    long scheduledNanos = workloadStartNanos + MILLISECONDS.toNanos(fault.offsetMillis());
+    HistoryClock.sleepUntil(scheduledNanos - RESOLUTION_LEAD_NANOS);
+    List<NodeId> nodes = reserveNodes(fault);
+    HistoryClock.sleepUntil(scheduledNanos);
+    long startNanos = HistoryClock.getEpochNanos();
+    if (fault.kind() == FaultKind.KILL && fault.target() == FaultTarget.ALL) {
+      cluster.getProcesses().values().forEach(ProcessHandle::destroyForcibly);
+    }
+    for (NodeId node : nodes) {
+      startFault(fault, node);
+    }
+    progress.accept(
+        "Fault: " + fault.getLabel() + " " + nodes + " for " + fault.durationMillis() + " ms");
+    HistoryClock.sleepUntil(startNanos + MILLISECONDS.toNanos(fault.durationMillis()));
+    for (NodeId node : nodes) {
+      endFault(fault, node);
+      faultyNodes.remove(node);
+    }
+    return new InjectedFault(fault, nodes, startNanos, HistoryClock.getEpochNanos());
+  }
+
+  private void startFault(Fault fault, NodeId node) throws IOException, InterruptedException {
+    switch (fault.kind()) {
+      case PAUSE -> cluster.pauseNode(node);
+      case PARTITION -> cluster.partitionNode(node);
+      case CLOCK_OFFSET -> cluster.offsetWallClock(node, fault.clockOffsetMillis());
+      case KILL -> cluster.killNode(node);
+      case WIPE_DISK -> {
+        cluster.killNode(node);
+        cluster.wipeDisk(node);
+      }
+      case ROLLBACK_DISK -> {
+        cluster.killNode(node);
+        cluster.wipeDisk(node);
+        PathUtils.copyDirectory(getDiskCopy(node), cluster.getDirectory().getDataDirectory(node));
+      }
+      case CORRUPT_DISK -> {
+        cluster.killNode(node);
+        corruptSegment(cluster.getDirectory().getDataDirectory(node));
+      }
+    }
+  }
+
+  private void endFault(Fault fault, NodeId node) throws IOException, InterruptedException {
+    switch (fault.kind()) {
+      case PAUSE -> cluster.resumeNode(node);
+      case PARTITION, CLOCK_OFFSET -> cluster.healNode(node);
+      case KILL, WIPE_DISK, ROLLBACK_DISK, CORRUPT_DISK -> cluster.startNode(node);
+    }
+  }
+
+  /** Waits until the target has a ready node that no other fault affects. */
+  private List<NodeId> reserveNodes(Fault fault) throws IOException, InterruptedException {
+    return Polling.waitForValue(
+        "a target for " + fault.getLabel(),
+        () -> {
+          synchronized (this) {
+            List<NodeId> nodes = findNodes(fault);
+            faultyNodes.addAll(nodes);
+            return Optional.of(nodes).filter(found -> !found.isEmpty());
+          }
+        });
+  }
+
+  private List<NodeId> findNodes(Fault fault) {
+    // The offset selects among equivalent nodes, so that successive faults affect different ones.
+    int selector = (int) fault.offsetMillis();
+    int meteringJournalId =
+        JournalIds.forShard(selector % cluster.getSettings().meteringShardCount());
+    List<NodeId> candidates =
+        switch (fault.target()) {
+          case DISPATCH_LEADER -> findReplicas(JournalIds.DISPATCH, true);
+          case DISPATCH_FOLLOWER -> findReplicas(JournalIds.DISPATCH, false);
+          case METERING_LEADER -> findReplicas(meteringJournalId, true);
+          case METERING_FOLLOWER -> findReplicas(meteringJournalId, false);
+          case GATEWAY -> listUnaffectedNodes(NodeRole.GATEWAY);
+          case API -> listUnaffectedNodes(NodeRole.API);
+          case SETTLER -> listUnaffectedNodes(NodeRole.SETTLER);
+          case ALL -> faultyNodes.isEmpty() ? cluster.getNodes() : List.of();
+        };
+    return candidates.isEmpty() || fault.target() == FaultTarget.ALL
+        ? candidates
+        : List.of(candidates.get(selector % candidates.size()));
+  }
+
+  private List<NodeId> findReplicas(int journalId, boolean isLeader) {
+    List<NodeId> replicas =
+        removeFaultyNodes(JournalIds.getReplicas(cluster.getSettings(), journalId));
+    return cluster
+        .fetchStatus(replicas)
+        .findLeader(replicas)
+        .map(leader -> replicas.stream().filter(node -> node.equals(leader) == isLeader).toList())
+        .orElse(List.of());
+  }
+
+  private List<NodeId> listUnaffectedNodes(NodeRole role) {
+    return removeFaultyNodes(cluster.getDirectory().getTopology().getNodes(role));
+  }
+
+  private List<NodeId> removeFaultyNodes(List<NodeId> nodes) {
+    return nodes.stream().filter(node -> !faultyNodes.contains(node)).toList();
+  }
+
+  private Path getDiskCopy(NodeId node) {
+    return diskCopyDirectory.resolve(node.toString());
+  }
+
+  /** Inverts the middle byte of the written part of the newest segment that has entries. */
+  private static void corruptSegment(Path dataDirectory) throws IOException {
+    List<Path> segments;
+    try (Stream<Path> files = Files.walk(dataDirectory)) {
+      segments =
+          files
+              .filter(file -> file.getFileName().toString().startsWith("segment-"))
+              .sorted(Comparator.reverseOrder())
+              .toList();
+    }
+    for (Path segment : segments) {
+      byte[] content = Files.readAllBytes(segment);
+      int writtenLength = content.length;
+      while (writtenLength > 0 && content[writtenLength - 1] == 0) {
+        writtenLength--;
+      }
+      if (writtenLength > 0) {
+        content[writtenLength / 2] ^= (byte) 0xFF;
+        Files.write(segment, content);
+        return;
+      }
+    }
+    throw new IOException(dataDirectory + " has no journal segment to corrupt");
+  }
+}

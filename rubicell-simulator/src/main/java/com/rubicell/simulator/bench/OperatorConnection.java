@@ -1,0 +1,85 @@
+package com.rubicell.simulator.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.ApiResponse;
+import com.rubicell.client.operator.InstructionResult;
+import com.rubicell.client.operator.InstructionResult.Status;
+import com.rubicell.client.operator.OperatorClient;
+import com.rubicell.client.operator.OperatorInstruction;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.simulator.history.InstructionRecord.Answer;
+import com.rubicell.simulator.workload.ScheduledInstruction;
+import com.rubicell.transport.AccessRole;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Adapts the operator client library to the types of a workload and its history. */
+final class OperatorConnection implements AutoCloseable {
+  private final ApiClient apiClient;
+  private final OperatorClient client;
+  private final Queue<JsonNode> receipts = new ConcurrentLinkedQueue<>();
+
+  OperatorConnection(ClusterDirectory cluster) throws IOException {
+    apiClient = cluster.createApiClient(AccessRole.OPERATOR);
+    client = new OperatorClient(apiClient);
+    client.connect();
+  }
+
+  CompletableFuture<Answer> submitInstruction(ScheduledInstruction row, Instant issuedAt) {
+    return client
+        .submit(
+            new OperatorInstruction(
+                row.instructionId(),
+                issuedAt,
+                row.regionIds(),
+                row.pricePerMegawattHour(),
+                row.listPoints(),
+                row.startDelayMillis() == 0
+                    ? Optional.empty()
+                    : Optional.of(issuedAt.plusMillis(row.startDelayMillis()))))
+        .thenApply(this::recordResult);
+  }
+
+  Answer fetchAnswer(String instructionId) throws IOException {
+    ApiResponse response = apiClient.get("/v1/instructions/" + instructionId);
+    if (response.status() == 404) {
+      return Answer.UNRESOLVED;
+    }
+    JsonNode body = response.requireSuccess().parseJson();
+    return new Answer(
+        body.path("outcome").asText().equals("accepted") ? Status.ACCEPTED : Status.REFUSED,
+        body.path("reason").asText(),
+        body.path("index").asLong(),
+        body.path("entry_hash").asText(),
+        0);
+  }
+
+  /** Returns the JSON text of each receipt so far. */
+  List<String> listReceipts() {
+    return receipts.stream().map(JsonNode::toString).toList();
+  }
+
+  @Override
+  public void close() {
+    apiClient.close();
+  }
+
+  private Answer recordResult(InstructionResult result) {
+    JsonNode receipt = result.body().path("receipt");
+    if (receipt.isObject()) {
+      receipts.add(receipt);
+    }
+    return new Answer(
+        result.status(),
+        result.getReason(),
+        result.getIndex(),
+        receipt.path("entry_hash").asText(),
+        result.getBarrierWaitMicros());
+  }
+}

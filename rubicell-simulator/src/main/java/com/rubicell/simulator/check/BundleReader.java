@@ -1,0 +1,188 @@
+package com.rubicell.simulator.check;
+
+import com.rubicell.attestation.AttestationException;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.csv.FleetRow;
+import com.rubicell.model.dispatch.DeliveryEntry;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.Refusal;
+import com.rubicell.model.dispatch.RegionDelivery;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.statement.JournalRange;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.simulator.check.PublishedJournal.Decision;
+import com.rubicell.simulator.check.PublishedJournal.SetpointColumn;
+import com.rubicell.verifier.BundleVerifier;
+import com.rubicell.verifier.bundle.SealedFileReader;
+import com.rubicell.verifier.bundle.VerificationException;
+import com.rubicell.verifier.trust.TrustInputs;
+import com.rubicell.verifier.trust.TrustVerifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Verifies bundles and extracts the dispatch journal from them. Bundles must be read in ascending
+ * order of period, and no battery may have moved between regions.
+ */
+public final class BundleReader {
+  private record ColumnKey(long entryIndex, int regionIndex) {}
+
+  private final List<FleetRow> fleet;
+  private final BundleVerifier verifier;
+  private final Set<JournalRange> knownRanges = new HashSet<>();
+  private final List<String> regionIds = new ArrayList<>();
+  private final Map<Integer, Integer> regionSizes = new HashMap<>();
+  private final Map<String, Integer> offsetsByBatteryId = new HashMap<>();
+  private final List<Decision> decisions = new ArrayList<>();
+  private final Map<ColumnKey, SetpointColumn> columns = new LinkedHashMap<>();
+  private long meteringBytes;
+
+  public BundleReader(List<FleetRow> fleet, Path trustFile, Path receiptsFile) {
+    this.fleet = fleet;
+    verifier =
+        new BundleVerifier(
+            new TrustVerifier(
+                TrustInputs.readTrustFile(trustFile),
+                Optional.empty(),
+                TrustInputs.readReceipts(receiptsFile)),
+            List.of(),
+            Runtime.getRuntime().availableProcessors());
+  }
+
+  /** With {@code isLast}, also verifies all bundles against each other and the receipts. */
+  public PublishedStatement readBundle(Path bundle, boolean isLast) throws IOException {
+    byte[] json = Files.readAllBytes(bundle.resolve(Statement.FILE_NAME));
+    Statement statement = Statement.parse(json);
+    Optional<String> error = Optional.empty();
+    try {
+      for (JournalRange range : statement.ranges()) {
+        if (knownRanges.add(range)) {
+          readRange(new SealedFileReader(bundle::resolve), range);
+        }
+      }
+      verifier.verifyBundle(bundle);
+      if (isLast) {
+        verifier.finish();
+      }
+    } catch (VerificationException | AttestationException e) {
+      error = Optional.of(String.valueOf(e.getMessage()));
+    }
+    Statement.Correction correction = statement.correction();
+    return new PublishedStatement(
+        statement.period(),
+        statement.revision(),
+        Digest.compute(json).toHex(),
+        correction == null ? "" : correction.previousRevisionDigest().toHex(),
+        statement.ruleset().digest().toHex(),
+        bundle.resolve("batteries.csv"),
+        error);
+  }
+
+  public PublishedJournal getJournal() {
+    return new PublishedJournal(
+        decisions,
+        List.copyOf(columns.values()),
+        fleet.stream()
+            .mapToInt(row -> offsetsByBatteryId.getOrDefault(row.batteryId(), Integer.MAX_VALUE))
+            .toArray());
+  }
+
+  /** Returns the size of all metering entries in the ranges read so far, with their headers. */
+  public long getMeteringBytes() {
+    return meteringBytes;
+  }
+
+  private void readRange(SealedFileReader reader, JournalRange range) {
+    List<EntryHeader> headers = reader.readHeaders(range);
+    if (range.journal() != JournalIds.DISPATCH) {
+      meteringBytes +=
+          headers.stream()
+              .mapToLong(header -> (long) EntryHeader.BYTES + header.payloadLength())
+              .sum();
+      return;
+    }
+    reader
+        .splitPayloads(range, headers, EntryHeader.NO_PERIOD, Long.MAX_VALUE)
+        .forEach(
+            chunk ->
+                reader.readPayloads(
+                    chunk,
+                    (header, buffer) ->
+                        DispatchEntry.decode(
+                                new Entry(header, Arrays.copyOf(buffer, header.payloadLength())))
+                            .ifPresent(entry -> addEntry(header, entry))));
+  }
+
+  private void addEntry(EntryHeader header, DispatchEntry entry) {
+    long index = header.index();
+    switch (entry) {
+      case Enrolment enrolment -> {
+        regionIds.addAll(enrolment.newRegionIds());
+        for (Enrolment.Battery battery : enrolment.batteries()) {
+          offsetsByBatteryId.put(
+              battery.batteryId(), regionSizes.merge(battery.regionIndex(), 1, Integer::sum) - 1);
+        }
+      }
+      case Instruction instruction -> {
+        decisions.add(
+            new Decision(instruction.instructionId(), index, header.computeHash().toHex(), true));
+        instruction.regions().forEach(split -> addColumn(index, index, split));
+      }
+      case Refusal refusal ->
+          decisions.add(
+              new Decision(refusal.instructionId(), index, header.computeHash().toHex(), false));
+      case Resplit resplit -> addColumn(index, resplit.instructionIndex(), resplit.split());
+      case DeliveryEntry delivery -> delivery.regions().forEach(this::addDelivery);
+      default -> {}
+    }
+  }
+
+  private void addColumn(long entryIndex, long instructionIndex, RegionSplit split) {
+    columns.put(
+        new ColumnKey(entryIndex, split.regionIndex()),
+        new SetpointColumn(
+            entryIndex,
+            instructionIndex,
+            regionIds.get(split.regionIndex()),
+            split.decodeSetpoints(0),
+            split.sumSetpoints(),
+            new BitSet(),
+            new BitSet()));
+  }
+
+  /** In a closing record, a setpoint that is neither applied nor unconfirmed was not applied. */
+  private void addDelivery(RegionDelivery delivery) {
+    SetpointColumn column =
+        columns.get(new ColumnKey(delivery.setpointIndex(), delivery.regionIndex()));
+    if (column == null) {
+      throw new IllegalArgumentException(
+          "a delivery record names entry "
+              + delivery.setpointIndex()
+              + ", which has no setpoints in region "
+              + delivery.regionIndex());
+    }
+    column.applied().or(BitSet.valueOf(delivery.applied()));
+    if (delivery.closed()) {
+      column.notApplied().set(0, column.initialWatts().length);
+      column.notApplied().andNot(BitSet.valueOf(delivery.applied()));
+      column.notApplied().andNot(BitSet.valueOf(delivery.unconfirmed()));
+    }
+  }
+}

@@ -14,6 +14,7 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -74,6 +75,8 @@ public final class FleetRoutes {
               List<FleetImportPart.Row> rows =
                   FleetCsv.parse("fleet", request.getBody()).stream()
                       .map(FleetRoutes::convertRow)
+                      // Neighbouring indexes in one region make reading batches smaller.
+                      .sorted(Comparator.comparing(FleetImportPart.Row::regionId))
                       .toList();
               Fields.requireRange(
                   "the number of rows",

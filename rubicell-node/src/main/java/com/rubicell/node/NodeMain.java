@@ -3,7 +3,6 @@ package com.rubicell.node;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -39,18 +38,12 @@ public final class NodeMain {
   }
 
   private static void startRole(NodeContext context) throws Exception {
-    String label = context.getNodeId().role().getLabel();
-    var method =
-        Class.forName(
-                "com.rubicell.node."
-                    + Character.toUpperCase(label.charAt(0))
-                    + label.substring(1)
-                    + "Node")
-            .getDeclaredMethod("start", NodeContext.class);
-    try {
-      method.invoke(null, context);
-    } catch (InvocationTargetException e) {
-      haltNode(e.getTargetException());
+    switch (context.getNodeId().role()) {
+      case API -> ApiNode.start(context);
+      case DISPATCH -> DispatchNode.start(context);
+      case METERING -> MeteringNode.start(context);
+      case GATEWAY -> GatewayNode.start(context);
+      case SETTLER -> SettlerNode.start(context);
     }
   }
 

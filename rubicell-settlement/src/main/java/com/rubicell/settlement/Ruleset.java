@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.CanonicalJson;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** A frozen algorithm and its parameters, identified by the SHA-256 of its canonical JSON. */
@@ -109,9 +110,12 @@ public sealed interface Ruleset {
       }
       default ->
           throw new IllegalArgumentException(
-              "algorithm must be %s or %s, but was %s"
-                  .formatted(
-                      PayAsInstructed.VERSION, GbBalancing.VERSION, document.path("algorithm")));
+              String.format(
+                  Locale.ROOT,
+                  "algorithm must be %s or %s, but was %s",
+                  PayAsInstructed.VERSION,
+                  GbBalancing.VERSION,
+                  document.path("algorithm")));
     };
   }
 

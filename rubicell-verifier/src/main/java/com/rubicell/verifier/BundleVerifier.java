@@ -16,6 +16,7 @@ import com.rubicell.verifier.trust.TrustVerifier.ReceiptCounts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -135,8 +136,13 @@ public final class BundleVerifier {
     if (!digest.equals(journaled.digest())) {
       throw new VerificationException(
           Statement.FILE_NAME,
-          "revision %s of period %s has digest %s, but the journal records %s"
-              .formatted(journaled.revision(), journaled.period(), digest, journaled.digest()));
+          String.format(
+              Locale.ROOT,
+              "revision %s of period %s has digest %s, but the journal records %s",
+              journaled.revision(),
+              journaled.period(),
+              digest,
+              journaled.digest()));
     }
   }
 

@@ -9,20 +9,20 @@ import java.util.List;
  * The (battery, second) pairs that were counted: one bitmap of batteries for each second. A bitmap
  * is allocated on first use, because a part of a journal covers only a part of the period.
  */
-final class ReadingSet {
+public final class ReadingSet {
   private final long[][] bitmapsBySecond;
   private final int wordCount;
 
   /** The words in which one second's bitmap differs from the previous second's. Usually few. */
-  public record ChangedWords(int[] wordIndexes, long[] words) {}
+  record ChangedWords(int[] wordIndexes, long[] words) {}
 
-  ReadingSet(int periodSeconds, int batteryCount) {
+  public ReadingSet(int periodSeconds, int batteryCount) {
     bitmapsBySecond = new long[periodSeconds][];
     wordCount = Math.ceilDiv(batteryCount, Long.SIZE);
   }
 
   /** Returns false if the pair was already present. */
-  boolean add(int batteryIndex, int secondOffset) {
+  public boolean add(int batteryIndex, int secondOffset) {
     long[] bitmap = bitmapsBySecond[secondOffset];
     if (bitmap == null) {
       bitmap = new long[wordCount];

@@ -29,8 +29,7 @@ public final class ReadingTotals {
   private final long[] deliveredJoulesByLine;
   private long duplicateCount;
 
-  /** The encoded form. */
-  public record Snapshot(
+  private record Snapshot(
       List<ReadingSet.ChangedWords> countedReadings, List<long[]> sums, long duplicateCount) {}
 
   public ReadingTotals(PeriodInputs inputs) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 
 /**
@@ -231,8 +232,13 @@ public final class SealedFileReader {
     Digest hash = Digest.fromBytes(hasher.digest());
     if (!hash.equals(expectedHash)) {
       throw new FormatException(
-          "the %s of %s was altered: expected SHA-256 %s, but found %s"
-              .formatted(part, describeEntry(journalId, index), expectedHash, hash));
+          String.format(
+              Locale.ROOT,
+              "the %s of %s was altered: expected SHA-256 %s, but found %s",
+              part,
+              describeEntry(journalId, index),
+              expectedHash,
+              hash));
     }
   }
 

@@ -18,12 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -36,7 +36,6 @@ import picocli.CommandLine.Spec;
  */
 @Command(
     name = "verify",
-    mixinStandardHelpOptions = true,
     description = "Reproduces statements from their bundles, offline, and checks their signatures.",
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {"0:identical", "1:a statement differs, or a file was altered", "2:bad usage"})
@@ -80,11 +79,6 @@ public class VerifyBundlesCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Default: the number of cores, at most 16.")
   private int threadCount = getDefaultThreadCount();
-
-  public static void main(String[] arguments) {
-    System.exit(
-        new CommandLine(new VerifyBundlesCommand()).setExpandAtFiles(false).execute(arguments));
-  }
 
   static int getDefaultThreadCount() {
     return Math.min(16, Runtime.getRuntime().availableProcessors());
@@ -178,16 +172,17 @@ public class VerifyBundlesCommand implements Callable<Integer> {
 
   private static String formatResult(ReplayedBundle bundle) {
     Statement statement = bundle.statement();
-    return "OK period %s (%s number %s) revision %s: net %s, %s of %s readings, sha256 %s"
-        .formatted(
-            statement.period(),
-            statement.settlementDate(),
-            statement.settlementPeriod(),
-            statement.revision(),
-            Money.formatPence(statement.netPence()),
-            statement.readings().counted(),
-            statement.readings().expected(),
-            bundle.claims().getLast().statementDigest());
+    return String.format(
+        Locale.ROOT,
+        "OK period %s (%s number %s) revision %s: net %s, %s of %s readings, sha256 %s",
+        statement.period(),
+        statement.settlementDate(),
+        statement.settlementPeriod(),
+        statement.revision(),
+        Money.formatPence(statement.netPence()),
+        statement.readings().counted(),
+        statement.readings().expected(),
+        bundle.claims().getLast().statementDigest());
   }
 
   private void printSummary(PrintWriter output, int bundleCount, BundleVerifier.Summary summary) {

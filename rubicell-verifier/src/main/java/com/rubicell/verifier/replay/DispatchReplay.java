@@ -22,6 +22,7 @@ import com.rubicell.verifier.bundle.VerificationException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Replays one seal's dispatch range: checks each instruction against its setpoints, and recomputes
@@ -130,8 +131,12 @@ final class DispatchReplay {
   private static void checkSums(String termsName, long[] sums, long[] expectedSums) {
     if (!Arrays.equals(sums, expectedSums)) {
       throw new IllegalArgumentException(
-          "the %s sum to %s W, but the instruction states %s W"
-              .formatted(termsName, Arrays.toString(sums), Arrays.toString(expectedSums)));
+          String.format(
+              Locale.ROOT,
+              "the %s sum to %s W, but the instruction states %s W",
+              termsName,
+              Arrays.toString(sums),
+              Arrays.toString(expectedSums)));
     }
   }
 
@@ -184,8 +189,11 @@ final class DispatchReplay {
     Digest digest = state.computeDigest(seal.lastClosedPeriod());
     if (!digest.equals(seal.carriedStateDigest())) {
       throw sealedRanges.createError(
-          "false carried state: its digest is %s, but the replay gives %s"
-              .formatted(seal.carriedStateDigest(), digest));
+          String.format(
+              Locale.ROOT,
+              "false carried state: its digest is %s, but the replay gives %s",
+              seal.carriedStateDigest(),
+              digest));
     }
   }
 }

@@ -10,6 +10,7 @@ import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 
 /**
@@ -58,8 +59,11 @@ final class RegistryEntries {
     if (!digest.equals(expectedDigest)) {
       throw new VerificationException(
           SealFiles.DIRECTORY + "/*/registry.entries",
-          "an entry is missing or was altered: expected registry digest %s, but found %s"
-              .formatted(expectedDigest, digest));
+          String.format(
+              Locale.ROOT,
+              "an entry is missing or was altered: expected registry digest %s, but found %s",
+              expectedDigest,
+              digest));
     }
   }
 }

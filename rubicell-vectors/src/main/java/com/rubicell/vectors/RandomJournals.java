@@ -1,0 +1,240 @@
+package com.rubicell.vectors;
+
+import static com.rubicell.vectors.SyntheticJournals.CALLER;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.GatewayRegistration;
+import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.settlement.Ruleset;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Small seeded journals that are dense in edge cases: ramps, steps, future starts, superseded and
+ * expired instructions, duplicate, early and late readings, fleet and ruleset changes, catch-up
+ * seals, deferred corrections and clock changes. The same seed gives the same bytes.
+ */
+public final class RandomJournals {
+  private static final int SEAL_COUNT = 10;
+  private static final int MAX_EVENTS_PER_SEAL = 40;
+  private static final List<String> REGION_IDS = List.of("north", "South", "-east", "west_2");
+  private static final List<String> START_TIMES =
+      List.of(
+          "2021-10-30T22:59:00Z",
+          "2021-10-31T00:59:00Z",
+          "2022-03-27T00:59:00Z",
+          "2022-01-01T17:00:07Z");
+
+  private final SplittableRandom random;
+  private final int periodSeconds;
+  private final long firstPeriod;
+  private final long maxWatts;
+  private final SyntheticJournals journals;
+  private final List<Integer> shardByBattery = new ArrayList<>();
+  private final List<Long> instructionIndexes = new ArrayList<>(List.of(0L));
+
+  private RandomJournals(long seed, Consumer<Entry> consumer) {
+    random = new SplittableRandom(seed);
+    periodSeconds = selectValue(List.of(6, 30, 60, 300, 1800));
+    maxWatts = selectValue(List.of(9L, 5_000L, 20_000_000L, 6_000_000_000L));
+    long startSecond = Instant.parse(selectValue(START_TIMES)).getEpochSecond();
+    firstPeriod = startSecond / periodSeconds;
+    var genesis =
+        new Genesis(BundleSigner.CLUSTER_ID, periodSeconds, startSecond, random.nextInt(1, 3));
+    journals = new SyntheticJournals(genesis, createRuleset(), consumer);
+  }
+
+  public static void writeJournals(long seed, Consumer<Entry> consumer) {
+    var generator = new RandomJournals(seed, consumer);
+    generator.enrolBatteries();
+    for (int seal = 0; seal < SEAL_COUNT; seal++) {
+      generator.writeRange(seal == SEAL_COUNT / 2);
+    }
+  }
+
+  private void writeRange(boolean followsOutage) {
+    int closedCount = random.nextInt(5) == 0 ? 3 : 1;
+    if (followsOutage && periodSeconds == 1800) {
+      closedCount = 45;
+    }
+    long lastClosedPeriod = journals.getNextOpenPeriod() + closedCount - 1;
+    long cutMillis =
+        journals.getPeriodStartMillis(lastClosedPeriod + 1) + drawMillis(periodSeconds / 2);
+    for (int remaining = random.nextInt(MAX_EVENTS_PER_SEAL); remaining > 0; remaining--) {
+      long stepMillis = 2 * (cutMillis - journals.getTimeMillis()) / remaining;
+      long timeMillis =
+          journals.getTimeMillis() + selectValue(List.of(0L, 300L, stepMillis, stepMillis));
+      journals.advanceTime(
+          Math.min(cutMillis, random.nextBoolean() ? timeMillis : timeMillis / 1000 * 1000));
+      writeEvent();
+    }
+    journals.advanceTime(cutMillis);
+    Seal seal = journals.cutJournals(lastClosedPeriod, random.nextInt(4) == 0);
+    while (random.nextInt(3) == 0) {
+      writeEvent();
+    }
+    journals.appendEntry(seal);
+  }
+
+  private void writeEvent() {
+    long futurePeriod = getCurrentPeriod() + random.nextInt(1, 4);
+    int[] batteries = {random.nextInt(shardByBattery.size())};
+    switch (random.nextInt(32)) {
+      case 0 -> enrolBatteries();
+      case 1 -> journals.appendRuleset(futurePeriod, createRuleset());
+      case 2 ->
+          journals.appendEntry(
+              random.nextInt(4) == 0
+                  ? new BatteryRetirement(CALLER, futurePeriod, batteries)
+                  : new BatteryMove(
+                      CALLER, futurePeriod, List.of(), batteries, new int[] {drawRegion()}));
+      case 3 -> journals.appendConsensusEntry(random.nextInt(journals.getShardCount() + 1));
+      case 4 -> journals.appendEntry(new GatewayRegistration(0, random.nextLong(), true));
+      case 5 -> journals.appendEntry(new SystemPrice(CALLER, drawPeriod(), drawPrice()));
+      case 6, 7 ->
+          journals.appendEntry(
+              new BidOfferPrices(
+                  CALLER,
+                  futurePeriod - 1,
+                  List.of(
+                      new BidOfferPrices.RegionPrices(drawRegion(), drawPrice(), drawPrice()))));
+      case 8 ->
+          journals.appendEntry(
+              new Baseline(CALLER, futurePeriod - 1, List.of(createSegment(), createSegment())));
+      case 9, 10, 11, 12, 13, 14, 15, 16 -> writeInstruction();
+      default -> writeReadings();
+    }
+  }
+
+  private void enrolBatteries() {
+    if (random.nextInt(8) == 0) {
+      journals.addShard();
+    }
+    int shard = random.nextInt(journals.getShardCount());
+    int batteryCount = random.nextInt(1, 4);
+    long fromSecond = journals.getTimeMillis() / 1000 - random.nextInt(3 * periodSeconds);
+    journals.enrolBatteries(selectValue(REGION_IDS), shard, batteryCount, fromSecond);
+    IntStream.range(0, batteryCount).forEach(_ -> shardByBattery.add(shard));
+  }
+
+  private Ruleset createRuleset() {
+    int graceSeconds = selectValue(List.of(0, 1, 30, Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS));
+    return random.nextInt(3) == 0
+        ? new Ruleset.GbBalancing(drawPrice(), graceSeconds)
+        : new Ruleset.PayAsInstructed(
+            periodSeconds / selectValue(List.of(1, 2, 6)),
+            selectValue(List.of(0, 200, 9000, 10_000)),
+            Math.abs(drawPrice()),
+            graceSeconds);
+  }
+
+  private Baseline.Segment createSegment() {
+    int startSecond = random.nextInt(periodSeconds);
+    return new Baseline.Segment(
+        drawRegion(),
+        startSecond,
+        random.nextInt(startSecond, periodSeconds) + 1,
+        drawWatts(),
+        drawWatts());
+  }
+
+  private void writeInstruction() {
+    int[] offsetsMillis = new int[random.nextBoolean() ? 2 : random.nextInt(3, 9)];
+    int maxSegmentSeconds =
+        selectValue(List.of(1, periodSeconds / 3, periodSeconds, 8 * periodSeconds + 200));
+    for (int i = 1; i < offsetsMillis.length; i++) {
+      offsetsMillis[i] = offsetsMillis[i - 1] + drawMillis(maxSegmentSeconds);
+    }
+    offsetsMillis[offsetsMillis.length - 1] = Math.max(1, offsetsMillis[offsetsMillis.length - 1]);
+    var regions = new ArrayList<RegionSplit>();
+    for (int region = drawRegion();
+        region < journals.getRegionCount();
+        region += random.nextInt(1, 6)) {
+      long constantWatts = drawWatts();
+      boolean isConstant = random.nextBoolean();
+      long[] levels =
+          LongStream.range(0, offsetsMillis.length)
+              .map(_ -> isConstant ? constantWatts : drawWatts())
+              .toArray();
+      regions.add(SyntheticJournals.splitLevels(region, levels));
+    }
+    long startMillis =
+        journals.getTimeMillis() + (random.nextInt(4) == 0 ? drawMillis(2 * periodSeconds) : 0);
+    instructionIndexes.add(
+        journals.appendInstruction(
+            "i-" + instructionIndexes.size(), drawPrice(), startMillis, offsetsMillis, regions));
+  }
+
+  private void writeReadings() {
+    int shard = selectValue(shardByBattery);
+    long period = drawPeriod();
+    int currentSecond = (int) (journals.getTimeMillis() / 1000 % periodSeconds);
+    var batch = new ReadingBatchBuilder();
+    for (int run = 0; run < 8; run++) {
+      int battery = random.nextInt(shardByBattery.size());
+      int startSecond = random.nextBoolean() ? currentSecond : random.nextInt(periodSeconds);
+      int endSecond = Math.min(periodSeconds, startSecond + random.nextInt(1, 40));
+      List<Long> recentIndexes =
+          instructionIndexes.subList(
+              Math.max(0, instructionIndexes.size() - 4), instructionIndexes.size());
+      long instructionIndex =
+          switch (random.nextInt(8)) {
+            case 0 -> 0;
+            case 1 -> selectValue(instructionIndexes) + random.nextInt(3);
+            default -> selectValue(recentIndexes);
+          };
+      int joules = (int) (drawWatts() / 3);
+      for (int second = startSecond;
+          shardByBattery.get(battery) == shard && second < endSecond;
+          second++) {
+        batch.addReading(battery, second, joules + random.nextInt(3), instructionIndex);
+      }
+    }
+    journals.appendReadings(shard, period, batch.encode());
+  }
+
+  private long getCurrentPeriod() {
+    return journals.getTimeMillis() / 1000 / periodSeconds;
+  }
+
+  private long drawPeriod() {
+    return random.nextInt(6) == 0
+        ? random.nextLong(firstPeriod - 1, getCurrentPeriod() + 3)
+        : getCurrentPeriod();
+  }
+
+  private int drawRegion() {
+    return random.nextInt(journals.getRegionCount());
+  }
+
+  private int drawMillis(int maxSeconds) {
+    int stepMillis = selectValue(List.of(1, 500, 1000));
+    return random.nextInt(maxSeconds * 1000 / stepMillis + 1) * stepMillis;
+  }
+
+  private long drawWatts() {
+    return random.nextInt(8) == 0 ? 0 : random.nextLong(-maxWatts, maxWatts + 1);
+  }
+
+  private long drawPrice() {
+    return random.nextLong(
+        -20_000_000, selectValue(List.of(20_000_000L, 403_780_000L, 99_999_900_000L)));
+  }
+
+  private <T> T selectValue(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+}

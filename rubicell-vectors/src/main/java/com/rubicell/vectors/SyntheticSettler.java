@@ -1,0 +1,76 @@
+package com.rubicell.vectors;
+
+import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.attestation.StatementClaim;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.verifier.bundle.BundleFile;
+import com.rubicell.verifier.replay.PreparedSeal;
+import com.rubicell.verifier.replay.SettledStatement;
+import com.rubicell.verifier.replay.StoreSettlement;
+import com.rubicell.verifier.store.RangeSpool;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A settler's production store and replay, driven synchronously and signing with example keys. */
+public final class SyntheticSettler {
+  private final Path storeDirectory;
+  private final RangeSpool spool;
+  private final StoreSettlement settlement;
+  private final List<MerkleFrontier> treeBySeal = new ArrayList<>(List.of(MerkleFrontier.EMPTY));
+
+  public SyntheticSettler(Path storeDirectory, int threadCount) throws IOException {
+    this.storeDirectory = storeDirectory;
+    spool = new RangeSpool(storeDirectory, 0, List.of());
+    settlement = new StoreSettlement(storeDirectory, storeDirectory::resolve, threadCount);
+  }
+
+  public void appendEntry(Entry entry) {
+    try {
+      spool.appendEntry(entry);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns the revisions of the seals appended since the last call, each seal's revision 0 first.
+   */
+  public List<SettledStatement> settleNewSeals() throws IOException {
+    var statements = new ArrayList<SettledStatement>();
+    while (spool.completeNextSeal().isPresent()) {
+      long sealNumber = treeBySeal.size();
+      PreparedSeal prepared = settlement.prepareSeal(sealNumber);
+      treeBySeal.add(
+          treeBySeal
+              .getLast()
+              .appendLeaves(
+                  prepared.dispatchHeaders().stream().map(EntryHeader::computeHash).toList()));
+      for (List<Long> periods : List.of(prepared.closedPeriods(), prepared.revisedPeriods())) {
+        for (long period : periods) {
+          statements.add(settlement.settlePeriod(sealNumber, period));
+        }
+      }
+    }
+    return statements;
+  }
+
+  /** Writes the signed bundle {@code <period>-r<revision>} and returns its path. */
+  public Path writeBundle(SettledStatement statement, Path parentDirectory) throws IOException {
+    StatementClaim claim = statement.claim();
+    Path directory = parentDirectory.resolve(claim.period() + "-r" + claim.revision());
+    for (BundleFile file : settlement.listBundleFiles(claim.sealNumber(), claim.period())) {
+      Path target = directory.resolve(file.bundlePath());
+      Files.createDirectories(target.getParent());
+      Files.copy(storeDirectory.resolve(file.storePath()), target);
+    }
+    int sealNumber = Math.toIntExact(claim.sealNumber());
+    BundleSigner.signBundle(
+        directory, claim, treeBySeal.get(sealNumber - 1), treeBySeal.get(sealNumber));
+    return directory;
+  }
+}

@@ -1,0 +1,47 @@
+package com.rubicell.vectors;
+
+import com.rubicell.verifier.replay.SettledStatement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes the signed bundles of a test vector, for comparing implementations of the specification.
+ */
+public final class VectorWriter {
+  private VectorWriter() {}
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length < 2) {
+      System.err.println(
+          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed|gb-balancing|SEED...");
+      System.exit(2);
+    }
+    for (String name : List.of(arguments).subList(1, arguments.length)) {
+      Path directory = Path.of(arguments[0], name);
+      System.out.println(directory + ": " + writeVector(name, directory).size() + " bundles");
+    }
+  }
+
+  /**
+   * Writes {@code trusted-keys.pem}, {@code bundles/} and the settler's {@code store/} in {@code
+   * directory}, and returns the bundles in the order of settlement.
+   *
+   * @param name {@code pay-as-instructed}, {@code gb-balancing} or the seed of random journals
+   */
+  public static List<Path> writeVector(String name, Path directory) throws IOException {
+    var settler = new SyntheticSettler(directory.resolve("store"), 1);
+    switch (name) {
+      case "pay-as-instructed" -> WorkedExamples.writePayAsInstructed(settler::appendEntry);
+      case "gb-balancing" -> WorkedExamples.writeGbBalancing(settler::appendEntry);
+      default -> RandomJournals.writeJournals(Long.parseLong(name), settler::appendEntry);
+    }
+    BundleSigner.writeTrustFile(directory);
+    var bundles = new ArrayList<Path>();
+    for (SettledStatement statement : settler.settleNewSeals()) {
+      bundles.add(settler.writeBundle(statement, directory.resolve("bundles")));
+    }
+    return bundles;
+  }
+}

@@ -1,0 +1,83 @@
+package com.rubicell.verifier.command;
+
+import com.rubicell.verifier.bundle.VerificationException;
+import com.rubicell.verifier.replay.BundleReplay;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code explain} command. */
+@Command(
+    name = "explain",
+    description = {
+      "Traces a statement down to its instructions, batteries and readings.",
+      "It replays the bundle first, but checks no signature. Without an id, it lists the regions."
+    })
+@SuppressWarnings("NullAway.Init")
+public class ExplainBundleCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "BUNDLE", description = "The directory of one bundle.")
+  private Path bundleDirectory;
+
+  @Option(names = "--region", paramLabel = "ID", description = "List this region's lines.")
+  private @Nullable String regionId;
+
+  @Option(
+      names = "--instruction",
+      paramLabel = "ID",
+      description = "List the batteries that followed this instruction.")
+  private @Nullable String instructionId;
+
+  @Option(names = "--battery", paramLabel = "ID", description = "List this battery's readings.")
+  private @Nullable String batteryId;
+
+  @Option(names = "--csv", description = "Print CSV.")
+  private boolean printsCsv;
+
+  @Override
+  public Integer call() {
+    if (!Files.isDirectory(bundleDirectory)) {
+      throw new ParameterException(spec.commandLine(), bundleDirectory + " is not a directory");
+    }
+    try {
+      var replay = new BundleReplay(bundleDirectory, VerifyBundlesCommand.getDefaultThreadCount());
+      printExplanation(new StatementExplanation(replay, regionId, instructionId, batteryId));
+      return 0;
+    } catch (VerificationException e) {
+      spec.commandLine().getErr().println("FAILED " + bundleDirectory + ": " + e.getMessage());
+      return 1;
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+
+  private void printExplanation(StatementExplanation explanation) {
+    Table table;
+    if (batteryId != null) {
+      table = explanation.listReadings();
+    } else if (instructionId != null) {
+      table = explanation.listBatteries();
+    } else {
+      table = regionId != null ? explanation.listLines() : explanation.listRegions();
+    }
+    PrintWriter output = spec.commandLine().getOut();
+    if (printsCsv) {
+      table.printCsv(output);
+      return;
+    }
+    if (instructionId != null) {
+      explanation.describeInstruction().printAligned(output);
+      output.println();
+    }
+    table.printAligned(output);
+  }
+}

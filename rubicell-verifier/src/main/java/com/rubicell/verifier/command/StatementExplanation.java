@@ -1,0 +1,298 @@
+package com.rubicell.verifier.command;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.settlement.Money;
+import com.rubicell.settlement.algorithm.PowerProfile;
+import com.rubicell.settlement.algorithm.RegionInstruction;
+import com.rubicell.settlement.period.PeriodFleet;
+import com.rubicell.settlement.period.ReadingSet;
+import com.rubicell.settlement.statement.GbBalancingResult;
+import com.rubicell.settlement.statement.PayAsInstructedResult;
+import com.rubicell.settlement.statement.Statement.Region;
+import com.rubicell.verifier.replay.BundleReplay;
+import com.rubicell.verifier.replay.ReplayedBundle;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that lead from a reproduced statement to its instructions, batteries and readings. */
+final class StatementExplanation {
+  private static final int ANY = -1;
+
+  private final BundleReplay replay;
+  private final ReplayedBundle bundle;
+  private final PeriodFleet fleet;
+  private final Map<Long, String> instructionIdByIndex = new HashMap<>();
+  private final int selectedRegion;
+  private final int selectedBattery;
+  private final long selectedInstruction;
+
+  private record Reading(
+      EntryHeader entry,
+      int offset,
+      int battery,
+      int secondOffset,
+      int joules,
+      long instructionIndex,
+      boolean isDuplicate) {}
+
+  /** Throws an {@link IllegalArgumentException} for an id that the bundle does not know. */
+  StatementExplanation(
+      BundleReplay replay,
+      @Nullable String regionId,
+      @Nullable String instructionId,
+      @Nullable String batteryId) {
+    this.replay = replay;
+    bundle = replay.replayStatement();
+    fleet = bundle.inputs().fleet();
+    long instructionIndex = ANY;
+    for (List<RegionInstruction> schedule : bundle.inputs().schedules()) {
+      for (RegionInstruction instruction : schedule) {
+        instructionIdByIndex.put(instruction.entryIndex(), instruction.instructionId());
+        if (instruction.instructionId().equals(instructionId)) {
+          instructionIndex = instruction.entryIndex();
+        }
+      }
+    }
+    selectedInstruction = requireKnown("--instruction", instructionId, instructionIndex);
+    selectedRegion = (int) requireKnown("--region", regionId, fleet.regionIds().indexOf(regionId));
+    selectedBattery =
+        (int) requireKnown("--battery", batteryId, fleet.batteryIds().indexOf(batteryId));
+  }
+
+  Table listRegions() {
+    var table =
+        new Table(
+            "region_id",
+            "readings_counted",
+            "readings_expected",
+            "metered_j",
+            "uninstructed_j",
+            "invalid_reference_j",
+            "net_pence");
+    for (Region region : bundle.statement().regions()) {
+      table.addRow(
+          region.regionId(),
+          region.readingsCounted(),
+          region.readingsExpected(),
+          region.energy().meteredJ(),
+          region.energy().uninstructedJ(),
+          region.energy().invalidReferenceJ(),
+          region.netPence());
+    }
+    return table;
+  }
+
+  /** Lists the amounts that add up to the selected region's net. */
+  Table listLines() {
+    String regionId = fleet.regionIds().get(selectedRegion);
+    Region region =
+        bundle.statement().regions().stream()
+            .filter(other -> other.regionId().equals(regionId))
+            .findFirst()
+            .orElseThrow();
+    var table =
+        new Table(
+            "line", "instruction_id", "price_per_mwh", "volume_j", "delivered_j", "amount_pence");
+    if (region.payAsInstructed() != null) {
+      PayAsInstructedResult result = region.payAsInstructed();
+      for (PayAsInstructedResult.Line line : result.lines()) {
+        table.addRow(
+            "instruction",
+            line.instructionId(),
+            convertPrice(line.price()),
+            line.instructedJ(),
+            line.deliveredJ(),
+            line.amountPence());
+      }
+      table.addRow(
+          "non_delivery", "", "", result.shortfallJ(), "", -result.nonDeliveryChargePence());
+    }
+    if (region.gbBalancing() != null) {
+      GbBalancingResult result = region.gbBalancing();
+      table.addRow(
+          "offer",
+          "",
+          convertPrice(result.offerPrice()),
+          result.offerJ(),
+          result.offerJ() - result.nonDeliveredOfferJ(),
+          result.offerPence());
+      table.addRow(
+          "bid",
+          "",
+          convertPrice(result.bidPrice()),
+          result.bidJ(),
+          result.bidJ() - result.nonDeliveredBidJ(),
+          result.bidPence());
+      table.addRow(
+          "non_delivery",
+          "",
+          "",
+          result.nonDeliveredOfferJ() + result.nonDeliveredBidJ(),
+          "",
+          result.nonDeliveryPence());
+      table.addRow("imbalance", "", "", result.imbalanceJ(), "", result.imbalancePence());
+    }
+    return table;
+  }
+
+  Table describeInstruction() {
+    var table =
+        new Table("region_id", "entry_index", "price_per_mwh", "start", "in_force_ms", "profile");
+    for (int region = 0; region < fleet.regionIds().size(); region++) {
+      for (RegionInstruction instruction : bundle.inputs().schedules().get(region)) {
+        if (instruction.entryIndex() == selectedInstruction && isSelected(selectedRegion, region)) {
+          long startMillis = instruction.profile().getStartMillis();
+          table.addRow(
+              fleet.regionIds().get(region),
+              instruction.entryIndex(),
+              convertPrice(instruction.price()),
+              Instant.ofEpochMilli(startMillis),
+              Math.max(0, instruction.inForceUntilMillis() - startMillis),
+              formatProfile(instruction.profile()));
+        }
+      }
+    }
+    return table;
+  }
+
+  /** Lists the batteries whose counted readings name the selected instruction. */
+  Table listBatteries() {
+    long[] readingCounts = new long[fleet.getBatteryCount()];
+    long[] deliveredJoules = new long[fleet.getBatteryCount()];
+    long[] invalidJoules = new long[fleet.getBatteryCount()];
+    readSelectedReadings(
+        reading -> {
+          if (!reading.isDuplicate()) {
+            readingCounts[reading.battery()]++;
+            (isAttributed(reading) ? deliveredJoules : invalidJoules)[reading.battery()] +=
+                reading.joules();
+          }
+        });
+    var table =
+        new Table(
+            "battery_id", "region_id", "readings_counted", "delivered_j", "invalid_reference_j");
+    for (int battery : fleet.indexesSortedById()) {
+      if (readingCounts[battery] > 0) {
+        table.addRow(
+            fleet.batteryIds().get(battery),
+            fleet.regionIds().get(fleet.regionIndexes()[battery]),
+            readingCounts[battery],
+            deliveredJoules[battery],
+            invalidJoules[battery]);
+      }
+    }
+    return table;
+  }
+
+  /** Lists the selected battery's readings by time, each duplicate after the one that counted. */
+  Table listReadings() {
+    var readings = new ArrayList<Reading>();
+    readSelectedReadings(readings::add);
+    readings.sort(Comparator.comparingInt(Reading::secondOffset));
+    var table =
+        new Table(
+            "time",
+            "energy_j",
+            "counted_as",
+            "instruction_id",
+            "instruction_index",
+            "journal",
+            "entry_index",
+            "offset");
+    for (Reading reading : readings) {
+      table.addRow(
+          Instant.ofEpochMilli(bundle.inputs().interval().toMillis(reading.secondOffset())),
+          reading.joules(),
+          classifyReading(reading),
+          instructionIdByIndex.getOrDefault(reading.instructionIndex(), ""),
+          reading.instructionIndex(),
+          reading.entry().journalId(),
+          reading.entry().index(),
+          reading.offset());
+    }
+    return table;
+  }
+
+  private void readSelectedReadings(Consumer<Reading> consumer) {
+    var counted = new ReadingSet(bundle.statement().periodSeconds(), fleet.getBatteryCount());
+    replay.readReadings(
+        bundle,
+        (entry, batch) -> {
+          for (int group = 0; group < batch.getGroupCount(); group++) {
+            long instructionIndex = batch.getInstructionIndex(group);
+            for (int offset = batch.getGroupStart(group);
+                offset < batch.getGroupEnd(group);
+                offset++) {
+              int battery = batch.getBatteryIndexes()[offset];
+              if (isSelected(selectedBattery, battery)
+                  && isSelected(selectedRegion, fleet.regionIndexes()[battery])) {
+                int second = batch.getSecondOffsets()[offset];
+                boolean isDuplicate = !counted.add(battery, second);
+                if (isSelected(selectedInstruction, instructionIndex)) {
+                  int joules = batch.getEnergyJoules()[offset];
+                  consumer.accept(
+                      new Reading(
+                          entry, offset, battery, second, joules, instructionIndex, isDuplicate));
+                }
+              }
+            }
+          }
+        });
+  }
+
+  private boolean isAttributed(Reading reading) {
+    return bundle
+        .inputs()
+        .attribution()
+        .isAttributed(
+            fleet.regionIndexes()[reading.battery()],
+            reading.instructionIndex(),
+            reading.secondOffset());
+  }
+
+  private String classifyReading(Reading reading) {
+    if (reading.isDuplicate()) {
+      return "duplicate";
+    }
+    if (reading.instructionIndex() == ReadingBatch.NO_INSTRUCTION) {
+      return "uninstructed";
+    }
+    return isAttributed(reading) ? "attributed" : "invalid_reference";
+  }
+
+  private static boolean isSelected(long selectedIndex, long index) {
+    return selectedIndex == ANY || selectedIndex == index;
+  }
+
+  private static long requireKnown(String optionName, @Nullable String id, long index) {
+    if (id != null && index == ANY) {
+      throw new IllegalArgumentException(optionName + ": the bundle has no id '" + id + "'");
+    }
+    return index;
+  }
+
+  private static BigDecimal convertPrice(long price) {
+    return BigDecimal.valueOf(price, Money.PRICE_SCALE);
+  }
+
+  private static String formatProfile(PowerProfile profile) {
+    return IntStream.range(0, profile.watts().length)
+        .mapToObj(
+            point ->
+                profile.watts()[point]
+                    + " W at "
+                    + (profile.timesMillis()[point] - profile.getStartMillis())
+                    + " ms")
+        .collect(Collectors.joining(", "));
+  }
+}

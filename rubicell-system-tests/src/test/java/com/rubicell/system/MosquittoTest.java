@@ -1,0 +1,97 @@
+package com.rubicell.system;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.transport.ClusterConfiguration;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the shell examples of the battery protocol's page, in which Mosquitto acts as a battery. */
+class MosquittoTest {
+  private static final NodeId GATEWAY = NodeId.parse("gateway-0");
+
+  @Test
+  void reportsReadingsAndReceivesASetpoint(@TempDir Path directory) throws Exception {
+    assumeTrue(
+        CommandResult.runProcess(new ProcessBuilder("sh", "-c", "command -v mosquitto_pub"))
+                .exitStatus()
+            == 0,
+        "mosquitto_pub is not on PATH");
+    Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("rubicell");
+    Files.writeString(
+        launcher,
+        "#!/bin/sh\nexec '"
+            + String.join("' '", CommandResult.createRubicellProcess().command())
+            + "' \"$@\"\n");
+    assertTrue(launcher.toFile().setExecutable(true));
+    Path output = directory.resolve("output.txt");
+
+    try (LocalCluster cluster = TestCluster.startCluster(directory)) {
+      Path root = cluster.getDirectory().root();
+      int port =
+          ClusterConfiguration.read(root.resolve(ClusterConfiguration.FILE_NAME))
+              .getTopology()
+              .getServiceAddress(GATEWAY)
+              .getPort();
+      var builder = new ProcessBuilder("bash", "-ec", readExamples()).directory(directory.toFile());
+      builder.environment().put("RUBICELL_CLUSTER", root.toString());
+      builder.environment().put("GATEWAY_PORT", Integer.toString(port));
+      Process battery = builder.redirectErrorStream(true).redirectOutput(output.toFile()).start();
+      try {
+        // The instruction is refused until the battery has reported.
+        boolean isAccepted = false;
+        while (!isAccepted && battery.isAlive()) {
+          isAccepted =
+              TestCluster.runCommand(
+                          cluster,
+                          "dispatch",
+                          "send",
+                          "--regions=north",
+                          "--price-per-mwh=100",
+                          "--power-w=3000",
+                          "--duration-s=60")
+                      .exitStatus()
+                  == 0;
+        }
+        assertTrue(battery.waitFor(2, TimeUnit.MINUTES));
+        assertEquals(0, battery.exitValue(), Files.readString(output));
+        assertTrue(isAccepted);
+      } finally {
+        battery.descendants().forEach(ProcessHandle::destroy);
+        battery.destroy();
+      }
+      assertFalse(Files.readString(output).contains("failed"), Files.readString(output));
+      assertEquals(
+          15,
+          cluster
+              .fetchStatus(List.of(GATEWAY))
+              .getReport(GATEWAY)
+              .at("/readings_committed")
+              .asInt());
+      String commands = Files.readString(directory.resolve("commands.json"));
+      assertTrue(commands.contains("{\"offset_ms\":60000,\"power_w\":3000}"), commands);
+    }
+  }
+
+  private static String readExamples() throws Exception {
+    String page =
+        Files.readString(
+            Path.of(System.getProperty("rubicell.root"), "docs", "battery-protocol.md"));
+    return Pattern.compile("(?s)```sh\n(.*?)```")
+        .matcher(page)
+        .results()
+        .map(match -> match.group(1))
+        .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,266 @@
+#!/usr/bin/env python3
+"""A simulated battery that follows docs/battery-protocol.md, on the Eclipse Paho MQTT client.
+
+Real firmware replaces Battery.measure_energy with its meter, drives its inverter from
+Battery.get_power_watts, and stores unacknowledged readings in flash.
+"""
+
+import argparse
+import itertools
+import json
+import random
+import secrets
+import socket
+import time
+from pathlib import Path
+from typing import Any, cast
+
+import paho.mqtt.client as mqtt
+
+Record = dict[str, Any]
+
+SILENCE_TIMEOUT_MS = 6_000
+MAX_BACKOFF_S = 30.0
+COMMITTED_REASON_CODES = (0x00, 0x83)
+
+
+def get_uptime_ms() -> int:
+    """Returns a monotonic clock that also advances during sleep."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000
+
+
+def get_stop_ms(setpoint: Record) -> int:
+    end_ms = setpoint["start_ms"] + setpoint["profile"][-1]["offset_ms"]
+    return int(min(setpoint["hold_until_ms"], end_ms))
+
+
+def get_position(command: Record) -> tuple[int, int]:
+    return command["epoch"], command["setpoint_index"]
+
+
+def create_confirmation(command: Record, deadline_key: str, result: str) -> Record:
+    return {
+        "type": "confirmation",
+        "boot_id": command["boot_id"],
+        "setpoint_index": command["setpoint_index"],
+        "deadline_ms": command[deadline_key],
+        "result": result,
+    }
+
+
+class Battery:
+    """The setpoint rules and the meter. Neither depends on a connection."""
+
+    def __init__(self, charge_wh: int) -> None:
+        self.boot_id = secrets.randbits(53)
+        self.charge_j = charge_wh * 3600.0
+        self.setpoint: Record | None = None
+        self.unix_offset_ms: int | None = None
+        self.backlog: list[Record] = []
+        self.open_second = 0
+        self.energy_j = 0.0
+        self.instruction_index = 0
+        self.measured_until_ms = get_uptime_ms()
+
+    def get_active_setpoint(self, uptime_ms: int) -> Record | None:
+        return self.setpoint if self.setpoint and uptime_ms < get_stop_ms(self.setpoint) else None
+
+    def apply_setpoint(self, setpoint: Record) -> str:
+        uptime_ms = get_uptime_ms()
+        if (
+            setpoint["boot_id"] != self.boot_id
+            or uptime_ms > setpoint["apply_by_ms"]
+            or uptime_ms >= get_stop_ms(setpoint)
+        ):
+            return "expired"
+        if self.setpoint and get_position(setpoint) < get_position(self.setpoint):
+            return "stale"
+        self.measure_energy(uptime_ms)
+        self.setpoint = setpoint
+        return "applied"
+
+    def renew_lease(self, renewal: Record) -> bool:
+        setpoint = self.get_active_setpoint(get_uptime_ms())
+        if not setpoint or renewal["boot_id"] != self.boot_id:
+            return False
+        if get_position(renewal) != get_position(setpoint):
+            return False
+        setpoint["hold_until_ms"] = max(setpoint["hold_until_ms"], renewal["hold_until_ms"])
+        return True
+
+    def get_power_watts(self, uptime_ms: int) -> float:
+        setpoint = self.get_active_setpoint(uptime_ms)
+        if setpoint:
+            offset_ms = max(0, uptime_ms - setpoint["start_ms"])
+            for left, right in itertools.pairwise(setpoint["profile"]):
+                if offset_ms < right["offset_ms"]:
+                    span_ms = right["offset_ms"] - left["offset_ms"]
+                    slope = (right["power_w"] - left["power_w"]) / span_ms
+                    return float(left["power_w"] + slope * (offset_ms - left["offset_ms"]))
+        return 0.0
+
+    def measure_energy(self, uptime_ms: int) -> None:
+        setpoint = self.get_active_setpoint(self.measured_until_ms)
+        if setpoint:
+            elapsed_s = (uptime_ms - self.measured_until_ms) / 1000
+            joules = self.get_power_watts(self.measured_until_ms) * elapsed_s
+            self.energy_j += joules
+            self.charge_j = max(0.0, self.charge_j - joules)
+            self.instruction_index = setpoint["instruction_index"]
+        self.measured_until_ms = uptime_ms
+
+    def take_reading(self) -> Record | None:
+        """Returns the reading of a second that has just ended. No second is returned twice."""
+        self.measure_energy(get_uptime_ms())
+        if self.unix_offset_ms is None:
+            return None
+        second = (self.measured_until_ms + self.unix_offset_ms) // 1000
+        if second <= self.open_second:
+            return None
+        reading = {
+            "type": "reading",
+            "second": self.open_second,
+            "energy_j": round(self.energy_j),
+            "instruction_index": self.instruction_index,
+        }
+        self.open_second, self.energy_j, self.instruction_index = second, 0.0, 0
+        return reading if reading["second"] else None
+
+    def create_status(self) -> Record:
+        return {
+            "type": "status",
+            "boot_id": self.boot_id,
+            "uptime_ms": get_uptime_ms(),
+            "soc_wh": round(self.charge_j / 3600),
+        }
+
+
+class ReasonCodeClient(mqtt.Client):
+    """Exposes the PUBACK reason code, which Paho 1.6 does not pass to on_publish."""
+
+    puback_reason_code = 0
+    _in_packet: Record
+
+    def _handle_pubackcomp(self, command_name: str) -> Any:
+        packet = self._in_packet["packet"]
+        self.puback_reason_code = packet[2] if len(packet) > 2 else 0
+        return super()._handle_pubackcomp(command_name)  # type: ignore[misc]
+
+
+class Session:
+    """One connection to a gateway."""
+
+    def __init__(self, battery: Battery, credentials_directory: Path | None) -> None:
+        self.battery = battery
+        self.is_ready = False
+        self.has_requested_credit = False
+        self.last_input_ms = get_uptime_ms()
+        self.readings_by_message_id: dict[int, list[Record]] = {}
+        self.client = ReasonCodeClient(protocol=mqtt.MQTTv5)
+        self.client.on_connect = lambda client, *_: client.subscribe("v1/json/#")
+        self.client.on_message = lambda _client, _data, message: self.handle_message(message)
+        self.client.on_publish = lambda _client, _data, message_id: self.handle_puback(message_id)
+        if credentials_directory:
+            self.client.tls_set(
+                ca_certs=str(credentials_directory / "ca.pem"),
+                certfile=str(credentials_directory / "certificate.pem"),
+                keyfile=str(credentials_directory / "key.pem"),
+            )
+
+    def run_until_closed(self, host: str, port: int, battery_id: str) -> None:
+        self.client.username_pw_set(f"battery:{battery_id}")
+        try:
+            self.client.connect(host, port)
+            connection = cast(socket.socket, self.client.socket())
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while (
+                self.client.loop(timeout=0.02) == mqtt.MQTT_ERR_SUCCESS
+                and get_uptime_ms() - self.last_input_ms < SILENCE_TIMEOUT_MS
+            ):
+                self.send_report()
+        except OSError as error:
+            print(f"the connection to {host}:{port} failed: {error}", flush=True)
+        self.client.disconnect()
+        self.battery.backlog += itertools.chain(*self.readings_by_message_id.values())
+
+    def send_report(self) -> None:
+        reading = self.battery.take_reading()
+        if reading and not self.is_ready:
+            self.battery.backlog.append(reading)
+        elif reading:
+            records = [self.battery.create_status(), reading]
+            backlog_size = len(self.battery.backlog)
+            if backlog_size and not self.has_requested_credit:
+                self.has_requested_credit = True
+                records.append({"type": "credit_request", "reading_count": backlog_size})
+            self.publish_records("report", records)
+
+    def publish_records(self, topic_name: str, records: list[Record]) -> None:
+        readings = [record for record in records if record["type"] == "reading"]
+        topic = f"v1/json/{topic_name}"
+        message = self.client.publish(topic, json.dumps(records), qos=1 if readings else 0)
+        if readings:
+            self.readings_by_message_id[message.mid] = readings
+
+    def handle_puback(self, message_id: int) -> None:
+        readings = self.readings_by_message_id.pop(message_id, [])
+        if readings:
+            self.last_input_ms = get_uptime_ms()
+            if self.client.puback_reason_code not in COMMITTED_REASON_CODES:
+                self.battery.backlog += readings
+
+    def handle_message(self, message: Any) -> None:
+        self.last_input_ms = get_uptime_ms()
+        answers = list(filter(None, map(self.handle_record, json.loads(message.payload))))
+        if answers:
+            self.publish_records("report", answers)
+
+    def handle_record(self, record: Record) -> Record | None:
+        """Returns the record to answer with, if there is one."""
+        battery, record_type = self.battery, record["type"]
+        if record_type == "time":
+            battery.unix_offset_ms = record["unix_ms"] - get_uptime_ms()
+            self.is_ready = True
+            return battery.create_status()
+        if record_type == "setpoint":
+            result = battery.apply_setpoint(record)
+            print(f"setpoint {record['setpoint_index']} {result}: {record['profile']}", flush=True)
+            return create_confirmation(record, "apply_by_ms", result)
+        if record_type == "renewal":
+            if not battery.renew_lease(record):
+                return create_confirmation(record, "hold_until_ms", "expired")
+        elif record_type == "credit":
+            self.has_requested_credit = False
+            self.publish_records("backlog", battery.backlog[: record["reading_count"]])
+            del battery.backlog[: record["reading_count"]]
+        else:
+            print(record, flush=True)
+        return None
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Run one simulated battery.")
+    parser.add_argument("battery_id")
+    parser.add_argument("gateways", nargs="+", metavar="HOST:PORT")
+    parser.add_argument("--credentials", type=Path, help="omit only for a plaintext cluster")
+    parser.add_argument("--charge-wh", type=int, default=7_000, help="initial state of charge")
+    arguments = parser.parse_args()
+
+    battery = Battery(arguments.charge_wh)
+    backoff_limit_s = 1.0
+    for gateway in itertools.cycle(arguments.gateways):
+        host, _, port = gateway.rpartition(":")
+        if not host or not port.isdigit():
+            parser.error(f"a gateway must be HOST:PORT, but was {gateway!r}")
+        connect_at_ms = get_uptime_ms() + random.uniform(0, backoff_limit_s) * 1000
+        while get_uptime_ms() < connect_at_ms:
+            time.sleep(0.02)
+            if reading := battery.take_reading():
+                battery.backlog.append(reading)
+        session = Session(battery, arguments.credentials)
+        session.run_until_closed(host, int(port), arguments.battery_id)
+        backoff_limit_s = 1.0 if session.is_ready else min(2 * backoff_limit_s, MAX_BACKOFF_S)
+
+
+if __name__ == "__main__":
+    main()

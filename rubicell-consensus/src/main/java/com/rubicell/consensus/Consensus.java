@@ -10,6 +10,7 @@ import com.rubicell.consensus.ReplicaMessage.LeadershipOffer;
 import com.rubicell.consensus.ReplicaMessage.RecoveryRequest;
 import com.rubicell.consensus.ReplicaMessage.RecoveryResponse;
 import com.rubicell.consensus.ReplicaMessage.ReplicaClockSample;
+import com.rubicell.consensus.ReplicaMessage.ReplicaKeepalive;
 import com.rubicell.consensus.ReplicaMessage.SenderState;
 import com.rubicell.consensus.ReplicaMessage.SnapshotChunk;
 import com.rubicell.consensus.ReplicaMessage.SnapshotChunkRequest;
@@ -87,6 +88,7 @@ final class Consensus {
 
   void start() {
     registerHandler(ReplicaClockSample.class, (_, _) -> {});
+    registerHandler(ReplicaKeepalive.class, this::handleKeepalive);
     registerHandler(RecoveryRequest.class, recovery::handleRequest);
     registerHandler(RecoveryResponse.class, recovery::handleResponse);
     registerHandler(VoteRequest.class, election::handleRequest);
@@ -221,6 +223,7 @@ final class Consensus {
 
   private void becomeLeader() {
     state.setRole(ReplicaRole.LEADER);
+    state.renewKeepalive();
     electionCount++;
     leadership = new Leadership(state, this::handleCommit);
     leadership.appendEntry(
@@ -275,6 +278,7 @@ final class Consensus {
           state.log.isDiskExhausted() ? "the disk is full" : "no majority responds");
       stepDown();
     }
+    state.renewKeepalive();
     snapshotTransfer.handleTick();
     subscriptionServer.answerWaitingPolls();
   }
@@ -329,6 +333,14 @@ final class Consensus {
     }
     state.followLeader(peer);
     election.recordLeader(peer);
+  }
+
+  private void handleKeepalive(int peer, ReplicaKeepalive keepalive) {
+    if (keepalive.leading()
+        && isCurrentTerm(keepalive)
+        && state.getRole() != ReplicaRole.RECOVERING) {
+      followLeader(peer);
+    }
   }
 
   private void handleHeartbeat(int peer, LeaderHeartbeat heartbeat) {

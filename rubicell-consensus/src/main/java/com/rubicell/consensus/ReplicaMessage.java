@@ -19,6 +19,14 @@ public sealed interface ReplicaMessage extends Message {
   /** Keeps the wall clocks of all replicas known to each other. */
   record ReplicaClockSample(SenderState sender) implements ReplicaMessage {}
 
+  /** Shows that the sender's process runs, although its node thread may be in a long task. */
+  record ReplicaKeepalive(SenderState sender, boolean leading) implements ReplicaMessage {
+    @Override
+    public Lane getLane() {
+      return Lane.KEEPALIVE;
+    }
+  }
+
   /** Either round of a recovery. In round two, the crash vector holds the new incarnation. */
   record RecoveryRequest(SenderState sender, long nonce) implements ReplicaMessage {}
 

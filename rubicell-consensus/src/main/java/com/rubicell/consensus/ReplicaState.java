@@ -1,5 +1,6 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.ReplicaMessage.ReplicaKeepalive;
 import com.rubicell.consensus.ReplicaMessage.SenderState;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.consensus.storage.VoterState;
@@ -15,12 +16,16 @@ import java.util.function.IntPredicate;
 final class ReplicaState {
   static final int NO_REPLICA = -1;
 
+  /** The election timeouts for which followers tolerate a leader whose node thread is busy. */
+  private static final int KEEPALIVE_DURATION_FACTOR = 6;
+
   final Environment environment;
   final ReplicaOptions options;
   final ReplicaLog log;
   final List<NodeId> replicas;
   final int self;
 
+  private final List<NodeId> peers;
   private ReplicaRole role = ReplicaRole.RECOVERING;
   private int leader = NO_REPLICA;
   private long leaderContactNanos;
@@ -34,6 +39,7 @@ final class ReplicaState {
     this.log = log;
     this.replicas = replicas;
     self = replicas.indexOf(environment.getNodeId());
+    peers = replicas.stream().filter(replica -> !replica.equals(environment.getNodeId())).toList();
     lastMonotonicNanos = environment.getMonotonicNanos();
   }
 
@@ -119,6 +125,15 @@ final class ReplicaState {
   SenderState createSenderState() {
     return new SenderState(
         getTerm(), log.getVoterState().incarnations(), environment.getWallClockMillis());
+  }
+
+  /** Replacing a busy leader would not help, because its successor has the same work to do. */
+  void renewKeepalive() {
+    environment.renewKeepalive(
+        peers,
+        new ReplicaKeepalive(createSenderState(), role == ReplicaRole.LEADER),
+        options.getHeartbeatIntervalNanos(),
+        KEEPALIVE_DURATION_FACTOR * options.electionTimeoutNanos());
   }
 
   /** Returns the peer after {@code replica} in cyclic order. */

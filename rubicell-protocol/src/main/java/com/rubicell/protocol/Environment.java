@@ -1,5 +1,6 @@
 package com.rubicell.protocol;
 
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -26,6 +27,15 @@ public interface Environment {
 
   /** Sends without blocking. The message may be lost, duplicated, delayed or reordered. */
   void send(NodeId destination, Message message);
+
+  /**
+   * Lets peers tell a busy node thread from a stopped process. Call it every {@code intervalNanos}.
+   * When the calls stop, another thread sends {@code message}, which must use {@link
+   * Lane#KEEPALIVE}, at that interval for {@code durationNanos}. It may also send it occasionally
+   * before. The default does nothing, which suits an environment whose tasks take no time.
+   */
+  default void renewKeepalive(
+      List<NodeId> destinations, Message message, long intervalNanos, long durationNanos) {}
 
   /**
    * Registers the only handler for {@code type}. Messages from other roles than {@code

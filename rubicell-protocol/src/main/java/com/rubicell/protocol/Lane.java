@@ -1,10 +1,12 @@
 package com.rubicell.protocol;
 
 /**
- * Selects one of two connections between a pair of nodes, so small messages never queue behind
+ * Selects one of the connections between a pair of nodes, so small messages never queue behind
  * payloads.
  */
 public enum Lane {
   CONTROL,
-  BULK
+  BULK,
+  /** Only for {@link Environment#renewKeepalive}. */
+  KEEPALIVE
 }

@@ -10,12 +10,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The production {@link Environment}: one Netty event loop, the system clocks and TCP links. */
@@ -26,6 +27,7 @@ final class NettyEnvironment implements Environment {
   private final MessageRouter router = new MessageRouter();
   private final RandomGenerator random = new SecureRandom();
   private final PeerLinks links;
+  private final KeepaliveSender keepaliveSender;
   private volatile boolean isPartitioned;
   private volatile long wallClockOffsetMillis;
   private boolean hasFailed;
@@ -33,12 +35,22 @@ final class NettyEnvironment implements Environment {
   NettyEnvironment(
       NodeId nodeId,
       EventLoop eventLoop,
-      Function<BiConsumer<NodeId, ByteBuf>, PeerLinks> linksFactory,
+      EventLoop keepaliveEventLoop,
+      BiFunction<EventLoop, BiConsumer<NodeId, ByteBuf>, PeerLinks> linksFactory,
       Consumer<Throwable> failureHandler) {
     this.nodeId = nodeId;
     this.eventLoop = eventLoop;
     this.failureHandler = failureHandler;
-    this.links = linksFactory.apply(this::receiveFrame);
+    this.links = linksFactory.apply(eventLoop, this::receiveFrame);
+    PeerLinks keepaliveLinks = linksFactory.apply(keepaliveEventLoop, (_, _) -> {});
+    this.keepaliveSender =
+        new KeepaliveSender(
+            keepaliveEventLoop,
+            (destination, message) -> {
+              if (!isPartitioned) {
+                keepaliveLinks.send(destination, message);
+              }
+            });
   }
 
   void acceptChannel(Channel channel) {
@@ -85,6 +97,12 @@ final class NettyEnvironment implements Environment {
     } else if (!isPartitioned) {
       links.send(destination, message);
     }
+  }
+
+  @Override
+  public void renewKeepalive(
+      List<NodeId> destinations, Message message, long intervalNanos, long durationNanos) {
+    keepaliveSender.renewKeepalive(destinations, message, intervalNanos, durationNanos);
   }
 
   @Override

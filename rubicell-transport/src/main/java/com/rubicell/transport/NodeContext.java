@@ -62,6 +62,7 @@ public final class NodeContext implements AutoCloseable {
   private final PrometheusMeterRegistry meterRegistry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final EventLoopGroup nodeGroup = NettyTransport.createEventLoopGroup("node", 1);
+  private final EventLoopGroup keepaliveGroup = NettyTransport.createEventLoopGroup("keepalive", 1);
   private final EventLoopGroup adminGroup = NettyTransport.createEventLoopGroup("admin", 1);
   private final ScheduledExecutorService backgroundExecutor =
       Executors.newScheduledThreadPool(
@@ -98,13 +99,14 @@ public final class NodeContext implements AutoCloseable {
         new NettyEnvironment(
             nodeId,
             nodeGroup.next(),
-            frameConsumer ->
+            keepaliveGroup.next(),
+            (eventLoop, frameConsumer) ->
                 new PeerLinks(
                     nodeId,
                     this::getConfiguration,
                     tlsProvider,
                     revocations,
-                    nodeGroup.next(),
+                    eventLoop,
                     backgroundExecutor,
                     meterRegistry,
                     frameConsumer),
@@ -211,6 +213,9 @@ public final class NodeContext implements AutoCloseable {
   @Override
   public void close() throws IOException {
     shutdownTasks.reversed().forEach(Runnable::run);
+    keepaliveGroup
+        .shutdownGracefully(0, 1, TimeUnit.SECONDS)
+        .awaitUninterruptibly(2, TimeUnit.SECONDS);
     adminGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     nodeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     backgroundExecutor.shutdownNow();

@@ -47,7 +47,8 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
-  private static final long RECONNECT_DELAY_MILLIS = 50;
+  private static final long MIN_RECONNECT_DELAY_MILLIS = 50;
+  private static final long MAX_RECONNECT_DELAY_MILLIS = 500;
   private static final int MAX_FRAMES_WHILE_CONNECTING = 64;
   private static final WriteBufferWaterMark QUEUE_LIMIT =
       new WriteBufferWaterMark(16 << 20, 32 << 20);
@@ -63,6 +64,7 @@ final class PeerLinks {
   private final BiConsumer<NodeId, ByteBuf> frameConsumer;
   private final Counter droppedFrames;
   private final Map<LinkKey, Link> sendingLinks = new HashMap<>();
+  private final Map<LinkKey, Long> reconnectDelaysMillis = new HashMap<>();
   private final Set<Link> openLinks = new HashSet<>();
   private long lastWarningNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
 
@@ -105,9 +107,12 @@ final class PeerLinks {
         droppedFrames.increment();
         return;
       }
-      // Both lanes connect together, so that the first payload after a failover waits for no
+      // CONTROL and BULK connect together, so that the first payload after a failover waits for no
       // handshake.
-      for (Lane lane : Lane.values()) {
+      for (Lane lane :
+          key.lane() == Lane.KEEPALIVE
+              ? List.of(Lane.KEEPALIVE)
+              : List.of(Lane.CONTROL, Lane.BULK)) {
         sendingLinks.computeIfAbsent(new LinkKey(destination, lane), this::connectLink);
       }
       link = Objects.requireNonNull(sendingLinks.get(key));
@@ -263,7 +268,10 @@ final class PeerLinks {
       if (closedKey != null && !eventLoop.isShuttingDown()) {
         eventLoop.schedule(
             () -> sendingLinks.remove(closedKey, this),
-            RECONNECT_DELAY_MILLIS,
+            reconnectDelaysMillis.merge(
+                closedKey,
+                MIN_RECONNECT_DELAY_MILLIS,
+                (delayMillis, _) -> Math.min(2 * delayMillis, MAX_RECONNECT_DELAY_MILLIS)),
             TimeUnit.MILLISECONDS);
       }
     }
@@ -300,6 +308,7 @@ final class PeerLinks {
         }
       }
       readyChannel = channel;
+      reconnectDelaysMillis.keySet().removeIf(delayedKey -> delayedKey.peer().equals(peer));
       openLinks.add(this);
     }
   }

@@ -1,0 +1,174 @@
+package com.rubicell.vectors;
+
+import static com.rubicell.vectors.VerifierRun.runCommand;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.verifier.bundle.VerificationException;
+import com.rubicell.verifier.replay.BundleReplay;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VerifierCommandsTest {
+  @TempDir private Path directory;
+  private Path trustFile;
+  private List<Path> bundles;
+  private Path correction;
+
+  @BeforeEach
+  void writeBundles() throws IOException {
+    bundles = VectorWriter.writeVector("pay-as-instructed", directory);
+    correction = bundles.getLast();
+    trustFile = directory.resolve("trusted-keys.pem");
+  }
+
+  @Test
+  void totalsTheLatestRevisionsOfASpan() {
+    verifyBundles(correction.getParent())
+        .assertResult(0, "3 statements of 2 periods. Latest revisions: net 40.29 GBP, 241 of 3600");
+  }
+
+  @Test
+  void reportsARevisionThatALaterSealYields() {
+    runCommand("verify", bundles.get(0), bundles.get(1), "--trust", trustFile)
+        .assertResult(1, "withheld revision: by this seal, period 911698");
+  }
+
+  @Test
+  void acceptsOnlyPinnedRulesets() {
+    runCommand(
+            "verify",
+            correction,
+            "--trust",
+            trustFile,
+            "--ruleset",
+            Ruleset.createDefault(60).computeDigest())
+        .assertResult(0, "OK");
+    runCommand(
+            "verify",
+            correction,
+            "--trust",
+            trustFile,
+            "--ruleset",
+            Ruleset.createDefault(30).computeDigest())
+        .assertResult(1, "is not among the pinned");
+  }
+
+  @Test
+  void exitsWithTwoForBadUsage() {
+    runCommand("verify", correction).assertResult(2, "--trust");
+    verifyBundles(directory.resolve("absent")).assertResult(2, "absent is not a directory");
+    runCommand("verify", correction, "--trust", "absent.pem").assertResult(2, "absent.pem");
+    runCommand("verify", correction, "--trust", trustFile, "--ruleset", "12")
+        .assertResult(2, "--ruleset");
+    runCommand("explain", correction, "--battery", "absent").assertResult(2, "no id 'absent'");
+  }
+
+  @Test
+  void rejectsAFlippedBitInEveryByteOfTheReplayedFiles() throws IOException {
+    for (Path file : listReplayedFiles()) {
+      try (var content = new RandomAccessFile(file.toFile(), "rw")) {
+        for (int offset = 0; offset < content.length(); offset++) {
+          flipBit(content, offset);
+          String message =
+              assertThrows(
+                      VerificationException.class,
+                      new BundleReplay(correction, 1)::replayStatement,
+                      file + " byte " + offset)
+                  .getMessage();
+          flipBit(content, offset);
+          if (file.endsWith("1/journal-0.headers")) {
+            String entryName = "journal 0 entry " + (offset / EntryHeader.BYTES + 1);
+            assertTrue(message.contains("the header of " + entryName + " was altered"), message);
+          } else if (file.endsWith("2/journal-1-period-911698.payloads")) {
+            assertTrue(message.contains("the payload of journal 1 entry 2 was altered"), message);
+          }
+        }
+      }
+    }
+    verifyBundles(correction).assertResult(0, "OK");
+  }
+
+  @Test
+  void namesAFileThatIsTruncatedOversizedOrMissing() throws IOException {
+    for (Path file : listReplayedFiles()) {
+      String fileName = file.getFileName().toString();
+      byte[] original = Files.readAllBytes(file);
+      for (int length : List.of(0, original.length / 2, original.length - 1, original.length + 1)) {
+        Files.write(file, Arrays.copyOf(original, length));
+        verifyBundles(correction).assertResult(1, fileName);
+      }
+      try (var sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
+        sparseFile.setLength(5L << 30);
+      }
+      verifyBundles(correction).assertResult(1, fileName);
+      Files.delete(file);
+      verifyBundles(correction.getParent()).assertResult(1, fileName);
+      Files.write(file, original);
+    }
+  }
+
+  @Test
+  void reportsTheFirstDifferenceAndAnUnknownFormat() throws IOException {
+    Path file = correction.resolve("statement.json");
+    String original = Files.readString(file);
+    Files.writeString(file, original.replace("\"4013\"", "\"4014\""));
+    verifyBundles(correction)
+        .assertResult(
+            1,
+            "/regions/0/pay_as_instructed/lines/0/amount_pence is \"4014\", but the replay gives \"4013\"");
+    Files.writeString(file, original.replace("statement/1", "statement/2"));
+    verifyBundles(correction).assertResult(1, "but was rubicell-statement/2");
+  }
+
+  @Test
+  void explainsALineDownToItsReadings() {
+    runCommand("explain", correction, "--csv")
+        .assertResult(0, "north,241,1800,716900000,0,0,4029\n");
+    assertEquals(
+        """
+        line,instruction_id,price_per_mwh,volume_j,delivered_j,amount_pence
+        instruction,A,160.00000,903000000,885000000,4013
+        instruction,B,-10.50000,-180000091,-168100000,53
+        non_delivery,,,8900089,,-37
+        """,
+        runCommand("explain", correction, "--region", "north", "--csv").output());
+    runCommand("explain", correction, "--instruction", "A")
+        .assertResult(0, "150500  6000000 W at 0 ms");
+    runCommand("explain", correction, "--instruction", "A", "--csv")
+        .assertResult(0, "battery-0,north,150,885000000,0\n");
+    runCommand("explain", correction, "--battery", "battery-0", "--csv")
+        .assertResult(0, "2022-01-01T17:01:01Z,5900000,attributed,A,5,1,2,1\n");
+  }
+
+  private VerifierRun verifyBundles(Path input) {
+    return runCommand("verify", input, "--trust", trustFile);
+  }
+
+  private List<Path> listReplayedFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(correction.resolve("seals"))) {
+      return Stream.concat(
+              files.filter(Files::isRegularFile),
+              Stream.of("statement.json", "batteries.csv").map(correction::resolve))
+          .toList();
+    }
+  }
+
+  private static void flipBit(RandomAccessFile file, int offset) throws IOException {
+    file.seek(offset);
+    int value = file.read();
+    file.seek(offset);
+    file.write(value ^ (1 << (offset % Byte.SIZE)));
+  }
+}

@@ -25,8 +25,13 @@ enum KeyPemFormat {
 
   String encodeKey(byte[] keyBytes) {
     byte[] der = Arrays.concatenate(HexFormat.of().parseHex(prefixHex), keyBytes);
-    return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
-        .formatted(label, TextEncodings.encodeBase64(der), label);
+    return "-----BEGIN "
+        + label
+        + "-----\n"
+        + TextEncodings.encodeBase64(der)
+        + "\n-----END "
+        + label
+        + "-----\n";
   }
 
   /** Errors never quote {@code pem}, because it may contain a private key. */

@@ -1,9 +1,11 @@
 package com.rubicell.settler;
 
+import com.rubicell.attestation.StatementClaim;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Environment;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +19,12 @@ record JournalWriter(Environment environment, DispatchClient client) {
     var committedIndex = new CompletableFuture<Long>();
     environment.execute(() -> sendEntry(entry, committedIndex));
     return committedIndex;
+  }
+
+  CompletableFuture<Long> appendDigest(StatementClaim claim) {
+    return appendEntry(
+        new StatementDigest(
+            claim.period(), claim.revision(), claim.sealNumber(), claim.statementDigest()));
   }
 
   private void sendEntry(DispatchEntry entry, CompletableFuture<Long> committedIndex) {

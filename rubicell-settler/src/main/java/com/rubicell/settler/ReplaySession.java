@@ -5,7 +5,6 @@ import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Cut;
-import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settler.archive.SealManifest;
@@ -31,7 +30,7 @@ import java.util.stream.Stream;
  */
 final class ReplaySession {
   /** Bounds the work that waits for a quorum, and how long new periods may postpone corrections. */
-  private static final int MAX_OPEN_SEALS = 8;
+  static final int MAX_OPEN_SEALS = 8;
 
   private static final long POLL_INTERVAL_MILLIS = 25;
 
@@ -162,11 +161,10 @@ final class ReplaySession {
             statement.readings().counted(),
             statement.readings().expected(),
             List.of());
-    var digestEntry =
-        new StatementDigest(period, claim.revision(), seal.number(), claim.statementDigest());
+
     return publisher
         .publishStatement(claim, describeFiles(settled.files()), summary)
-        .thenCompose(_ -> journalWriter.appendEntry(digestEntry));
+        .thenCompose(_ -> journalWriter.appendDigest(claim));
   }
 
   private List<StoredFile> describeFiles(List<String> paths) {

@@ -3,6 +3,7 @@ package com.rubicell.settler;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.consensus.JournalSubscriber;
 import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.protocol.Environment;
@@ -13,6 +14,7 @@ import com.rubicell.settler.archive.Archiver;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.FileCache;
 import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.SealManifest.PublishedStatement;
 import com.rubicell.settler.query.QueryServer;
 import com.rubicell.settler.query.SettlerClient;
 import com.rubicell.settler.signing.KeyDirectory;
@@ -57,6 +59,7 @@ public final class Settler {
   private final Set<TrustedKey> announcedKeys = new HashSet<>();
   private volatile KeyRing keyRing;
   private long lastReportedSeal;
+  private boolean hasRepeatedDigests;
 
   private Settler(NodeContext context, JournalSubscriber subscriber, DispatchClient dispatchClient)
       throws IOException {
@@ -186,8 +189,32 @@ public final class Settler {
     }
   }
 
+  /**
+   * A restore ends the dispatch journal at the last archived seal, before the digests of the latest
+   * statements. This appends digests, newest first, until they are found in the archived ranges.
+   */
+  private void repeatStatementDigests() throws IOException {
+    long lastSeal = catalog.getLastCompleteSeal();
+    long oldestAffectedSeal = lastSeal;
+    for (long seal = lastSeal;
+        seal > Math.max(0, oldestAffectedSeal - ReplaySession.MAX_OPEN_SEALS);
+        seal--) {
+      long archivedIndex = catalog.getManifest(lastSeal).cutIndexes().get(JournalIds.DISPATCH);
+      for (PublishedStatement statement : catalog.getManifest(seal).statements()) {
+        if (journalWriter.appendDigest(statement.parseAttestation().claim()).join()
+            > archivedIndex) {
+          oldestAffectedSeal = seal;
+        }
+      }
+    }
+  }
+
   /** Journals archive progress and new keys. Blocks while the dispatch journal has no quorum. */
   private void reportProgress() throws IOException {
+    if (context.getSettings().epoch() > 1 && store.isCaughtUp() && !hasRepeatedDigests) {
+      repeatStatementDigests();
+      hasRepeatedDigests = true;
+    }
     long sealNumber = archiver.getLastArchivedSeal();
     if (sealNumber > lastReportedSeal) {
       long[] cutIndexes =

@@ -2,11 +2,11 @@ package com.rubicell.settler.archive;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.rubicell.testkit.ExternalPrograms;
 import io.minio.BucketExistsArgs;
 import io.minio.MakeBucketArgs;
 import io.minio.MinioClient;
 import io.minio.errors.MinioException;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 
 /** A SeaweedFS process on loopback with one authenticated S3 bucket. */
 final class SeaweedServer implements AutoCloseable {
@@ -28,11 +27,7 @@ final class SeaweedServer implements AutoCloseable {
   private Process process;
 
   SeaweedServer(Path directory) throws IOException {
-    assumeTrue(
-        Pattern.compile(File.pathSeparator)
-            .splitAsStream(System.getenv("PATH"))
-            .anyMatch(entry -> Files.isExecutable(Path.of(entry, "weed"))),
-        "weed is not on PATH");
+    assumeTrue(ExternalPrograms.isInstalled("weed"), "weed is not on PATH");
     this.directory = directory;
     Files.createDirectories(directory.resolve("data"));
     Files.writeString(

@@ -18,5 +18,10 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

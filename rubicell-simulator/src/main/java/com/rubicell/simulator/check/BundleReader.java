@@ -73,7 +73,8 @@ public final class BundleReader {
     Optional<String> error = Optional.empty();
     try {
       for (JournalRange range : statement.ranges()) {
-        if (knownRanges.add(range)) {
+        // Each seal yields a revision 0, and only that bundle has all dispatch payloads.
+        if (statement.revision() == 0 && knownRanges.add(range)) {
           readRange(new SealedFileReader(bundle::resolve), range);
         }
       }

@@ -6,12 +6,10 @@ import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.mqtt.ByteStream;
 import com.rubicell.transport.mqtt.MqttConnection;
 import com.rubicell.transport.mqtt.MqttProtocolException;
 import com.rubicell.transport.mqtt.TopicTable;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -40,11 +38,9 @@ final class DeviceConnection extends MqttConnection {
   private static final int TIME_INTERVAL_MILLIS = 60_000;
 
   /** A client that leaves this much output unread is disconnected. */
-  private static final WriteBufferWaterMark BATTERY_OUTPUT_LIMIT =
-      new WriteBufferWaterMark(1 << 19, 1 << 19);
+  private static final int MAX_BATTERY_UNSENT_BYTES = 512 * 1024;
 
-  private static final WriteBufferWaterMark HUB_OUTPUT_LIMIT =
-      new WriteBufferWaterMark(1 << 24, 1 << 24);
+  private static final int MAX_HUB_UNSENT_BYTES = 16 * 1024 * 1024;
 
   /** The input that each command, and each reading of a credit, entitles the client to send. */
   private static final int SOLICITED_BYTES = 512;
@@ -73,8 +69,8 @@ final class DeviceConnection extends MqttConnection {
   private long timeSentMillis;
 
   DeviceConnection(
-      Gateway gateway, Channel channel, int id, Optional<X509Certificate> certificate) {
-    super(channel, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
+      Gateway gateway, ByteStream stream, int id, Optional<X509Certificate> certificate) {
+    super(stream, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
     this.gateway = gateway;
     this.id = id;
     this.certificate = certificate.orElse(null);
@@ -119,7 +115,8 @@ final class DeviceConnection extends MqttConnection {
     if (isSubscriber()) {
       gateway.writes.cancelDeferredFlush(getDevice());
     }
-    if (!getChannel().isWritable()) {
+    if (getUnsentByteCount()
+        > (getDevice().isHub ? MAX_HUB_UNSENT_BYTES : MAX_BATTERY_UNSENT_BYTES)) {
       terminate(Disconnect.QUOTA_EXCEEDED, "the client does not read its messages");
     }
   }
@@ -174,7 +171,7 @@ final class DeviceConnection extends MqttConnection {
   /** Tells the client why, and closes the connection. The device is released in a later task. */
   void terminate(Disconnect reason, String message) {
     if (!isClosed()) {
-      LOGGER.debug("closing {}: {}", getChannel(), message);
+      LOGGER.debug("closing {}: {}", request, message);
       gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_TERMINATED);
       writeControlPacket(
           device == null
@@ -191,6 +188,7 @@ final class DeviceConnection extends MqttConnection {
   }
 
   void checkTimers(long nowMillis) {
+    trimBuffers();
     long timeoutMillis =
         request == null || device == null
             ? CONNECT_TIMEOUT_MILLIS
@@ -270,13 +268,13 @@ final class DeviceConnection extends MqttConnection {
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+  public void handleFailure(Throwable cause) {
     if (cause instanceof MqttProtocolException violation) {
       terminate(violation.getReason(), String.valueOf(violation.getMessage()));
       return;
     }
     if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
-      LOGGER.error("closing {} after an unexpected failure", getChannel(), cause);
+      LOGGER.error("closing {} after an unexpected failure", request, cause);
     }
     closeConnection();
   }
@@ -315,9 +313,7 @@ final class DeviceConnection extends MqttConnection {
   private void acceptConnection(ConnectRequest parsed) {
     device = gateway.devices.addConnection(gateway, parsed.identity(), this);
     maxCommandBytes = parsed.maxPacketBytes() - ProtocolLimits.MAX_RECORD_BYTES;
-    getChannel()
-        .config()
-        .setWriteBufferWaterMark(device.isHub ? HUB_OUTPUT_LIMIT : BATTERY_OUTPUT_LIMIT);
+
     gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_ACCEPTED);
     sendPacket(
         ServerPackets.createAcceptance(

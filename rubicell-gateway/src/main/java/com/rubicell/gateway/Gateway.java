@@ -6,13 +6,14 @@ import com.rubicell.metering.ReadingUploader;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.transport.Revocations;
-import io.netty.channel.Channel;
+import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ public final class Gateway {
   private static final int TICKS_PER_SWEEP = 250;
 
   final GatewayCounters counters = new GatewayCounters();
+
+  /** {@link MqttListener} counts a connection from before its handshake. */
+  final AtomicInteger connectionCount = new AtomicInteger();
+
   final Revocations revocations;
   final DeviceRegistry devices;
   final WriteScheduler writes;
@@ -62,18 +67,19 @@ public final class Gateway {
   }
 
   /**
-   * Serves a channel that is registered with the node thread.
+   * Returns the receiver that serves a new stream of the node thread.
    *
    * @param certificate the peer's validated certificate; empty for plaintext
    */
-  public void acceptChannel(Channel channel, Optional<X509Certificate> certificate) {
+  public ByteStream.Receiver acceptStream(
+      ByteStream stream, Optional<X509Certificate> certificate) {
     while (connectionsById.containsKey(nextConnectionId)) {
       nextConnectionId++;
     }
-    var connection = new DeviceConnection(this, channel, nextConnectionId++, certificate);
+    var connection = new DeviceConnection(this, stream, nextConnectionId++, certificate);
     connectionsById.put(connection.id, connection);
     sweepQueue.addLast(connection);
-    channel.pipeline().addLast(connection);
+    return connection;
   }
 
   /** Tells every client to move to another gateway. */
@@ -106,6 +112,7 @@ public final class Gateway {
 
   void removeConnection(DeviceConnection connection) {
     connectionsById.remove(connection.id);
+    connectionCount.decrementAndGet();
     credits.cancelCredit(connection);
   }
 

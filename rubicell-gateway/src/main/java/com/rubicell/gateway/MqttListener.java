@@ -2,7 +2,7 @@ package com.rubicell.gateway;
 
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.NettyTransport;
-import com.rubicell.transport.mqtt.TlsHandoff;
+import com.rubicell.transport.mqtt.StreamHandoff;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** Accepts connections and completes their TLS handshakes, then gives them to the node thread. */
@@ -27,7 +26,6 @@ public final class MqttListener implements AutoCloseable {
   private final Optional<Supplier<SslContext>> tlsContext;
   private final int maxConnectionCount;
   private final EventLoopGroup handshakeGroup;
-  private final AtomicInteger connectionCount = new AtomicInteger();
 
   /** {@code tlsContext} is empty for plaintext. */
   public MqttListener(
@@ -47,7 +45,7 @@ public final class MqttListener implements AutoCloseable {
   public InetSocketAddress bindAddress(InetSocketAddress address) throws IOException {
     var bootstrap =
         new ServerBootstrap()
-            .group(handshakeGroup, tlsContext.isPresent() ? handshakeGroup : nodeLoop)
+            .group(handshakeGroup)
             .option(ChannelOption.SO_BACKLOG, maxConnectionCount);
     return (InetSocketAddress)
         NettyTransport.listen(bootstrap, address, this::acceptChannel).localAddress();
@@ -55,7 +53,7 @@ public final class MqttListener implements AutoCloseable {
 
   /** Returns the number of open connections, including those in a handshake. Thread-safe. */
   public int getConnectionCount() {
-    return connectionCount.get();
+    return gateway.connectionCount.get();
   }
 
   /** Stops accepting. Established connections stay open. */
@@ -67,28 +65,32 @@ public final class MqttListener implements AutoCloseable {
   }
 
   private void acceptChannel(Channel channel) {
-    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    if (connectionCount.incrementAndGet() > maxConnectionCount) {
-      gateway.counters.incrementShared(GatewayCounter.CONNECTIONS_OVER_LIMIT);
+    if (gateway.connectionCount.incrementAndGet() > maxConnectionCount) {
       var _ = channel.close();
-    } else if (tlsContext.isEmpty()) {
-      gateway.acceptChannel(channel, Optional.empty());
-    } else {
-      SslHandler tls = tlsContext.get().get().newHandler(channel.alloc());
-      tls.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      TlsHandoff.startHandshake(
-              channel,
-              tls,
-              nodeLoop,
-              _ ->
-                  gateway.acceptChannel(
-                      channel, Optional.of(Identity.getPeerCertificate(tls.engine().getSession()))))
-          .addListener(
-              handshake -> {
-                if (!handshake.isSuccess()) {
-                  gateway.counters.incrementShared(GatewayCounter.HANDSHAKES_FAILED);
-                }
-              });
+      countFailure(GatewayCounter.CONNECTIONS_OVER_LIMIT);
+      return;
     }
+    Optional<SslHandler> tls = tlsContext.map(context -> context.get().newHandler(channel.alloc()));
+    tls.ifPresent(
+        handler -> handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    StreamHandoff.startHandoff(
+            channel,
+            tls.orElse(null),
+            nodeLoop,
+            stream ->
+                gateway.acceptStream(
+                    stream,
+                    tls.map(handler -> Identity.getPeerCertificate(handler.engine().getSession()))))
+        .addListener(
+            handoff -> {
+              if (!handoff.isSuccess()) {
+                countFailure(GatewayCounter.HANDSHAKES_FAILED);
+              }
+            });
+  }
+
+  private void countFailure(GatewayCounter counter) {
+    gateway.connectionCount.decrementAndGet();
+    gateway.counters.incrementShared(counter);
   }
 }

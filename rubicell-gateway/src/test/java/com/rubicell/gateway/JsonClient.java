@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.rubicell.transport.mqtt.ChannelStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -45,7 +46,8 @@ final class JsonClient {
 
   JsonClient(GatewayFixture fixture, Optional<X509Certificate> certificate) {
     this.fixture = fixture;
-    fixture.gateway.acceptChannel(gatewayChannel, certificate);
+    var stream = new ChannelStream(gatewayChannel);
+    stream.startReceiving(fixture.gateway.acceptStream(stream, certificate));
   }
 
   static JsonClient connectPublisher(GatewayFixture fixture, String identity) {

@@ -2,7 +2,7 @@ package com.rubicell.client.battery;
 
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.transport.AccessRole;
-import io.netty.channel.Channel;
+import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -181,24 +181,22 @@ public final class BatteryClient {
     isConnecting = true;
     options
         .connector()
-        .openChannel(options.gateways().get(gatewayIndex), eventLoop, this::startConnection)
+        .openStream(options.gateways().get(gatewayIndex), eventLoop, this::createConnection)
         .addListener(
             result -> {
               if (!result.isSuccess()) {
                 handleConnectionClosed(result.cause().toString(), false);
+              } else if (connection != null && isEnabled) {
+                connection.startSession();
+              } else if (connection != null) {
+                connection.closeConnection();
               }
             });
   }
 
-  private void startConnection(Channel channel) {
-    var started = new GatewayConnection(channel, this, options, devices, store);
-    connection = started;
-    channel.pipeline().addLast(started);
-    if (isEnabled) {
-      started.startSession();
-    } else {
-      started.closeConnection();
-    }
+  private ByteStream.Receiver createConnection(ByteStream stream) {
+    connection = new GatewayConnection(stream, this, options, devices, store);
+    return connection;
   }
 
   private void scheduleTick() {

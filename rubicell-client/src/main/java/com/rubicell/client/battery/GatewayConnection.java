@@ -12,10 +12,9 @@ import com.rubicell.model.battery.SetpointView;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
+import com.rubicell.transport.mqtt.ByteStream;
 import com.rubicell.transport.mqtt.MqttConnection;
 import com.rubicell.transport.mqtt.TopicTable;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -67,12 +66,12 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private int ageSeconds;
 
   GatewayConnection(
-      Channel channel,
+      ByteStream stream,
       BatteryClient client,
       BatteryClientOptions options,
       List<? extends BatteryDevice> devices,
       ReadingStore store) {
-    super(channel, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
+    super(stream, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
     this.client = client;
     this.identity = options.identity();
     this.format = options.format();
@@ -213,8 +212,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   }
 
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    super.channelReadComplete(context);
+  public void receiveBytes(byte[] bytes, int length) {
+    super.receiveBytes(bytes, length);
     requestCredit();
     if (reports.getLength() > 0) {
       client.sendReportEarly();
@@ -223,7 +222,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+  public void handleFailure(Throwable cause) {
     closeWithReason(cause.toString());
   }
 

@@ -1,9 +1,9 @@
 package com.rubicell.client.battery;
 
 import com.rubicell.transport.NettyTransport;
-import com.rubicell.transport.mqtt.TlsHandoff;
+import com.rubicell.transport.mqtt.ByteStream;
+import com.rubicell.transport.mqtt.StreamHandoff;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -13,7 +13,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseNotifier;
 import java.net.InetSocketAddress;
-import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Opens connections to gateways. */
@@ -23,53 +23,42 @@ public interface GatewayConnector {
   int TIMEOUT_MILLIS = 20_000;
 
   /**
-   * Connects, then calls {@code initializer} with the channel on {@code eventLoop}. The result
-   * fails if that point is not reached.
+   * Connects, then calls {@code receiverFactory} on {@code eventLoop}. The result completes on that
+   * loop, and fails if the factory was not called.
    */
-  Future<?> openChannel(
-      InetSocketAddress gateway, EventLoop eventLoop, Consumer<Channel> initializer);
+  Future<?> openStream(
+      InetSocketAddress gateway,
+      EventLoop eventLoop,
+      Function<ByteStream, ByteStream.Receiver> receiverFactory);
 
-  /** Returns a connector for a plaintext cluster on loopback. */
-  static GatewayConnector createPlaintext() {
-    return (gateway, eventLoop, initializer) -> {
+  /**
+   * Returns a connector that connects and runs handshakes on {@code handshakeGroup}.
+   *
+   * @param tlsFactory gives no handler for a plaintext cluster
+   */
+  static GatewayConnector createConnector(
+      EventLoopGroup handshakeGroup, Function<InetSocketAddress, Optional<SslHandler>> tlsFactory) {
+    return (gateway, eventLoop, receiverFactory) -> {
+      Promise<Object> result = eventLoop.newPromise();
       ChannelFuture connection =
           new Bootstrap()
-              .group(eventLoop)
+              .group(handshakeGroup)
               .channel(NettyTransport.getSocketChannelClass())
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MILLIS)
               .handler(NettyTransport.createInitializer(_ -> {}))
               .connect(gateway);
-      return connection.addListener(
+      connection.addListener(
           _ -> {
-            if (connection.isSuccess()) {
-              initializer.accept(connection.channel());
+            if (!connection.isSuccess()) {
+              result.setFailure(connection.cause());
+              return;
             }
+            Optional<SslHandler> tls = tlsFactory.apply(gateway);
+            tls.ifPresent(handler -> handler.setHandshakeTimeoutMillis(TIMEOUT_MILLIS));
+            StreamHandoff.startHandoff(
+                    connection.channel(), tls.orElse(null), eventLoop, receiverFactory)
+                .addListener(new PromiseNotifier<Object, Future<Object>>(result));
           });
-    };
-  }
-
-  /**
-   * Returns a connector that creates TLS handlers and runs handshakes on {@code handshakeGroup}.
-   */
-  static GatewayConnector createTls(
-      EventLoopGroup handshakeGroup, Function<InetSocketAddress, SslHandler> handlerFactory) {
-    return (gateway, eventLoop, initializer) -> {
-      Promise<Channel> result = eventLoop.newPromise();
-      Consumer<Channel> handshakeStarter =
-          channel -> {
-            SslHandler tls = handlerFactory.apply(gateway);
-            tls.setHandshakeTimeoutMillis(TIMEOUT_MILLIS);
-            TlsHandoff.startHandshake(channel, tls, eventLoop, initializer)
-                .addListener(new PromiseNotifier<>(result));
-          };
-      createPlaintext()
-          .openChannel(gateway, handshakeGroup.next(), handshakeStarter)
-          .addListener(
-              connection -> {
-                if (!connection.isSuccess()) {
-                  result.setFailure(connection.cause());
-                }
-              });
       return result;
     };
   }

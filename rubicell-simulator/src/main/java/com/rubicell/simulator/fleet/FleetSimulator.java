@@ -9,6 +9,7 @@ import com.rubicell.simulator.history.BatteryRecorder;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.NettyTransport;
+import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -140,28 +142,20 @@ public final class FleetSimulator implements AutoCloseable {
             .hubId()
             .map(hubId -> new Identity(AccessRole.HUB, hubId))
             .orElseGet(() -> new Identity(AccessRole.BATTERY, first.batteryId()));
-    FleetCredentials tls = credentials;
     GatewayConnector direct =
-        tls == null
-            ? GatewayConnector.createPlaintext()
-            : GatewayConnector.createTls(
-                handshakeGroup, gateway -> tls.createHandler(identity, gateway));
+        GatewayConnector.createConnector(
+            handshakeGroup,
+            gateway ->
+                Optional.ofNullable(credentials).map(tls -> tls.createHandler(identity, gateway)));
     int roundTripMillis = options.hasLinkDelay() ? first.linkRoundTripMillis() : 0;
     GatewayConnector delayed =
-        (gateway, eventLoop, initializer) ->
+        (gateway, eventLoop, receiverFactory) ->
             thread.connectQueue.enqueueAttempt(
                 () ->
-                    direct.openChannel(
+                    direct.openStream(
                         gateway,
                         eventLoop,
-                        channel -> {
-                          if (roundTripMillis > 0) {
-                            channel
-                                .pipeline()
-                                .addLast(new LinkDelayHandler(thread.delayWheel, roundTripMillis));
-                          }
-                          initializer.accept(channel);
-                        }));
+                        addLinkDelay(receiverFactory, thread, roundTripMillis)));
     var clientOptions =
         new BatteryClientOptions(
             identity,
@@ -170,6 +164,20 @@ public final class FleetSimulator implements AutoCloseable {
             PayloadFormat.BINARY,
             delayed);
     return new SimulatedConnection(thread, clientOptions, rows, firstRow, this::logFailure);
+  }
+
+  private static Function<ByteStream, ByteStream.Receiver> addLinkDelay(
+      Function<ByteStream, ByteStream.Receiver> receiverFactory,
+      FleetThread thread,
+      int roundTripMillis) {
+    if (roundTripMillis == 0) {
+      return receiverFactory;
+    }
+    return stream -> {
+      var delayed = new DelayedStream(stream, thread.delayWheel, roundTripMillis);
+      delayed.startReceiving(receiverFactory.apply(delayed));
+      return delayed;
+    };
   }
 
   /** Logs the 1st, 4th, 16th and so on, because one cause usually affects thousands of clients. */

@@ -1,6 +1,7 @@
 package com.rubicell.transport.mqtt;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttDecoder;
@@ -20,15 +21,18 @@ final class ControlPacketCodec {
 
   private ControlPacketCodec() {}
 
-  static ByteBuf encodePacket(MqttMessage message) {
+  static byte[] encodePacket(MqttMessage message) {
     EmbeddedChannel channel = CHANNELS.get();
     channel.writeOutbound(message);
-    return channel.readOutbound();
+    ByteBuf packet = channel.readOutbound();
+    byte[] bytes = ByteBufUtil.getBytes(packet);
+    packet.release();
+    return bytes;
   }
 
-  static MqttMessage decodePacket(byte[] bytes, int length) {
+  static MqttMessage decodePacket(byte[] bytes) {
     EmbeddedChannel channel = CHANNELS.get();
-    ByteBuf packet = Unpooled.copiedBuffer(bytes, 0, length);
+    ByteBuf packet = Unpooled.wrappedBuffer(bytes);
     channel.writeInbound(packet);
     MqttMessage message = channel.readInbound();
     if (message != null
@@ -44,7 +48,7 @@ final class ControlPacketCodec {
         Disconnect.MALFORMED_PACKET,
         message != null && message.decoderResult().isFailure()
             ? "malformed packet: " + message.decoderResult().cause().getMessage()
-            : "the packet's fields do not match its length of " + length + " bytes");
+            : "the packet's fields do not match its length of " + bytes.length + " bytes");
   }
 
   private static EmbeddedChannel createChannel() {

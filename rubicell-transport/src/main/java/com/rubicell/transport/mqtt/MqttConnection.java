@@ -1,29 +1,23 @@
 package com.rubicell.transport.mqtt;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
-import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
- * Either end of an MQTT 5 connection. Use it only on its channel's event loop.
+ * Either end of an MQTT 5 connection. Use it only on its stream's event loop.
  *
  * <p>PUBLISH and PUBACK are nearly all of the traffic, and are read and written here without
  * allocation. Netty's codec handles the other packets. Written packets collect in one buffer until
  * {@link #flushPackets}, so that they share a TLS record, a system call and a TCP segment.
  */
-public abstract class MqttConnection extends ByteToMessageDecoder {
+public abstract class MqttConnection implements ByteStream.Receiver {
   /** The packet id of a QoS 0 message. */
   public static final int NO_PACKET_ID = 0;
 
   private static final int CONNECT_HEADER = 0x10;
+  private static final int CONNACK_HEADER = 0x20;
   private static final int PUBLISH_HEADER = 0x30;
   private static final int PUBACK_HEADER = 0x40;
   private static final int TYPE_MASK = 0xF0;
@@ -35,20 +29,27 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
   private static final int VERSION_OFFSET = 6;
   private static final int VERSION = 5;
 
-  /** The CONNACK of MQTT 3.1 and 3.1.1 that means "unacceptable protocol version". */
-  private static final int VERSION_REFUSAL = 0x20_02_00_01;
+  /** The CONNACK code of MQTT 3.1 and 3.1.1 that means "unacceptable protocol version". */
+  private static final int UNACCEPTABLE_VERSION = 1;
 
-  private static final FastThreadLocal<byte[]> PACKET_BUFFERS = new FastThreadLocal<>();
+  private static final int MIN_OUTPUT_CAPACITY = 112;
+  private static final byte[] NO_BYTES = {};
 
-  private final Channel channel;
+  private final ByteStream stream;
   private final TopicTable topics;
   private final int maxPacketBytes;
-  private @Nullable ByteBuf output;
+  private byte[] output = new byte[MIN_OUTPUT_CAPACITY];
+  private int outputLength;
+
+  /** Input that is not handled yet: a partial packet, or packets that arrived during a pause. */
+  private byte[] input = NO_BYTES;
+
+  private int inputLength;
   private boolean isInputPaused;
   private boolean isClosed;
 
-  protected MqttConnection(Channel channel, TopicTable topics, int maxPacketBytes) {
-    this.channel = channel;
+  protected MqttConnection(ByteStream stream, TopicTable topics, int maxPacketBytes) {
+    this.stream = stream;
     this.topics = topics;
     this.maxPacketBytes = maxPacketBytes;
   }
@@ -78,53 +79,93 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
   public final void closeConnection() {
     flushPackets();
     isClosed = true;
-    var _ = channel.close();
+    stream.close();
   }
 
-  protected final Channel getChannel() {
-    return channel;
-  }
-
-  protected final void writePublish(int topicIndex, int packetId, byte[] payload, int length) {
+  @Override
+  public void receiveBytes(byte[] bytes, int length) {
+    byte[] source = bytes;
+    int limit = length;
+    if (inputLength > 0) {
+      appendInput(bytes, 0, length);
+      source = input;
+      limit = inputLength;
+    }
+    int offset = 0;
+    for (int packetLength = -1;
+        packetLength != 0 && !isClosed && !isInputPaused;
+        offset += packetLength) {
+      packetLength = decodePacket(source, offset, limit);
+    }
     if (isClosed) {
       return;
     }
+    if (limit - offset > maxPacketBytes) {
+      throw new MqttProtocolException(
+          Disconnect.QUOTA_EXCEEDED,
+          "more than " + maxPacketBytes + " bytes were sent before CONNACK");
+    }
+    if (offset > 0 || inputLength == 0) {
+      inputLength = 0;
+      appendInput(source, offset, limit - offset);
+    }
+  }
+
+  @Override
+  public final void handleStreamClosed() {
+    isClosed = true;
+    handleClosed();
+  }
+
+  protected final long getUnsentByteCount() {
+    return stream.getUnsentByteCount();
+  }
+
+  protected final void writePublish(int topicIndex, int packetId, byte[] payload, int length) {
     byte[] topic = topics.getEncodedName(topicIndex);
     boolean hasPacketId = packetId != NO_PACKET_ID;
     int remainingLength =
         Short.BYTES + topic.length + (hasPacketId ? Short.BYTES : 0) + Byte.BYTES + length;
-    ByteBuf buffer = reserveOutput(MAX_HEADER_BYTES + remainingLength);
-    buffer.writeByte(hasPacketId ? PUBLISH_HEADER | QOS_1_FLAG : PUBLISH_HEADER);
+    reserveOutput(MAX_HEADER_BYTES + remainingLength);
+    appendByte(hasPacketId ? PUBLISH_HEADER | QOS_1_FLAG : PUBLISH_HEADER);
     for (; remainingLength >= 0x80; remainingLength >>>= 7) {
-      buffer.writeByte(remainingLength | 0x80);
+      appendByte(remainingLength | 0x80);
     }
-    buffer.writeByte(remainingLength).writeShort(topic.length).writeBytes(topic);
+    appendByte(remainingLength);
+    appendShort(topic.length);
+    appendBytes(topic, topic.length);
     if (hasPacketId) {
-      buffer.writeShort(packetId);
+      appendShort(packetId);
     }
-    buffer.writeByte(NO_PROPERTIES).writeBytes(payload, 0, length);
+    appendByte(NO_PROPERTIES);
+    appendBytes(payload, length);
   }
 
   /** Writes a PUBACK that reports success. */
   protected final void writeAcknowledgement(int packetId) {
-    if (!isClosed) {
-      reserveOutput(Integer.BYTES).writeInt((PUBACK_HEADER << 24) | (Short.BYTES << 16) | packetId);
-    }
+    writeShortPacket(PUBACK_HEADER, packetId);
   }
 
   protected final void writeControlPacket(MqttMessage message) {
-    if (!isClosed) {
-      ByteBuf packet = ControlPacketCodec.encodePacket(message);
-      reserveOutput(packet.readableBytes()).writeBytes(packet);
-      packet.release();
-    }
+    byte[] packet = ControlPacketCodec.encodePacket(message);
+    reserveOutput(packet.length);
+    appendBytes(packet, packet.length);
   }
 
   protected final void flushPackets() {
-    ByteBuf packets = output;
-    if (packets != null) {
-      output = null;
-      var _ = channel.writeAndFlush(packets, channel.voidPromise());
+    if (outputLength > 0 && !isClosed) {
+      stream.sendBytes(output, outputLength);
+    }
+    outputLength = 0;
+  }
+
+  /** Frees the memory that earlier large packets needed. */
+  protected final void trimBuffers() {
+    if (inputLength == 0) {
+      input = NO_BYTES;
+    }
+    if (output.length > 8 * MIN_OUTPUT_CAPACITY && outputLength <= MIN_OUTPUT_CAPACITY) {
+      output = Arrays.copyOf(output, MIN_OUTPUT_CAPACITY);
     }
   }
 
@@ -133,45 +174,17 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
     isInputPaused = true;
   }
 
-  /** Must not be called while a packet of any connection is being handled. */
   protected final void resumeInput() {
     isInputPaused = false;
-    ChannelHandlerContext context = channel.pipeline().context(this);
     try {
-      channelRead(context, Unpooled.EMPTY_BUFFER);
-    } catch (Exception e) {
-      channel.pipeline().fireExceptionCaught(e);
+      receiveBytes(NO_BYTES, 0);
+    } catch (RuntimeException e) {
+      handleFailure(e);
     }
   }
 
-  @Override
-  public final void channelInactive(ChannelHandlerContext context) throws Exception {
-    isClosed = true;
-    if (output != null) {
-      output.release();
-      output = null;
-    }
-    super.channelInactive(context);
-    handleClosed();
-  }
-
-  @Override
-  protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-    boolean hasPacket = true;
-    while (hasPacket && !isClosed && !isInputPaused) {
-      hasPacket = decodePacket(input);
-    }
-    if (isClosed) {
-      input.skipBytes(input.readableBytes());
-    } else if (input.readableBytes() > maxPacketBytes) {
-      throw new MqttProtocolException(
-          Disconnect.QUOTA_EXCEEDED,
-          "more than " + maxPacketBytes + " bytes were sent before CONNACK");
-    }
-  }
-
-  /** Returns false if {@code input} does not hold a whole packet. */
-  private boolean decodePacket(ByteBuf input) {
+  /** Handles the packet at {@code start} and returns its length, or 0 if it is incomplete. */
+  private int decodePacket(byte[] bytes, int start, int limit) {
     int headerLength = 1;
     int remainingLength = 0;
     byte lengthByte;
@@ -180,10 +193,10 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
         throw new MqttProtocolException(
             Disconnect.MALFORMED_PACKET, "the remaining length has more than 4 bytes");
       }
-      if (headerLength >= input.readableBytes()) {
-        return false;
+      if (start + headerLength >= limit) {
+        return 0;
       }
-      lengthByte = input.getByte(input.readerIndex() + headerLength);
+      lengthByte = bytes[start + headerLength];
       remainingLength |= (lengthByte & 0x7F) << (7 * (headerLength - 1));
       headerLength++;
     } while (lengthByte < 0);
@@ -193,41 +206,36 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
           Disconnect.PACKET_TOO_LARGE,
           "a packet may have at most " + maxPacketBytes + " bytes, but had " + length);
     }
-    if (length > input.readableBytes()) {
-      return false;
+    if (start + length > limit) {
+      return 0;
     }
-    byte[] bytes = PACKET_BUFFERS.get();
-    if (bytes == null || bytes.length < length) {
-      bytes = new byte[maxPacketBytes];
-      PACKET_BUFFERS.set(bytes);
-    }
-    input.readBytes(bytes, 0, length);
     recordPacket(length);
-    routePacket(bytes, headerLength, length);
-    return true;
+    routePacket(bytes, start, start + headerLength, start + length);
+    return length;
   }
 
-  private void routePacket(byte[] bytes, int offset, int limit) {
-    if ((bytes[0] & TYPE_MASK) == PUBLISH_HEADER) {
-      decodePublish(bytes, offset, limit);
-    } else if (bytes[0] == PUBACK_HEADER) {
+  private void routePacket(byte[] bytes, int start, int offset, int limit) {
+    byte header = bytes[start];
+    if ((header & TYPE_MASK) == PUBLISH_HEADER) {
+      decodePublish(header, bytes, offset, limit);
+    } else if (header == PUBACK_HEADER) {
       int reasonOffset = offset + Short.BYTES;
       handleAcknowledgement(
           readUnsignedShort(bytes, offset, limit), reasonOffset < limit ? bytes[reasonOffset] : 0);
-    } else if (bytes[0] == CONNECT_HEADER
+    } else if (header == CONNECT_HEADER
         && (offset + VERSION_OFFSET >= limit || bytes[offset + VERSION_OFFSET] != VERSION)) {
-      reserveOutput(Integer.BYTES).writeInt(VERSION_REFUSAL);
+      writeShortPacket(CONNACK_HEADER, UNACCEPTABLE_VERSION);
       closeConnection();
     } else {
-      handleControlPacket(ControlPacketCodec.decodePacket(bytes, limit));
+      handleControlPacket(ControlPacketCodec.decodePacket(Arrays.copyOfRange(bytes, start, limit)));
     }
   }
 
-  private void decodePublish(byte[] bytes, int offset, int limit) {
-    if ((bytes[0] & QOS_2_FLAG) != 0) {
+  private void decodePublish(byte header, byte[] bytes, int offset, int limit) {
+    if ((header & QOS_2_FLAG) != 0) {
       throw new MqttProtocolException(Disconnect.QOS_NOT_SUPPORTED, "QoS must be 0 or 1");
     }
-    if ((bytes[0] & RETAIN_FLAG) != 0) {
+    if ((header & RETAIN_FLAG) != 0) {
       throw new MqttProtocolException(Disconnect.RETAIN_NOT_SUPPORTED, "the retain flag must be 0");
     }
     int topicOffset = offset + Short.BYTES;
@@ -235,7 +243,7 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
     int payloadOffset = topicOffset + topicLength;
     checkLength(payloadOffset, limit);
     int packetId = NO_PACKET_ID;
-    if ((bytes[0] & QOS_1_FLAG) != 0) {
+    if ((header & QOS_1_FLAG) != 0) {
       packetId = readUnsignedShort(bytes, payloadOffset, limit);
       payloadOffset += Short.BYTES;
       if (packetId == NO_PACKET_ID) {
@@ -269,12 +277,39 @@ public abstract class MqttConnection extends ByteToMessageDecoder {
         Disconnect.MALFORMED_PACKET, "the property length has more than 4 bytes");
   }
 
-  private ByteBuf reserveOutput(int byteCount) {
-    if (output == null) {
-      // The extra bytes hold a PUBACK beside a setpoint without a reallocation.
-      output = channel.alloc().ioBuffer(byteCount + 124);
+  private void appendInput(byte[] bytes, int offset, int length) {
+    if (inputLength + length > input.length) {
+      input = Arrays.copyOf(input, Math.max(inputLength + length, 2 * input.length));
     }
-    return output.ensureWritable(byteCount);
+    System.arraycopy(bytes, offset, input, inputLength, length);
+    inputLength += length;
+  }
+
+  private void writeShortPacket(int header, int content) {
+    reserveOutput(Integer.BYTES);
+    appendByte(header);
+    appendByte(Short.BYTES);
+    appendShort(content);
+  }
+
+  private void reserveOutput(int byteCount) {
+    if (outputLength + byteCount > output.length) {
+      output = Arrays.copyOf(output, Math.max(outputLength + byteCount, 2 * output.length));
+    }
+  }
+
+  private void appendByte(int value) {
+    output[outputLength++] = (byte) value;
+  }
+
+  private void appendShort(int value) {
+    appendByte(value >>> Byte.SIZE);
+    appendByte(value);
+  }
+
+  private void appendBytes(byte[] bytes, int length) {
+    System.arraycopy(bytes, 0, output, outputLength, length);
+    outputLength += length;
   }
 
   private static int readUnsignedShort(byte[] bytes, int offset, int limit) {

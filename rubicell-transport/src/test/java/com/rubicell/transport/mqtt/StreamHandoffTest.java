@@ -1,6 +1,8 @@
 package com.rubicell.transport.mqtt;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.CertificateAuthority;
@@ -8,8 +10,6 @@ import com.rubicell.transport.Identity;
 import com.rubicell.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
@@ -17,11 +17,13 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class TlsHandoffTest {
+class StreamHandoffTest {
 
   @Test
   void deliversEveryByteOnTheTargetLoop(@TempDir Path directory) throws Exception {
@@ -37,6 +39,7 @@ class TlsHandoffTest {
     EventLoopGroup handshakeGroup = NettyTransport.createEventLoopGroup("handshake", 1);
     EventLoopGroup targetGroup = NettyTransport.createEventLoopGroup("target", 1);
     EventLoop targetLoop = targetGroup.next();
+    var closures = new Semaphore(0);
     try {
       Channel server =
           NettyTransport.listen(
@@ -44,11 +47,11 @@ class TlsHandoffTest {
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
               channel -> {
                 var _ =
-                    TlsHandoff.startHandshake(
+                    StreamHandoff.startHandoff(
                         channel,
                         serverContext.newHandler(channel.alloc()),
                         targetLoop,
-                        _ -> addEchoHandler(channel, targetLoop));
+                        stream -> new EchoReceiver(stream, targetLoop, closures));
               });
       int port = ((InetSocketAddress) server.localAddress()).getPort();
       // The first byte follows the handshake at once, so it arrives before, during or after the
@@ -64,22 +67,39 @@ class TlsHandoffTest {
           }
         }
       }
+      // Nothing is read until all is written, so the echo overflows the socket's buffers.
+      byte[] expectedBytes = new byte[24 << 20];
+      new SplittableRandom(1).nextBytes(expectedBytes);
+      try (Socket socket =
+          clientContext.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+        socket.setSoTimeout(20_000);
+        socket.getOutputStream().write(expectedBytes);
+        assertArrayEquals(expectedBytes, socket.getInputStream().readNBytes(expectedBytes.length));
+      }
+      assertTrue(closures.tryAcquire(101, 20, TimeUnit.SECONDS));
     } finally {
       handshakeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
       targetGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }
   }
 
-  private static void addEchoHandler(Channel channel, EventLoop expectedLoop) {
-    channel
-        .pipeline()
-        .addLast(
-            new ChannelInboundHandlerAdapter() {
-              @Override
-              public void channelRead(ChannelHandlerContext context, Object message) {
-                var _ =
-                    expectedLoop.inEventLoop() ? context.writeAndFlush(message) : context.close();
-              }
-            });
+  private record EchoReceiver(ByteStream stream, EventLoop expectedLoop, Semaphore closures)
+      implements ByteStream.Receiver {
+    @Override
+    public void receiveBytes(byte[] bytes, int length) {
+      if (expectedLoop.inEventLoop()) {
+        stream.sendBytes(bytes, length);
+      }
+    }
+
+    @Override
+    public void handleFailure(Throwable cause) {
+      stream.close();
+    }
+
+    @Override
+    public void handleStreamClosed() {
+      closures.release();
+    }
   }
 }

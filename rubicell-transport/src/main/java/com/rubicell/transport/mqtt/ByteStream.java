@@ -1,0 +1,30 @@
+package com.rubicell.transport.mqtt;
+
+/** An established connection, as plaintext bytes. Use it only on its event loop. */
+public interface ByteStream {
+  /** Receives a stream's input. */
+  interface Receiver {
+    /** {@code bytes} is valid only during the call. An exception goes to {@link #handleFailure}. */
+    void receiveBytes(byte[] bytes, int length);
+
+    /** Must close the stream. */
+    void handleFailure(Throwable cause);
+
+    /**
+     * Called once, and never from within {@link ByteStream#sendBytes} or {@link ByteStream#close}.
+     */
+    void handleStreamClosed();
+  }
+
+  /** Call it once, in the task that supplied the stream. */
+  void startReceiving(Receiver receiver);
+
+  /** Sends at once what the socket takes, and copies the rest. Does nothing on a closed stream. */
+  void sendBytes(byte[] bytes, int length);
+
+  /** Returns the bytes that the socket has not taken yet. */
+  long getUnsentByteCount();
+
+  /** Closes the connection and discards unsent bytes. */
+  void close();
+}

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxPacketBytes the largest packet that the client accepts
  * @param acceptsReasonStrings whether a PUBACK may carry a reason string
+ * @param checksReasonCodes whether the client declared that it reads the reason code of a PUBACK
  */
 record ConnectRequest(
     Identity identity,
     String clientId,
     int keepAliveSeconds,
     int maxPacketBytes,
-    boolean acceptsReasonStrings) {
+    boolean acceptsReasonStrings,
+    boolean checksReasonCodes) {
   private static final int MAX_KEEP_ALIVE_SECONDS = 60;
 
   /** Without a certificate, on a plaintext loopback cluster, the user name gives the identity. */
@@ -61,7 +63,8 @@ record ConnectRequest(
             ? MAX_KEEP_ALIVE_SECONDS
             : Math.min(keepAliveSeconds, MAX_KEEP_ALIVE_SECONDS),
         (int) Math.min(maxPacketBytes, ProtocolLimits.MAX_PACKET_BYTES),
-        getInteger(properties, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) != 0);
+        getInteger(properties, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) != 0,
+        getInteger(properties, MqttProperties.REQUEST_PROBLEM_INFORMATION, 0) != 0);
   }
 
   private static Identity parseUserName(@Nullable String userName) {

@@ -168,6 +168,19 @@ final class DeviceConnection extends MqttConnection {
     }
   }
 
+  /**
+   * Rejects a message whose readings the client must send again. Some MQTT libraries report every
+   * PUBACK as a success, so that the battery would delete them. Only a client that declared
+   * otherwise gets a PUBACK; any other is disconnected.
+   */
+  void requestResend(int packetId, PubAck reason, String message) {
+    if (request != null && request.checksReasonCodes()) {
+      rejectMessage(packetId, reason, message);
+    } else {
+      terminate(Disconnect.valueOf(reason.byteValue()), message);
+    }
+  }
+
   /** Tells the client why, and closes the connection. The device is released in a later task. */
   void terminate(Disconnect reason, String message) {
     if (!isClosed()) {

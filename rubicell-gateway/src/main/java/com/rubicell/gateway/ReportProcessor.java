@@ -72,7 +72,7 @@ final class ReportProcessor implements ReportHandler, UploadListener {
       return;
     }
     if (unattachedSlot != NO_SLOT) {
-      connection.rejectMessage(
+      connection.requestResend(
           packetId,
           PubAck.NOT_AUTHORIZED,
           "a reading names slot " + unattachedSlot + ", which is not attached");
@@ -85,7 +85,7 @@ final class ReportProcessor implements ReportHandler, UploadListener {
               | (isBacklog ? BACKLOG_FLAG : 0)
               | packetId;
       if (!gateway.uploader.submitReadings(token, isBacklog, readings)) {
-        connection.rejectMessage(
+        connection.requestResend(
             packetId,
             PubAck.QUOTA_EXCEEDED,
             "the gateway's upload queue is full; retry under credit");

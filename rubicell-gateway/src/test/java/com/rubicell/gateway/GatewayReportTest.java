@@ -78,7 +78,7 @@ class GatewayReportTest {
     battery.sendReport("{'type':'attach','slot':1,'battery_id':'b2'}");
     battery.expectPacket("PUBACK", 0x99, "only a hub");
     battery.sendReport(formatReading(1, second, 1));
-    battery.expectPacket("PUBACK", 0x87, "slot 1");
+    battery.expectPacket("DISCONNECT", 0x87, "slot 1");
   }
 
   @Test

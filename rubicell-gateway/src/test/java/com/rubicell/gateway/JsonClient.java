@@ -64,12 +64,19 @@ final class JsonClient {
     return client;
   }
 
+  /** Only a hub declares that it reads reason codes. */
   void sendConnect(String userName) {
+    var properties = new MqttProperties();
+    if (userName.startsWith("hub:")) {
+      properties.add(
+          new MqttProperties.IntegerProperty(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1));
+    }
     sendPacket(
         MqttMessageBuilders.connect()
             .protocolVersion(MqttVersion.MQTT_5)
             .clientId("")
             .keepAlive(10)
+            .properties(properties)
             .username(userName)
             .build());
   }

@@ -84,12 +84,16 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
    * Sends CONNECT and SUBSCRIBE together. The gateway's first time record completes the session.
    */
   void startSession() {
+    var properties = new MqttProperties();
+    properties.add(
+        new MqttProperties.IntegerProperty(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1));
     writeControlPacket(
         MqttMessageBuilders.connect()
             .protocolVersion(MqttVersion.MQTT_5)
             .clientId(devices.getFirst().getBatteryId())
             .username(identity.toString())
             .cleanSession(true)
+            .properties(properties)
             .keepAlive(KEEP_ALIVE_SECONDS)
             .build());
     writeControlPacket(

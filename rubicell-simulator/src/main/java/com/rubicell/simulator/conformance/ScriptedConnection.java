@@ -8,10 +8,9 @@ import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.ReportHandler;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.protocol.FormatException;
+import com.rubicell.transport.mqtt.ByteStream;
 import com.rubicell.transport.mqtt.MqttConnection;
 import com.rubicell.transport.mqtt.TopicTable;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -21,6 +20,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +40,7 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
     IGNORE
   }
 
+  private final Executor eventLoop;
   private final ScriptedGateway gateway;
   private Behavior behavior = Behavior.ACKNOWLEDGE;
   private PayloadFormat format = PayloadFormat.JSON;
@@ -48,8 +49,9 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   private int remainingCredit;
   private int messageReadingCount;
 
-  ScriptedConnection(Channel channel, ScriptedGateway gateway) {
-    super(channel, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
+  ScriptedConnection(ByteStream stream, Executor eventLoop, ScriptedGateway gateway) {
+    super(stream, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
+    this.eventLoop = eventLoop;
     this.gateway = gateway;
   }
 
@@ -58,24 +60,22 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   }
 
   void setBehavior(Behavior newBehavior) {
-    getChannel().eventLoop().execute(() -> behavior = newBehavior);
+    eventLoop.execute(() -> behavior = newBehavior);
   }
 
   /** Sends the records that {@code content} writes. May be called from any thread. */
   void sendCommand(Consumer<CommandWriter> content) {
-    getChannel()
-        .eventLoop()
-        .execute(
-            () -> {
-              CommandWriter writer = new CommandWriter(format);
-              content.accept(writer);
-              writePublish(
-                  Topic.computeIndex(format, Topic.Kind.COMMAND),
-                  NO_PACKET_ID,
-                  writer.getBytes(),
-                  writer.getLength());
-              flushPackets();
-            });
+    eventLoop.execute(
+        () -> {
+          CommandWriter writer = new CommandWriter(format);
+          content.accept(writer);
+          writePublish(
+              Topic.computeIndex(format, Topic.Kind.COMMAND),
+              NO_PACKET_ID,
+              writer.getBytes(),
+              writer.getLength());
+          flushPackets();
+        });
   }
 
   @Override
@@ -204,7 +204,7 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+  public void handleFailure(Throwable cause) {
     if (!(cause instanceof IOException)) {
       reportError(String.valueOf(cause.getMessage()));
     }

@@ -3,6 +3,7 @@ package com.rubicell.simulator.conformance;
 import com.rubicell.simulator.conformance.DeviceEvent.ProtocolError;
 import com.rubicell.simulator.conformance.DeviceEvent.Reading;
 import com.rubicell.transport.NettyTransport;
+import com.rubicell.transport.mqtt.ChannelStream;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -48,7 +49,8 @@ public final class ScriptedGateway implements AutoCloseable {
             channel -> {
               tlsContext.ifPresent(
                   context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
-              channel.pipeline().addLast(new ScriptedConnection(channel, this));
+              var stream = new ChannelStream(channel);
+              stream.startReceiving(new ScriptedConnection(stream, channel.eventLoop(), this));
             });
   }
 

@@ -1,0 +1,161 @@
+package com.rubicell.vectors;
+
+import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.reading.ReadingBatchBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * The instructions and readings of a whole fleet under stress: 40 regions of unequal size, 2,000
+ * instructions a minute with their setpoints, and one reading a second from every battery, batched
+ * as a metering leader batches them.
+ */
+public final class SyntheticFleet {
+  private static final int REGION_COUNT = 40;
+  private static final int INSTRUCTION_INTERVAL_MILLIS = 30;
+  private static final int BATCH_MILLIS = 400;
+  private static final int NOISE_JOULES = 25;
+
+  /** What a battery can deliver: four ratings at four states of charge. */
+  private static final int[] AVAILABLE_WATTS =
+      IntStream.of(3000, 3680, 5000, 11_040)
+          .flatMap(watts -> IntStream.rangeClosed(1, 4).map(i -> watts * i / 4))
+          .toArray();
+
+  private final SyntheticJournals journals;
+  private final int periodSeconds;
+  private final int shardCount;
+  private final SplittableRandom random;
+
+  /** The first battery of each (region, shard), in that order, and the battery count last. */
+  private final int[] runStarts;
+
+  private final int[] availabilityByBattery;
+  private final int[] reportingPhaseMillis;
+  private final Level[] currentLevels = new Level[REGION_COUNT];
+
+  /** The payload of one metering entry. */
+  public record Batch(int shard, byte[] payload) {}
+
+  /** An instruction, with power in thousandths of what is available. */
+  private record Level(long instructionIndex, int permille) {}
+
+  private record PlannedInstruction(int permille, int[] regions) {}
+
+  /** Enrols {@code batteryCount} batteries in {@code journals}, which has none yet. */
+  public SyntheticFleet(
+      SyntheticJournals journals, int periodSeconds, int batteryCount, long seed) {
+    this.journals = journals;
+    this.periodSeconds = periodSeconds;
+    shardCount = journals.getShardCount();
+    random = new SplittableRandom(seed);
+    availabilityByBattery = random.ints(batteryCount, 0, AVAILABLE_WATTS.length).toArray();
+    reportingPhaseMillis = random.ints(batteryCount, 0, 1000).toArray();
+    long runCount = (long) REGION_COUNT * shardCount;
+    runStarts = new int[(int) runCount + 1];
+    Arrays.setAll(
+        runStarts,
+        run -> (int) ((runCount + 4L * run) * run * batteryCount / (5 * runCount * runCount)));
+    for (int run = 0; run < runCount; run++) {
+      journals.enrolBatteries(
+          "region-" + run / shardCount, run % shardCount, runStarts[run + 1] - runStarts[run], 0);
+    }
+    Arrays.fill(currentLevels, new Level(0, 0));
+  }
+
+  /** Journals the period's instructions, and returns its readings for the caller to journal. */
+  public List<Batch> simulatePeriod(long period) {
+    Level[][] levelsBySecond = writeInstructions(period);
+    int batchCount = Math.ceilDiv(periodSeconds * 1000, BATCH_MILLIS) * shardCount;
+    long[] seeds = random.longs(batchCount).toArray();
+    return IntStream.range(0, batchCount)
+        .parallel()
+        .mapToObj(
+            i ->
+                encodeBatch(
+                    i % shardCount, i / shardCount * BATCH_MILLIS, levelsBySecond, seeds[i]))
+        .toList();
+  }
+
+  /** Returns, by second and region, the last instruction and the mean power. */
+  private Level[][] writeInstructions(long period) {
+    var plans = new ArrayList<PlannedInstruction>();
+    for (int millis = 0; millis < periodSeconds * 1000; millis += INSTRUCTION_INTERVAL_MILLIS) {
+      int draw = random.nextInt(100);
+      int regionCount = draw == 0 ? REGION_COUNT : draw < 10 ? 4 : 1;
+      int[] regions = random.ints(0, REGION_COUNT).distinct().limit(regionCount).sorted().toArray();
+      plans.add(new PlannedInstruction(random.nextInt(-800, 801), regions));
+    }
+    List<List<RegionSplit>> splits = plans.parallelStream().map(this::splitInstruction).toList();
+    var levelsBySecond = new Level[periodSeconds][REGION_COUNT];
+    int next = 0;
+    for (int second = 0; second < periodSeconds; second++) {
+      int[] meanPermille = Arrays.stream(currentLevels).mapToInt(Level::permille).toArray();
+      for (; next * INSTRUCTION_INTERVAL_MILLIS < (second + 1) * 1000; next++) {
+        int millis = next * INSTRUCTION_INTERVAL_MILLIS;
+        PlannedInstruction plan = plans.get(next);
+        journals.advanceTime(journals.getPeriodStartMillis(period) + millis);
+        long index =
+            journals.appendInstruction(
+                "i-" + period + "-" + next,
+                random.nextLong(-5_000_000, 40_000_000),
+                journals.getTimeMillis(),
+                new int[] {0, random.nextInt(60, 900) * 1000},
+                splits.get(next));
+        for (int region : plan.regions()) {
+          meanPermille[region] +=
+              (plan.permille() - currentLevels[region].permille()) * (1000 - millis % 1000) / 1000;
+          currentLevels[region] = new Level(index, plan.permille());
+        }
+      }
+      Arrays.setAll(
+          levelsBySecond[second],
+          region -> new Level(currentLevels[region].instructionIndex(), meanPermille[region]));
+    }
+    return levelsBySecond;
+  }
+
+  private List<RegionSplit> splitInstruction(PlannedInstruction plan) {
+    int[] dictionary =
+        Arrays.stream(AVAILABLE_WATTS).map(watts -> watts * plan.permille() / 1000).toArray();
+    var splits = new ArrayList<RegionSplit>();
+    for (int region : plan.regions()) {
+      int[] codes =
+          Arrays.copyOfRange(
+              availabilityByBattery,
+              runStarts[region * shardCount],
+              runStarts[(region + 1) * shardCount]);
+      byte[] column =
+          IntColumn.encodeDictionary(dictionary, dictionary.length, codes, codes.length);
+      long watts = IntColumn.sumValues(column);
+      splits.add(new RegionSplit(region, new long[] {watts, watts}, new byte[2], List.of(column)));
+    }
+    return splits;
+  }
+
+  private Batch encodeBatch(int shard, int startMillis, Level[][] levelsBySecond, long seed) {
+    var builder = new ReadingBatchBuilder();
+    var noise = new SplittableRandom(seed);
+    for (int region = 0; region < REGION_COUNT; region++) {
+      int run = region * shardCount + shard;
+      for (int battery = runStarts[run]; battery < runStarts[run + 1]; battery++) {
+        int second = Math.ceilDiv(startMillis - reportingPhaseMillis[battery], 1000);
+        if (second < periodSeconds
+            && second * 1000 + reportingPhaseMillis[battery] < startMillis + BATCH_MILLIS) {
+          Level level = levelsBySecond[second][region];
+          int joules = AVAILABLE_WATTS[availabilityByBattery[battery]] * level.permille() / 1000;
+          builder.addReading(
+              battery,
+              second,
+              joules + noise.nextInt(-NOISE_JOULES, NOISE_JOULES + 1),
+              level.instructionIndex());
+        }
+      }
+    }
+    return new Batch(shard, builder.encode());
+  }
+}

@@ -18,7 +18,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
   private static volatile boolean isServer;
 
   /** Must be called before the first logger is created. */
-  static void selectServerFormat() {
+  public static void selectServerFormat() {
     isServer = true;
   }
 

@@ -24,8 +24,7 @@ public final class NodeMain {
     LoggingConfigurator.selectServerFormat();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltNode(failure));
     try {
-      NodeContext context = new NodeContext(nodeDirectory, NodeMain::haltNode);
-      context.start(NodeMain::startRole);
+      NodeContext context = startNode(nodeDirectory);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(context), "shutdown"));
       getLogger().info("{} started", context.getNodeId());
     } catch (ExecutionException e) {
@@ -35,6 +34,14 @@ public final class NodeMain {
       Runtime.getRuntime().halt(2);
     }
     new CountDownLatch(1).await();
+  }
+
+  /** Starts a node in this process. A failure on its node thread halts the process. */
+  public static NodeContext startNode(Path nodeDirectory)
+      throws IOException, InterruptedException, ExecutionException {
+    NodeContext context = new NodeContext(nodeDirectory, NodeMain::haltNode);
+    context.start(NodeMain::startRole);
+    return context;
   }
 
   private static void startRole(NodeContext context) throws Exception {

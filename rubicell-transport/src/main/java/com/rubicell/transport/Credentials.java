@@ -25,6 +25,9 @@ public record Credentials(
   public static final String CERTIFICATE_FILE = "certificate.pem";
   public static final String KEY_FILE = "key.pem";
 
+  /** The store exists only in memory. The default type would run PBKDF2 on every start. */
+  private static final String KEY_STORE_TYPE = "JKS";
+
   public static Credentials load(Path directory) throws IOException {
     return new Credentials(
         Pem.readCertificate(directory.resolve(AUTHORITY_FILE)),
@@ -47,6 +50,7 @@ public record Credentials(
   public SslContextBuilder createServerBuilder() {
     return SslContextBuilder.forServer(privateKey, certificate)
         .sslProvider(SslProvider.OPENSSL)
+        .keyStoreType(KEY_STORE_TYPE)
         .trustManager(authorityCertificate)
         .clientAuth(ClientAuth.REQUIRE);
   }
@@ -58,6 +62,7 @@ public record Credentials(
   public SslContextBuilder createClientBuilder() {
     return SslContextBuilder.forClient()
         .sslProvider(SslProvider.OPENSSL)
+        .keyStoreType(KEY_STORE_TYPE)
         .keyManager(privateKey, certificate)
         .trustManager(authorityCertificate)
         .endpointIdentificationAlgorithm("HTTPS");
@@ -74,7 +79,7 @@ public record Credentials(
   /** Returns a context for the JDK's HTTP client. */
   public SSLContext createJdkContext() {
     try {
-      KeyStore keyStore = KeyStore.getInstance("JKS");
+      KeyStore keyStore = KeyStore.getInstance(KEY_STORE_TYPE);
       keyStore.load(null, null);
       keyStore.setCertificateEntry("authority", authorityCertificate);
       var trustManagers = TrustManagerFactory.getInstance("PKIX");

@@ -1,6 +1,7 @@
 package com.rubicell.node.cluster;
 
 import com.rubicell.protocol.NodeRole;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,10 +11,6 @@ import java.util.List;
  */
 public final class JvmOptions {
   static final String FILE_NAME = "jvm.options";
-
-  /** Netty's native transport and buffers need these in every process. */
-  static final List<String> NATIVE_ACCESS =
-      List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow");
 
   private JvmOptions() {}
 
@@ -25,6 +22,21 @@ public final class JvmOptions {
     return Runtime.getRuntime().availableProcessors() < 8;
   }
 
+  /**
+   * Returns the options of every child process: what Netty's native code needs, and this process's
+   * class archive.
+   */
+  static List<String> listCommonOptions() {
+    List<String> options =
+        new ArrayList<>(
+            List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(
+            option -> option.matches("-XX:(SharedArchiveFile=.*|-UseCompressedOops)|-Xlog:cds.*"))
+        .forEach(options::add);
+    return options;
+  }
+
   static List<String> createOptions(NodeRole role, boolean sharesFewCores) {
     List<String> options =
         new ArrayList<>(
@@ -33,7 +45,14 @@ public final class JvmOptions {
                 "-XX:-UsePerfData",
                 "-Dio.netty.leakDetection.level=disabled"));
     if (sharesFewCores) {
-      options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx2g"));
+      options.addAll(
+          List.of(
+              "-XX:+UseSerialGC",
+              "-XX:TieredStopAtLevel=1",
+              "-XX:CICompilerCount=1",
+              "-XX:CompileThresholdScaling=4",
+              "-Xms64m",
+              "-Xmx2g"));
     } else if (role == NodeRole.SETTLER) {
       options.addAll(List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=4", "-Xms256m", "-Xmx12g"));
     } else {

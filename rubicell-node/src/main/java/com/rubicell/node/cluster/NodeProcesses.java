@@ -32,7 +32,7 @@ public final class NodeProcesses {
   public static List<String> createJavaCommand(List<String> jvmOptions, String mainClass) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmOptions.NATIVE_ACCESS);
+    command.addAll(JvmOptions.listCommonOptions());
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     return command;

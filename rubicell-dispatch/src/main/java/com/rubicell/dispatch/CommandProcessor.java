@@ -93,7 +93,7 @@ final class CommandProcessor {
   }
 
   private void runCommand(Item item, long timeMillis) {
-    if (!isAllowed(item.source().role(), item.command())) {
+    if (!isAllowed(item.source(), item.command())) {
       reject(item, item.source() + " may not send this command");
       return;
     }
@@ -110,7 +110,8 @@ final class CommandProcessor {
     }
   }
 
-  private static boolean isAllowed(NodeRole role, DispatchRequest.Command command) {
+  private static boolean isAllowed(NodeId source, DispatchRequest.Command command) {
+    NodeRole role = source.role();
     if (!(command instanceof Append append)) {
       return role == NodeRole.API;
     }
@@ -125,7 +126,9 @@ final class CommandProcessor {
           FleetImportPart _,
           RefusedAttempts _ ->
           role == NodeRole.API;
-      case StatementDigest _, ArchiveProgress _ -> role == NodeRole.SETTLER;
+      case StatementDigest _ -> role == NodeRole.SETTLER;
+      case ArchiveProgress progress ->
+          role == NodeRole.SETTLER && progress.settlerIndex() == source.index();
       case KeyAnnouncement _ -> true;
       default -> false;
     };

@@ -17,6 +17,7 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settlement.Ruleset;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,7 @@ import java.util.function.Consumer;
  */
 final class DispatchLeader {
   private static final int MAX_OPEN_CALL_COUNT = 16_384;
+  private static final int MAX_COMMAND_RESULT_COUNT = 1024;
   private static final long TICK_INTERVAL_NANOS = 20_000_000;
 
   private final Environment environment;
@@ -40,6 +42,9 @@ final class DispatchLeader {
   private final QueryProcessor queries;
   private final ResplitPlanner resplits;
   private final Set<CallId> openCalls = new LinkedHashSet<>();
+
+  /** Recent results of commands. Running a late retransmission again could undo a later command. */
+  private final LinkedHashMap<CallId, DispatchReply> commandResults = new LinkedHashMap<>();
 
   /** Calls wait until this entry is applied. */
   private long setupIndex;
@@ -84,12 +89,23 @@ final class DispatchLeader {
             || (call.request() instanceof DispatchRequest.Submit retry
                 && instructions.hasEntry(retry.instruction().instructionId()));
     var callId = new CallId(source, call.requestId());
+    DispatchReply earlierResult = commandResults.get(callId);
+    if (earlierResult != null) {
+      environment.send(source, new DispatchAnswer(call.requestId(), earlierResult));
+      return;
+    }
     if (!isAdmitted || openCalls.size() >= MAX_OPEN_CALL_COUNT || !openCalls.add(callId)) {
       return;
     }
     Consumer<DispatchReply> responder =
         reply -> {
           openCalls.remove(callId);
+          if (reply instanceof DispatchReply.CommandResult) {
+            commandResults.put(callId, reply);
+            if (commandResults.size() > MAX_COMMAND_RESULT_COUNT) {
+              commandResults.pollFirstEntry();
+            }
+          }
           environment.send(source, new DispatchAnswer(call.requestId(), reply));
         };
     log.awaitApplied(

@@ -12,6 +12,7 @@ import java.util.Optional;
 /** The committed state of a dispatch replica, apart from delivery and seals. */
 final class DispatchState implements DeliveryHost, SealContext {
   private final long periodMillis;
+  private final int settlerQuorumSize;
   private Fleet fleet = new Fleet(Fleet.Snapshot.EMPTY);
   private Schedule schedule = new Schedule(Schedule.Snapshot.EMPTY);
   private EventStore events = new EventStore(EventStore.Snapshot.EMPTY);
@@ -27,6 +28,7 @@ final class DispatchState implements DeliveryHost, SealContext {
 
   DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
+    settlerQuorumSize = settings.settlerCount() / 2 + 1;
   }
 
   Snapshot captureSnapshot() {
@@ -129,6 +131,6 @@ final class DispatchState implements DeliveryHost, SealContext {
 
   @Override
   public long getArchivedIndex(int journalId) {
-    return registry.getArchivedIndex(journalId);
+    return registry.getArchivedIndex(journalId, settlerQuorumSize);
   }
 }

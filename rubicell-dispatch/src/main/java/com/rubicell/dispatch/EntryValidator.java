@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -46,9 +48,22 @@ final class EntryValidator {
     if (part.partIndex() > 0) {
       regionIds.addAll(state.getImports().getStagedRegionIds());
     }
+    Map<String, String> regionSpellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    regionIds.forEach(regionId -> regionSpellings.put(regionId, regionId));
     List<BatteryError> errors = new ArrayList<>();
     for (FleetImportPart.Row row : part.rows()) {
       regionIds.add(row.regionId());
+      String spelling = regionSpellings.getOrDefault(row.regionId(), row.regionId());
+      if (!spelling.equals(row.regionId())) {
+        errors.add(
+            new BatteryError(
+                row.batteryId(),
+                "region_id "
+                    + row.regionId()
+                    + " differs only in letter case from the region "
+                    + spelling));
+        continue;
+      }
       Optional<String> error =
           batteryIds.add(row.batteryId())
               ? StagedImport.findRowError(fleet, row, part.allowChanges())

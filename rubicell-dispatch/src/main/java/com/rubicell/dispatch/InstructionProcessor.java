@@ -173,6 +173,17 @@ final class InstructionProcessor {
     };
   }
 
+  /**
+   * Returns the regions whose older setpoints an acknowledgement waits for. They stay valid until a
+   * future start.
+   */
+  static int[] getBarrierRegions(EventStatus status) {
+    return status.event() instanceof InstructionAccepted accepted
+            && accepted.startMillis() <= status.timeMillis()
+        ? accepted.getRegionIndexes()
+        : new int[0];
+  }
+
   private void sendOutcome(
       String instructionId, Digest requestDigest, Consumer<DispatchReply> responder) {
     EventStatus status = state.getEvents().findDecision(instructionId).orElseThrow();
@@ -195,12 +206,9 @@ final class InstructionProcessor {
               new DispatchReply.Refused(
                   refused.reason(), status.index(), refused.availableWatts(), refused.detail()));
       case InstructionAccepted accepted -> {
-        // Older setpoints remain valid until a future start, so the barrier need not wait for them.
-        int[] regionIndexes =
-            accepted.startMillis() > status.timeMillis() ? new int[0] : accepted.getRegionIndexes();
         delivery.awaitBarrier(
             status.index(),
-            regionIndexes,
+            getBarrierRegions(status),
             waitMicros ->
                 responder.accept(
                     new DispatchReply.Accepted(

@@ -2,6 +2,7 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.RegionTelemetry;
+import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.BatteryStatus;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
@@ -56,7 +57,7 @@ final class QueryProcessor {
     }
     var next = queue.pollFirstEntry();
     DispatchReply reply = createReply(next.getKey());
-    next.getValue().forEach(responder -> responder.accept(reply));
+    awaitBarriers(reply, () -> next.getValue().forEach(responder -> responder.accept(reply)));
     isPausing = true;
     log.schedule(
         computePauseNanos(reply),
@@ -64,6 +65,30 @@ final class QueryProcessor {
           isPausing = false;
           answerNextQuery();
         });
+  }
+
+  /** A reply that says "accepted" is an acknowledgement, so it waits for the same barrier. */
+  private void awaitBarriers(DispatchReply reply, Runnable onPassed) {
+    List<EventStatus> acceptances =
+        reply instanceof DispatchReply.Events events
+            ? events.events().stream()
+                .filter(status -> status.event() instanceof DispatchEvent.InstructionAccepted)
+                .toList()
+            : List.of();
+    if (acceptances.isEmpty()) {
+      onPassed.run();
+    }
+    int[] remainingCount = {acceptances.size()};
+    for (EventStatus status : acceptances) {
+      delivery.awaitBarrier(
+          status.index(),
+          InstructionProcessor.getBarrierRegions(status),
+          _ -> {
+            if (--remainingCount[0] == 0) {
+              onPassed.run();
+            }
+          });
+    }
   }
 
   private long computePauseNanos(DispatchReply reply) {

@@ -17,12 +17,14 @@ import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.protocol.Digest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The committed administrative state: shards, rulesets, revocations, archive progress and what
@@ -32,7 +34,7 @@ final class Registry {
   private static final int MAX_FACT_COUNT = 20_000;
 
   private final IntArrayList shardSizes;
-  private final LongArrayList archivedIndexes;
+  private final Map<Integer, ArchiveProgress> progressBySettler = new TreeMap<>();
   private final List<RulesetEntry> rulesets;
   private final List<String> revokedSerialNumbers;
   private final LinkedHashMap<String, Fact> factBySubject = new LinkedHashMap<>();
@@ -44,18 +46,20 @@ final class Registry {
   record Snapshot(
       int epoch,
       int[] shardSizes,
-      long[] archivedIndexes,
+      List<ArchiveProgress> archiveProgress,
       List<RulesetEntry> rulesets,
       List<String> revokedSerialNumbers,
       List<Fact> facts) {
     static final Snapshot EMPTY =
-        new Snapshot(1, new int[0], new long[0], List.of(), List.of(), List.of());
+        new Snapshot(1, new int[0], List.of(), List.of(), List.of(), List.of());
   }
 
   Registry(Snapshot snapshot) {
     epoch = snapshot.epoch();
     shardSizes = new IntArrayList(snapshot.shardSizes());
-    archivedIndexes = new LongArrayList(snapshot.archivedIndexes());
+    snapshot
+        .archiveProgress()
+        .forEach(progress -> progressBySettler.put(progress.settlerIndex(), progress));
     rulesets = new ArrayList<>(snapshot.rulesets());
     revokedSerialNumbers = new ArrayList<>(snapshot.revokedSerialNumbers());
     snapshot.facts().forEach(fact -> factBySubject.put(fact.subject(), fact));
@@ -65,7 +69,7 @@ final class Registry {
     return new Snapshot(
         epoch,
         copyShardSizes(),
-        archivedIndexes.toLongArray(),
+        List.copyOf(progressBySettler.values()),
         List.copyOf(rulesets),
         List.copyOf(revokedSerialNumbers),
         List.copyOf(factBySubject.values()));
@@ -102,13 +106,11 @@ final class Registry {
           enrolment.batteries().forEach(battery -> shardSizes.elements()[battery.shard()]++);
       case RulesetEntry ruleset -> rulesets.add(ruleset);
       case Revocation revocation -> revokedSerialNumbers.add(revocation.serialNumber());
-      case ArchiveProgress progress -> {
-        long[] indexes = progress.lastIndexByJournalId();
-        archivedIndexes.size(Math.max(archivedIndexes.size(), indexes.length));
-        for (int journalId = 0; journalId < indexes.length; journalId++) {
-          archivedIndexes.set(journalId, Math.max(indexes[journalId], getArchivedIndex(journalId)));
-        }
-      }
+      case ArchiveProgress progress ->
+          progressBySettler.merge(
+              progress.settlerIndex(),
+              progress,
+              (earlier, later) -> later.sealNumber() < earlier.sealNumber() ? earlier : later);
       default -> {}
     }
     findSubject(entry)
@@ -135,8 +137,19 @@ final class Registry {
     return shardSizes.toIntArray();
   }
 
-  long getArchivedIndex(int journalId) {
-    return journalId < archivedIndexes.size() ? archivedIndexes.getLong(journalId) : 0;
+  /**
+   * Returns the highest index that {@code quorumSize} settlers have archived. One settler's archive
+   * may be one disk.
+   */
+  long getArchivedIndex(int journalId, int quorumSize) {
+    return progressBySettler.values().stream()
+        .map(ArchiveProgress::lastIndexByJournalId)
+        .filter(indexes -> journalId < indexes.length)
+        .map(indexes -> indexes[journalId])
+        .sorted(Comparator.reverseOrder())
+        .skip(quorumSize - 1L)
+        .findFirst()
+        .orElse(0L);
   }
 
   List<RulesetEntry> getRulesets() {

@@ -1,0 +1,613 @@
+openapi: 3.1.0
+info:
+  title: Rubicell
+  version: "1"
+  description: >-
+    Dispatch, fleet administration and settlement statements. Power is in watts, and export is
+    positive. The caller's role is the OU of its certificate, and x-roles lists the roles that an
+    operation admits. Every error is an RFC 9457 problem.
+security:
+  - clientCertificate: []
+paths:
+  /v1/instructions:
+    post:
+      operationId: submitInstruction
+      summary: Submit an instruction, or learn the outcome of one by submitting it again
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Instruction"}}}
+      responses:
+        "200":
+          description: Accepted. No battery starts an older instruction in its regions after this answer.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acceptance"}}}
+        "400": {$ref: "#/components/responses/NotAccepted", description: invalid}
+        "409": {$ref: "#/components/responses/NotAccepted", description: id_conflict or out_of_order}
+        "410": {$ref: "#/components/responses/NotAccepted", description: outcome_unknown}
+        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, expired or issued_in_future"}
+        "503": {$ref: "#/components/responses/NotAccepted", description: no_quorum or overloaded}
+        "504": {$ref: "#/components/responses/NotAccepted", description: pending}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instruction-batches:
+    post:
+      operationId: submitBatch
+      summary: Submit instructions in order. If one is invalid, none is submitted.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [instructions]
+              properties:
+                instructions: {type: array, minItems: 1, maxItems: 200, items: {$ref: "#/components/schemas/Instruction"}}
+      responses:
+        "200":
+          description: One outcome for each instruction, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcomes]
+                properties:
+                  outcomes:
+                    type: array
+                    items:
+                      oneOf: [{$ref: "#/components/schemas/Acceptance"}, {$ref: "#/components/schemas/NotAccepted"}]
+        "400": {$ref: "#/components/responses/NotAccepted", description: invalid}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instructions/{id}:
+    get:
+      operationId: getInstruction
+      summary: Outcome and delivery of an instruction of the last 24 hours
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200":
+          description: The outcome.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeEvent"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: The resumable feed of outcomes and statements, in journal order
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: after, in: query, description: "The previous next_after. Without it, the latest events.", schema: {type: integer, format: int64, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: wait_s, in: query, description: How long to wait if there is no event., schema: {type: integer, minimum: 0, maximum: 30, default: 0}}
+      responses:
+        "200":
+          description: A page of events.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [next_after, events]
+                properties:
+                  next_after: {type: integer, format: int64}
+                  events:
+                    type: array
+                    items:
+                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}]
+        "410": {$ref: "#/components/responses/Problem", description: Some events after that index are no longer retained.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/regions:
+    get:
+      operationId: listRegions
+      summary: Available capacity, instructed power and metered power by region
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: duration_s, in: query, description: How long the capacity must last., schema: {type: integer, minimum: 1, maximum: 86400, default: 1800}}
+      responses:
+        "200":
+          description: The fleet.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [index, time, shard_count, last_seal, regions]
+                properties:
+                  index: {type: integer, format: int64}
+                  time: {type: string, format: date-time}
+                  shard_count: {type: integer}
+                  last_seal: {type: integer, format: int64}
+                  regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/batteries/{id}:
+    get:
+      operationId: getBattery
+      summary: One battery's enrolment and availability
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200":
+          description: The battery.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Battery"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/fleet:
+    post:
+      operationId: importFleet
+      summary: Enrol, change or move all the batteries of a CSV file, or none
+      x-roles: [administrator]
+      parameters:
+        - {name: allow_changes, in: query, description: Whether a row may differ from an enrolled battery., schema: {type: boolean, default: false}}
+        - {name: enrolled_from, in: query, description: The first Unix second for which new batteries may report., schema: {type: integer, format: int64, minimum: 0}}
+      requestBody: {$ref: "#/components/requestBodies/Csv"}
+      responses:
+        "200":
+          description: Every row is journaled.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [row_count, enrolled_count, changed_count, moved_count]
+                properties:
+                  row_count: {type: integer}
+                  enrolled_count: {type: integer}
+                  changed_count: {type: integer}
+                  moved_count: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/fleet/exclude:
+    post:
+      operationId: excludeBatteries
+      summary: Stop dispatching batteries at once
+      x-roles: [administrator]
+      requestBody: {$ref: "#/components/requestBodies/BatteryIds"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/fleet/include:
+    post:
+      operationId: includeBatteries
+      summary: Dispatch excluded batteries again
+      x-roles: [administrator]
+      requestBody: {$ref: "#/components/requestBodies/BatteryIds"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/fleet/retire:
+    post:
+      operationId: retireBatteries
+      summary: Remove batteries permanently, from the next period
+      x-roles: [administrator]
+      requestBody: {$ref: "#/components/requestBodies/BatteryIds"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/revocations:
+    post:
+      operationId: revokeCertificate
+      summary: Revoke a certificate and close its connections
+      x-roles: [administrator]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [serial_number], properties: {serial_number: {type: string, description: Hexadecimal.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/revisions:
+    post:
+      operationId: requestRevisions
+      summary: Make the next seal revise periods over a day old too
+      x-roles: [administrator]
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/shards:
+    post:
+      operationId: addShard
+      summary: Add the next metering shard
+      x-roles: [administrator]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [shard], properties: {shard: {type: integer, minimum: 1}}}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/market/system-prices:
+    post:
+      operationId: importSystemPrices
+      summary: Journal system prices
+      x-roles: [administrator]
+      requestBody: {$ref: "#/components/requestBodies/Csv"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/market/baselines:
+    post:
+      operationId: importBaselines
+      summary: Journal baselines for future periods
+      x-roles: [administrator]
+      requestBody: {$ref: "#/components/requestBodies/Csv"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/market/bid-offer-prices:
+    post:
+      operationId: importBidOfferPrices
+      summary: Journal bid and offer prices for future periods
+      x-roles: [administrator]
+      requestBody: {$ref: "#/components/requestBodies/Csv"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rulesets:
+    post:
+      operationId: publishRuleset
+      summary: Journal a ruleset for a period that has not begun
+      x-roles: [administrator]
+      parameters:
+        - {name: effective_period, in: query, description: The default is the next period., schema: {type: integer, format: int64}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Ruleset"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listRulesets
+      summary: Every journaled ruleset
+      x-roles: [operator, administrator, viewer, auditor]
+      responses:
+        "200":
+          description: The rulesets in journal order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rulesets"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements:
+    get:
+      operationId: listStatements
+      summary: Published revisions of a span of periods
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: from, in: query, description: "A period index, a settlement date or an RFC 3339 time.", schema: {type: string}}
+        - {name: to, in: query, description: "A period index, a settlement date or an RFC 3339 time.", schema: {type: string}}
+      responses:
+        "200":
+          description: A page of statements.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StatementPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements/{period}/{revision}:
+    get:
+      operationId: getStatement
+      summary: The signed bytes of a statement
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {$ref: "#/components/parameters/Period"}
+        - {$ref: "#/components/parameters/Revision"}
+      responses:
+        "200":
+          description: Canonical JSON.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements/{period}/{revision}/bundle:
+    get:
+      operationId: getBundleListing
+      summary: The content of a statement's bundle
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {$ref: "#/components/parameters/Period"}
+        - {$ref: "#/components/parameters/Revision"}
+      responses:
+        "200":
+          description: Small documents in full, and references to the other files.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BundleListing"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements/{period}/{revision}/bundle.zip:
+    get:
+      operationId: downloadBundle
+      summary: A whole bundle
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {$ref: "#/components/parameters/Period"}
+        - {$ref: "#/components/parameters/Revision"}
+      responses:
+        "200":
+          description: A ZIP archive.
+          content: {application/zip: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements/{period}/{revision}/bundle/{name}:
+    get:
+      operationId: getBundleFile
+      summary: One top-level file of a bundle
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {$ref: "#/components/parameters/Period"}
+        - {$ref: "#/components/parameters/Revision"}
+        - {name: name, in: path, required: true, example: batteries.csv, schema: {type: string}}
+      responses:
+        "200":
+          description: The file.
+          content: {application/json: {}, text/csv: {}, text/plain: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statement-files:
+    get:
+      operationId: getFileRange
+      summary: A byte range of a file in a bundle listing
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: source, in: query, required: true, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, format: int64}}
+        - {name: length, in: query, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The bytes.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/consistency-proof:
+    get:
+      operationId: getConsistencyProof
+      summary: Proof that a checkpoint extends an earlier one
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: old_size, in: query, required: true, schema: {type: integer, format: int64}}
+        - {name: new_size, in: query, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: An RFC 6962 consistency proof.
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenApiDocument
+      summary: This document
+      x-roles: [operator, administrator, viewer, auditor]
+      responses:
+        "200":
+          description: OpenAPI 3.1.
+          content: {application/yaml: {}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    clientCertificate: {type: mutualTLS}
+  parameters:
+    Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    Period: {name: period, in: path, required: true, description: Its start in Unix seconds divided by the period length., schema: {type: integer, format: int64}}
+    Revision: {name: revision, in: path, required: true, schema: {type: string, pattern: "^([0-9]+|latest)$"}}
+  requestBodies:
+    Csv:
+      required: true
+      content: {text/csv: {}}
+    BatteryIds:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [battery_ids]
+            properties:
+              battery_ids: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
+  responses:
+    Problem:
+      description: An error.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NotAccepted:
+      description: Any other answer to a submission than its acceptance.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/NotAccepted"}}}
+    Committed:
+      description: The change is journaled.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}
+  schemas:
+    Id: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
+    Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Power: {type: integer, format: int64, minimum: -1000000000000, maximum: 1000000000000}
+    Ruleset: {type: object, description: An algorithm version and its parameters.}
+    Instruction:
+      type: object
+      additionalProperties: false
+      required: [instruction_id, issued_at, regions]
+      oneOf:
+        - required: [power_w, duration_s, price_per_mwh]
+        - required: [profile, price_per_mwh]
+        - required: [cease]
+      properties:
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        issued_at: {type: string, format: date-time, description: At most 5 s in the past and 1 s in the future.}
+        regions: {type: array, minItems: 1, maxItems: 1024, uniqueItems: true, items: {type: string}, description: "Region ids, or only * for the whole fleet."}
+        price_per_mwh: {type: [number, string], description: "GBP, with at most five decimals and a magnitude of at most 1000000."}
+        power_w: {$ref: "#/components/schemas/Power"}
+        duration_s: {type: integer, minimum: 1, maximum: 86400}
+        profile:
+          description: Power is linear between points. Offsets start at 0 and never decrease.
+          type: array
+          minItems: 2
+          maxItems: 8
+          items:
+            type: object
+            additionalProperties: false
+            required: [offset_ms, power_w]
+            properties:
+              offset_ms: {type: integer, minimum: 0, maximum: 86400000}
+              power_w: {$ref: "#/components/schemas/Power"}
+        cease: {const: true}
+        start_at: {type: string, format: date-time, description: At most 24 hours after issued_at. The default is on acceptance.}
+        after: {$ref: "#/components/schemas/Id", description: Wait up to 100 ms for this instruction to be journaled first.}
+    Acceptance:
+      type: object
+      required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, receipt]
+      properties:
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        outcome: {enum: [accepted]}
+        status: {type: integer}
+        index: {type: integer, format: int64}
+        start_at: {type: string, format: date-time}
+        end_at: {type: string, format: date-time}
+        barrier_wait_us: {type: integer, format: int64}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+    Receipt:
+      type: object
+      required: [cluster_id, instruction_id, index, entry_hash, request_digest, signature]
+      properties:
+        cluster_id: {type: string}
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        index: {type: string}
+        entry_hash: {$ref: "#/components/schemas/Digest"}
+        request_digest: {$ref: "#/components/schemas/Digest"}
+        signature: {type: string}
+    Problem:
+      type: object
+      required: [type, title, status, reason, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        reason: {type: string}
+        detail: {type: string}
+    NotAccepted:
+      type: object
+      required: [instruction_id, outcome, type, title, status, reason, detail]
+      properties:
+        instruction_id: {type: string}
+        outcome: {enum: [refused, pending, outcome_unknown]}
+        final: {type: boolean}
+        index: {type: integer, format: int64}
+        available_w: {type: integer, format: int64}
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
+        detail: {type: string}
+    OutcomeEvent:
+      type: object
+      required: [event, index, time, instruction_id, outcome]
+      properties:
+        event: {enum: [outcome]}
+        index: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        outcome: {enum: [accepted, refused]}
+        entry_hash: {$ref: "#/components/schemas/Digest"}
+        start_at: {type: string, format: date-time}
+        end_at: {type: string, format: date-time}
+        peak_power_w: {type: integer, format: int64}
+        price_per_mwh: {type: string}
+        max_shortfall_w: {type: integer, format: int64}
+        regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        delivery: {$ref: "#/components/schemas/Delivery"}
+        final: {type: boolean}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order]}
+        available_w: {type: integer, format: int64}
+        detail: {type: string}
+    Delivery:
+      type: object
+      required: [applied, superseded, undelivered, unconfirmed, pending]
+      properties:
+        applied: {type: integer, format: int64}
+        superseded: {type: integer, format: int64}
+        undelivered: {type: integer, format: int64}
+        unconfirmed: {type: integer, format: int64}
+        pending: {type: integer, format: int64}
+    StatementEvent:
+      type: object
+      required: [event, index, time, period, revision, sha256]
+      properties:
+        event: {enum: [statement]}
+        index: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        period: {type: integer, format: int64}
+        revision: {type: integer}
+        sha256: {$ref: "#/components/schemas/Digest"}
+    Region:
+      type: object
+      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, excluded_count, export_capacity_w, import_capacity_w, instruction_index, instructed_w, shortfall_w, metered_w]
+      properties:
+        region_id: {$ref: "#/components/schemas/Id"}
+        battery_count: {type: integer}
+        available_count: {type: integer}
+        offline_count: {type: integer}
+        slow_link_count: {type: integer}
+        not_delivering_count: {type: integer}
+        excluded_count: {type: integer}
+        export_capacity_w: {type: integer, format: int64}
+        import_capacity_w: {type: integer, format: int64}
+        instruction_index: {type: integer, format: int64}
+        instructed_w: {type: integer, format: int64}
+        shortfall_w: {type: integer, format: int64}
+        metered_w: {type: integer, format: int64}
+    Battery:
+      type: object
+      required: [battery_id, region_id, shard, max_charge_w, max_discharge_w, capacity_wh, hub_id, enrolled_from, availability, excluded, retired]
+      properties:
+        battery_id: {$ref: "#/components/schemas/Id"}
+        region_id: {$ref: "#/components/schemas/Id"}
+        shard: {type: integer}
+        max_charge_w: {type: integer}
+        max_discharge_w: {type: integer}
+        capacity_wh: {type: integer}
+        hub_id: {type: string}
+        enrolled_from: {type: string, format: date-time}
+        availability: {enum: [available, offline, slow_link, not_delivering]}
+        excluded: {type: boolean}
+        retired: {type: boolean}
+    Committed:
+      type: object
+      required: [index]
+      properties:
+        index: {type: integer, format: int64}
+        effective_period: {type: integer, format: int64}
+    Rulesets:
+      type: object
+      required: [period_s, current_period, rulesets]
+      properties:
+        period_s: {type: integer}
+        current_period: {type: integer, format: int64}
+        rulesets: {type: array, items: {$ref: "#/components/schemas/JournaledRuleset"}}
+    JournaledRuleset:
+      type: object
+      required: [effective_period, effective_from, sha256, caller, ruleset]
+      properties:
+        effective_period: {type: integer, format: int64}
+        effective_from: {type: string, format: date-time}
+        sha256: {$ref: "#/components/schemas/Digest"}
+        caller: {type: string}
+        ruleset: {$ref: "#/components/schemas/Ruleset"}
+    StatementPage:
+      type: object
+      required: [statements, truncated]
+      properties:
+        statements: {type: array, items: {$ref: "#/components/schemas/StatementSummary"}}
+        truncated: {type: boolean}
+    StatementSummary:
+      type: object
+      required: [period, revision, seal, sha256, period_start, settlement_date, settlement_period, net_pence, readings_counted, readings_expected, signers]
+      properties:
+        period: {type: integer, format: int64}
+        revision: {type: integer}
+        seal: {type: integer, format: int64}
+        sha256: {$ref: "#/components/schemas/Digest"}
+        period_start: {type: string, format: date-time}
+        settlement_date: {type: string}
+        settlement_period: {type: integer}
+        net_pence: {type: string}
+        readings_counted: {type: integer, format: int64}
+        readings_expected: {type: integer, format: int64}
+        signers: {type: array, items: {type: string}}
+    BundleListing:
+      type: object
+      required: [statement, documents, files]
+      properties:
+        statement: {$ref: "#/components/schemas/StatementSummary"}
+        documents: {type: array, items: {$ref: "#/components/schemas/BundleDocument"}}
+        files: {type: array, items: {$ref: "#/components/schemas/BundleFile"}}
+    BundleDocument:
+      type: object
+      required: [path, text]
+      properties:
+        path: {type: string}
+        text: {type: string}
+    BundleFile:
+      type: object
+      required: [path, source, size_bytes, sha256]
+      properties:
+        path: {type: string}
+        source: {type: string}
+        size_bytes: {type: integer, format: int64}
+        sha256: {$ref: "#/components/schemas/Digest"}

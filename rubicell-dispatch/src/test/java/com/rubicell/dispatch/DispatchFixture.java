@@ -1,0 +1,314 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.consensus.ReplicaOptions;
+import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.dispatch.delivery.BatterySink;
+import com.rubicell.dispatch.delivery.GatewayDelivery;
+import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.CommandResult;
+import com.rubicell.dispatch.request.DispatchReply.Outcome;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.battery.BatteryState;
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.MutableSetpoint;
+import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.protocol.Cancellable;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.SimulatedDisk;
+import com.rubicell.testkit.SimulatedEnvironment;
+import com.rubicell.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Three dispatch replicas, an api node and a gateway with directly attached batteries, in simulated
+ * time.
+ */
+final class DispatchFixture implements BatterySink {
+  static final int PERIOD_SECONDS = 30;
+  static final ClusterSettings SETTINGS =
+      new ClusterSettings(
+          "test",
+          1,
+          3,
+          2,
+          3,
+          PERIOD_SECONDS,
+          5,
+          5,
+          Simulation.START_TIME_MILLIS / 1000,
+          250,
+          15,
+          60);
+  static final BatteryRating RATING = new BatteryRating(4_000, 5_000, 16_000, "");
+  static final NodeId API = NodeId.of(NodeRole.API, 0);
+
+  final Simulation simulation;
+  final DispatchClient client;
+  int confirmationDelayMillis = 1;
+  private final Map<NodeId, Replica> replicas = new TreeMap<>();
+  private final SimulatedEnvironment gatewayEnvironment;
+  private final GatewayDelivery gateway;
+  private final List<AttachedBattery> batteries = new ArrayList<>();
+  private final Map<String, AttachedBattery> batteryById = new TreeMap<>();
+
+  record Replica(
+      SimulatedEnvironment environment, JournalReplica journal, DispatchReplica stateMachine) {}
+
+  private record AttachedBattery(
+      BatteryState state, BatterySession session, Cancellable statusTask) {}
+
+  DispatchFixture(long seed) {
+    simulation = new Simulation(seed);
+    for (NodeId nodeId : SETTINGS.getDispatchReplicas()) {
+      var disk = new SimulatedDisk(simulation);
+      JournalReplica.format(disk, SETTINGS, nodeId);
+      startReplica(nodeId, disk);
+    }
+    gatewayEnvironment = simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));
+    gateway =
+        new GatewayDelivery(
+            gatewayEnvironment, SETTINGS, new LeaderTracker(gatewayEnvironment, SETTINGS), this);
+    client = startClient(API);
+  }
+
+  /**
+   * Creates a fixture with the half-charged batteries north-0 to north-9 and south-0 to south-9.
+   */
+  static DispatchFixture createWithFleet(long seed) {
+    var fixture = new DispatchFixture(seed);
+    List<FleetImportPart.Row> rows =
+        Stream.concat(createRows("north", 10).stream(), createRows("south", 10).stream()).toList();
+    assertInstanceOf(DispatchReply.Imported.class, fixture.importRows(rows, false));
+    rows.forEach(row -> fixture.connectBattery(row.batteryId(), 8_000));
+    fixture.runForMillis(3_000);
+    return fixture;
+  }
+
+  static List<FleetImportPart.Row> createRows(String regionId, int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(i -> new FleetImportPart.Row(regionId + "-" + i, regionId, RATING))
+        .toList();
+  }
+
+  DispatchClient startClient(NodeId nodeId) {
+    SimulatedEnvironment environment = simulation.startNode(nodeId);
+    var started =
+        new DispatchClient(environment, SETTINGS, new LeaderTracker(environment, SETTINGS));
+    simulation.runUntil(started::hasQuorum, Duration.ofSeconds(5));
+    return started;
+  }
+
+  void startReplica(NodeId nodeId, SimulatedDisk disk) {
+    SimulatedEnvironment environment = simulation.startNode(nodeId);
+    disk.attach(environment);
+    var journal =
+        new JournalReplica(
+            environment, SETTINGS, ReplicaOptions.createSmall(SETTINGS, JournalIds.DISPATCH), disk);
+    var stateMachine = new DispatchReplica(environment, SETTINGS, journal);
+    journal.start(stateMachine);
+    replicas.put(nodeId, new Replica(environment, journal, stateMachine));
+  }
+
+  List<Replica> getReplicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  Replica awaitLeader() {
+    Supplier<Optional<Replica>> leader =
+        () ->
+            replicas.values().stream()
+                .filter(
+                    replica ->
+                        replica.journal().isLeader()
+                            && !replica.environment().isPaused()
+                            && !replica.environment().isCrashed())
+                .findFirst();
+    simulation.runUntil(() -> leader.get().isPresent(), Duration.ofSeconds(5));
+    return leader.get().orElseThrow();
+  }
+
+  void runForMillis(long durationMillis) {
+    simulation.runFor(Duration.ofMillis(durationMillis));
+  }
+
+  InstructionRequest createRequest(String instructionId, long watts, String... regionIds) {
+    return InstructionRequest.createConstant(
+        instructionId, simulation.getTimeMillis(), List.of(regionIds), 100_000, watts, 600);
+  }
+
+  CompletableFuture<Outcome> startSubmission(InstructionRequest request, Optional<String> afterId) {
+    var outcome = new CompletableFuture<Outcome>();
+    client.submitInstruction(
+        new DispatchRequest.Submit("operator:test", request, afterId),
+        value -> assertTrue(outcome.complete(value), "the callback ran twice"));
+    return outcome;
+  }
+
+  Outcome submitRequest(InstructionRequest request) {
+    return awaitResult(startSubmission(request, Optional.empty()));
+  }
+
+  DispatchReply.Accepted requireAccepted(InstructionRequest request) {
+    Outcome outcome = submitRequest(request);
+    return assertInstanceOf(DispatchReply.Accepted.class, outcome, outcome::toString);
+  }
+
+  CompletableFuture<Optional<CommandResult>> startCommand(
+      DispatchClient sender, DispatchRequest.Command command) {
+    var result = new CompletableFuture<Optional<CommandResult>>();
+    sender.sendCommand(command, result::complete);
+    return result;
+  }
+
+  CommandResult runCommand(DispatchRequest.Command command) {
+    return awaitResult(startCommand(client, command)).orElseThrow();
+  }
+
+  CommandResult appendEntry(DispatchEntry entry) {
+    return runCommand(new DispatchRequest.Append(entry));
+  }
+
+  CommandResult importRows(List<FleetImportPart.Row> rows, boolean allowChanges) {
+    return appendEntry(
+        new FleetImportPart(
+            "administrator:test",
+            simulation.getRandom().nextLong(),
+            0,
+            1,
+            Optional.empty(),
+            allowChanges,
+            rows));
+  }
+
+  <R extends DispatchReply> R runQuery(DispatchRequest.Query query, Class<R> replyType) {
+    var reply = new CompletableFuture<Optional<R>>();
+    client.sendQuery(query, replyType, reply::complete);
+    return awaitResult(reply).orElseThrow();
+  }
+
+  List<DispatchReply.EventStatus> listEvents() {
+    return runQuery(
+            new DispatchRequest.ListEvents(Optional.of(0L), 1000), DispatchReply.Events.class)
+        .events();
+  }
+
+  List<DispatchReply.RegionStatus> listRegions() {
+    return runQuery(new DispatchRequest.GetFleet(600), DispatchReply.FleetStatus.class).regions();
+  }
+
+  <T> T awaitResult(CompletableFuture<T> result) {
+    simulation.runUntil(result::isDone, Duration.ofSeconds(60));
+    return result.join();
+  }
+
+  void connectBattery(String batteryId, int chargeWattHours) {
+    disconnectBattery(batteryId);
+    gateway.lookUpBattery(
+        batteryId,
+        enrolment -> {
+          var state = new BatteryState(simulation.getRandom().nextLong());
+          BatterySession session = gateway.attach(enrolment.orElseThrow(), batteries.size());
+          var battery =
+              new AttachedBattery(
+                  state,
+                  session,
+                  gatewayEnvironment.scheduleRepeating(
+                      200_000_000,
+                      () ->
+                          gateway.recordStatus(
+                              session, state.getBootId(), getUptimeMillis(), chargeWattHours)));
+          batteries.add(battery);
+          batteryById.put(batteryId, battery);
+        });
+  }
+
+  void disconnectBattery(String batteryId) {
+    AttachedBattery battery = batteryById.remove(batteryId);
+    if (battery != null) {
+      battery.statusTask().cancel();
+      gateway.detach(battery.session());
+    }
+  }
+
+  /** Returns the power of the connected batteries whose ids start with {@code idPrefix}. */
+  long sumPowerWatts(String idPrefix) {
+    return batteryById.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(idPrefix))
+        .mapToLong(entry -> entry.getValue().state().getPowerWatts(getUptimeMillis()))
+        .sum();
+  }
+
+  @Override
+  public boolean sendSetpoint(BatterySession session, SetpointView view) {
+    var setpoint = new MutableSetpoint();
+    setpoint.copyFrom(view);
+    ConfirmationResult result =
+        batteries.get(session.getHandle()).state().applySetpoint(setpoint, getUptimeMillis());
+    gatewayEnvironment.schedule(
+        confirmationDelayMillis * 1_000_000L,
+        () ->
+            gateway.recordConfirmation(
+                session,
+                setpoint.bootId(),
+                setpoint.setpointIndex(),
+                setpoint.applyByUptimeMillis(),
+                result));
+    return true;
+  }
+
+  @Override
+  public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
+    if (!batteries.get(session.getHandle()).state().renewLease(renewal, getUptimeMillis())) {
+      gatewayEnvironment.execute(
+          () ->
+              gateway.recordConfirmation(
+                  session,
+                  renewal.bootId(),
+                  renewal.setpointIndex(),
+                  renewal.holdUntilUptimeMillis(),
+                  ConfirmationResult.EXPIRED));
+    }
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public void closeSession(BatterySession session, String reason) {
+    batteryById.entrySet().stream()
+        .filter(entry -> entry.getValue().session().equals(session))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .ifPresent(batteryId -> gatewayEnvironment.execute(() -> disconnectBattery(batteryId)));
+  }
+
+  @Override
+  public void setRevokedSerialNumbers(List<String> serialNumbers) {}
+
+  private long getUptimeMillis() {
+    return simulation.getElapsedNanos() / 1_000_000;
+  }
+}

@@ -1,0 +1,115 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ResplitTest {
+  private final DispatchFixture fixture = DispatchFixture.createWithFleet(2);
+
+  @Test
+  void startsFutureInstructionUnderAnotherLeaderAndNeverResumesOlderOne() {
+    fixture.requireAccepted(fixture.createRequest("older", 10_000, "north"));
+    fixture.requireAccepted(createProfile("future", 3_000, new int[] {0, 2_000}, -6_000, -6_000));
+    fixture.awaitLeader().environment().crash();
+    assertPowerAfter(2_500, 10_000);
+    assertPowerAfter(1_000, -6_000);
+    assertPowerAfter(2_000, 0);
+    fixture.disconnectBattery("north-0");
+    assertPowerAfter(12_000, 0);
+  }
+
+  @Test
+  void ceaseCancelsFutureInstruction() {
+    fixture.requireAccepted(createProfile("future", 3_000, new int[] {0, 60_000}, 6_000, 6_000));
+    fixture.requireAccepted(createProfile("cease", 0, new int[] {0, 1_000}, 0, 0));
+    assertPowerAfter(5_000, 0);
+  }
+
+  @Test
+  void holdsLevelWhileBatteriesLeaveAndReturn() {
+    fixture.requireAccepted(fixture.createRequest("a", 30_000, "north"));
+    IntStream.range(0, 3).forEach(i -> fixture.disconnectBattery("north-" + i));
+    assertPowerAfter(3_000, 30_000);
+    IntStream.range(3, 6).forEach(i -> fixture.connectBattery("north-" + i, 0));
+    assertPowerAfter(3_000, 20_000);
+    assertEquals(10_000, fixture.listRegions().getFirst().shortfallWatts());
+    IntStream.range(0, 3).forEach(i -> fixture.connectBattery("north-" + i, 8_000));
+    assertPowerAfter(3_000, 30_000);
+    assertEquals(0, fixture.listRegions().getFirst().shortfallWatts());
+    assertEquals(10_000, fixture.listEvents().getFirst().maxShortfallWatts());
+  }
+
+  @Test
+  void holdsLevelThatCannotLastToItsEnd() {
+    fixture.requireAccepted(createProfile("a", 0, new int[] {0, 14_400_000}, 20_000, 20_000));
+    IntStream.range(0, 5).forEach(i -> fixture.disconnectBattery("north-" + i));
+    assertPowerAfter(3_000, 20_000);
+  }
+
+  @Test
+  void resplitsInLaterSegmentOfProfile() {
+    fixture.requireAccepted(
+        createProfile(
+            "a",
+            0,
+            new int[] {0, 1_000, 8_000, 9_000, 20_000},
+            0,
+            20_000,
+            20_000,
+            -12_000,
+            -12_000));
+    assertPowerAfter(2_000, 20_000);
+    fixture.disconnectBattery("north-0");
+    assertPowerAfter(3_000, 20_000);
+    assertPowerAfter(5_000, -12_000);
+    fixture.disconnectBattery("north-1");
+    assertPowerAfter(3_000, -12_000);
+  }
+
+  @Test
+  void appendsNothingWhileShortfallIsUnchanged() {
+    fixture.requireAccepted(fixture.createRequest("a", 50_000, "north"));
+    fixture.disconnectBattery("north-0");
+    assertPowerAfter(2_000, 45_000);
+    DeliveryCounts before = fixture.listEvents().getFirst().delivery();
+    fixture.runForMillis(12_000);
+    DeliveryCounts after = fixture.listEvents().getFirst().delivery();
+    assertEquals(before.applied() + before.pending(), after.applied() + after.pending());
+  }
+
+  @Test
+  void stopsExcludedBattery() {
+    fixture.requireAccepted(fixture.createRequest("a", 9_000, "north"));
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.EXCLUDE, List.of("north-4")));
+    assertPowerAfter(1_000, 9_000);
+    assertEquals(0, fixture.sumPowerWatts("north-4"));
+    assertEquals(1, fixture.listRegions().getFirst().excludedCount());
+  }
+
+  private InstructionRequest createProfile(
+      String instructionId, long startDelayMillis, int[] offsetsMillis, long... watts) {
+    long nowMillis = fixture.simulation.getTimeMillis();
+    return new InstructionRequest(
+        instructionId,
+        nowMillis,
+        List.of("north"),
+        0,
+        startDelayMillis == 0 ? Optional.empty() : Optional.of(nowMillis + startDelayMillis),
+        offsetsMillis,
+        watts);
+  }
+
+  private void assertPowerAfter(long delayMillis, long expectedWatts) {
+    fixture.runForMillis(delayMillis);
+    assertEquals(expectedWatts, fixture.sumPowerWatts("north"));
+  }
+}

@@ -1,8 +1,10 @@
 package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.simulator.bench.Benchmark;
 import com.rubicell.simulator.bench.BenchmarkOptions;
+import com.rubicell.simulator.bench.ContinuousLoad;
 import com.rubicell.simulator.bench.RunDirectory;
 import com.rubicell.simulator.workload.GeneratorOptions;
 import com.rubicell.simulator.workload.NamedWorkload;
@@ -41,6 +43,11 @@ public final class DemoCommand implements Callable<Integer> {
           "An empty directory for the cluster and its statements (default: a new temporary directory).")
   private @Nullable Path dataDirectory;
 
+  @Option(
+      names = "--keep-running",
+      description = "Afterwards, keep the cluster and the fleet running until Ctrl-C.")
+  private boolean keepsRunning;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     var directory =
@@ -58,7 +65,17 @@ public final class DemoCommand implements Callable<Integer> {
     try (Benchmark benchmark = new Benchmark(workload, OPTIONS, directory, new ProgressLog())) {
       JsonNode report = benchmark.runWorkload();
       printSummary(report, directory);
-      return ReportOption.reportFailures(report);
+      int exitStatus = ReportOption.reportFailures(report);
+      if (keepsRunning && exitStatus == 0) {
+        ClusterDirectory cluster = benchmark.getCluster().getDirectory();
+        IO.println(
+            "Running until Ctrl-C at "
+                + cluster.getApiEndpoints().getFirst()
+                + "; other commands take --cluster "
+                + cluster.root());
+        ContinuousLoad.runLoad(cluster, workload);
+      }
+      return exitStatus;
     }
   }
 

@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.settlement.market.AcceptanceCsv;
 import com.rubicell.simulator.bench.Administration;
 import com.rubicell.simulator.bench.AuditorRun;
 import com.rubicell.simulator.bench.FleetRun;
@@ -9,9 +10,11 @@ import com.rubicell.simulator.check.CheckOptions;
 import com.rubicell.simulator.check.HistoryChecker;
 import com.rubicell.simulator.history.InstructionRecord;
 import com.rubicell.simulator.history.OperatorHistory;
+import com.rubicell.simulator.workload.AcceptanceReplay;
 import com.rubicell.simulator.workload.Workload;
 import com.rubicell.simulator.workload.WorkloadDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -20,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The parts of a benchmark as separate commands, for any cluster and any number of hosts. */
 @Command(name = "simulate", description = "Run one part of a benchmark against any cluster.")
@@ -59,6 +63,56 @@ public final class SimulateCommand {
           Path outputDirectory)
       throws IOException {
     WorkloadDirectory.writeWorkload(options.loadWorkload(), outputDirectory);
+  }
+
+  @Command(
+      name = "acceptances",
+      description = "Write a workload directory that replays GB bid-offer acceptances.")
+  void writeAcceptanceWorkload(
+      @Parameters(
+              index = "0",
+              paramLabel = "ACCEPTANCES",
+              description = "CSV of acceptance levels.")
+          Path acceptancesFile,
+      @Parameters(index = "1", paramLabel = "BASELINES", description = "CSV of baselines.")
+          Path baselinesFile,
+      @Option(
+              names = "--from",
+              required = true,
+              paramLabel = "TIME",
+              description = "The first issue time.")
+          Instant from,
+      @Option(
+              names = "--speed",
+              paramLabel = "N",
+              defaultValue = "120",
+              description = "Time compression (default: 120).")
+          int speed,
+      @Option(
+              names = "--duration-s",
+              paramLabel = "N",
+              defaultValue = "60",
+              description = "Replayed length (default: 60).")
+          int durationSeconds,
+      @Option(
+              names = "--batteries-per-unit",
+              paramLabel = "N",
+              defaultValue = "50",
+              description = "Region size (default: 50).")
+          int batteriesPerUnit,
+      @Option(
+              names = "--output",
+              required = true,
+              paramLabel = "DIR",
+              description = "The directory to write.")
+          Path outputDirectory)
+      throws IOException {
+    WorkloadDirectory.writeWorkload(
+        new AcceptanceReplay(from, speed, durationSeconds, batteriesPerUnit)
+            .createWorkload(
+                AcceptanceCsv.parseAcceptances(
+                    Files.readAllBytes(acceptancesFile), Files.readAllBytes(baselinesFile))),
+        outputDirectory);
   }
 
   @Command(

@@ -1,0 +1,183 @@
+package com.rubicell.system;
+
+import static com.rubicell.system.TestCluster.runCommand;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.InstructionResult;
+import com.rubicell.client.operator.OperatorClient;
+import com.rubicell.client.operator.OperatorInstruction;
+import com.rubicell.client.statement.StatementClient;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.csv.FleetRow;
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settlement.LondonCalendar;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.settlement.statement.Statement.AppliedSystemPrice;
+import com.rubicell.simulator.bench.Polling;
+import com.rubicell.transport.AccessRole;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests what the dispatch journal admits, on one cluster without connected batteries. */
+final class JournalAdmissionTest {
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static ApiClient client;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startCluster(directory);
+    client = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
+    TestCluster.enrolFleet(
+        cluster,
+        List.of(new FleetRow("b1", "north", 5_000, 5_000, 13_500, 0, 0, Optional.empty())));
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void refusesInstructionsInAMinority() throws Exception {
+    NodeId leader = cluster.findLeader(JournalIds.DISPATCH);
+    List<NodeId> majority =
+        cluster.getSettings().getDispatchReplicas().stream()
+            .filter(node -> !node.equals(leader))
+            .limit(3)
+            .toList();
+    for (NodeId node : majority) {
+      cluster.partitionNode(node);
+    }
+    try {
+      Polling.waitForValue(
+          "the loss of quorum",
+          () ->
+              Optional.of(client.get("/v1/regions")).filter(response -> response.status() == 503));
+      InstructionResult result = submitCease("during-partition");
+      assertEquals(InstructionResult.Status.REFUSED, result.status(), result.toString());
+      assertEquals("no_quorum", result.getReason());
+    } finally {
+      for (NodeId node : majority) {
+        cluster.healNode(node);
+      }
+    }
+    Polling.waitForValue(
+        "an acceptance",
+        () ->
+            Optional.of(submitCease("after-" + System.nanoTime()))
+                .filter(result -> result.status() == InstructionResult.Status.ACCEPTED));
+    assertEquals(404, client.get("/v1/instructions/during-partition").status());
+  }
+
+  @Test
+  void refusesARulesetForAPeriodThatHasBegun() throws Exception {
+    Instant periodStart = Instant.ofEpochSecond(Instant.now().getEpochSecond() / 5 * 5);
+    CommandResult result =
+        runCommand(cluster, "ruleset", "publish", writeRuleset(), "--from=" + periodStart);
+    assertNotEquals(0, result.exitStatus());
+    assertTrue(result.standardError().contains("HTTP 422"), result.standardError());
+  }
+
+  @Test
+  void correctsAProvisionalSystemPrice() throws Exception {
+    runCommand(cluster, "ruleset", "publish", writeRuleset()).requireSuccess();
+    assertTrue(runCommand(cluster, "ruleset", "list").requireSuccess().contains("gb-balancing/1"));
+    JsonNode published = client.getJson("/v1/rulesets").at("/rulesets/1");
+    long period = published.path("effective_period").asLong();
+    assertEquals(
+        new AppliedSystemPrice(9_550_000, true), waitForStatement(period, 0).systemPrice());
+
+    importFile(
+        "system-prices",
+        "Settlement Date,Settlement Period,System Sell Price(£/MWh)\n"
+            + formatHalfHour(period * 5)
+            + ",-10.5");
+    Statement correction = waitForStatement(period, 1);
+    assertEquals(new AppliedSystemPrice(-1_050_000, false), correction.systemPrice());
+    assertEquals(published.path("sha256").asText(), correction.ruleset().digest().toHex());
+  }
+
+  @Test
+  void importsBaselinesAndPricesForFuturePeriods() throws Exception {
+    Instant start = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 7_200);
+    String halfHour = formatHalfHour(start.getEpochSecond());
+    importFile(
+        "baselines",
+        "ngcBMUnitName,timeFrom,levelFrom,timeTo,levelTo\nnorth,"
+            + start
+            + ",0,"
+            + start.plusSeconds(20)
+            + ",0.001");
+    importFile(
+        "bid-offer-prices",
+        "ngcBMUnitName,settlementDate,settlementPeriod,bidOfferPairNumber,bidPrice,offerPrice\n"
+            + "north,"
+            + halfHour
+            + ",1,80,120\nnorth,"
+            + halfHour
+            + ",-1,80,120");
+
+    CommandResult result =
+        runCommand(cluster, "market", "system-prices", directory.resolve("baselines.csv"));
+    assertTrue(result.standardError().contains("lacks Settlement Date"), result.standardError());
+  }
+
+  private static void importFile(String inputName, String content) throws Exception {
+    runCommand(
+            cluster,
+            "market",
+            inputName,
+            Files.writeString(directory.resolve(inputName + ".csv"), content))
+        .requireSuccess();
+  }
+
+  private static String formatHalfHour(long second) {
+    return LondonCalendar.computeSettlementDate(second)
+        + ","
+        + LondonCalendar.computeSettlementPeriod(second, 1_800);
+  }
+
+  private static Statement waitForStatement(long period, int revision) throws Exception {
+    return Statement.parse(
+        Polling.waitForValue(
+            "revision " + revision,
+            () -> Optional.of(new StatementClient(client).getStatement(period, revision))));
+  }
+
+  private static Path writeRuleset() throws Exception {
+    return Files.writeString(
+        directory.resolve("ruleset.json"),
+        """
+        {"algorithm": "gb-balancing/1",
+         "parameters": {"provisional_system_price": 9550000, "attribution_grace_s": 30}}
+        """);
+  }
+
+  private static InstructionResult submitCease(String instructionId) {
+    return new OperatorClient(client)
+        .submit(
+            OperatorInstruction.createConstant(
+                instructionId,
+                Instant.ofEpochMilli(System.currentTimeMillis()),
+                List.of("north"),
+                BigDecimal.ZERO,
+                0,
+                1))
+        .join();
+  }
+}

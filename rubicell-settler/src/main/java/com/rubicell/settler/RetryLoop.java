@@ -16,6 +16,11 @@ final class RetryLoop {
   /** A failure is no longer reported once the next attempt has run this long. */
   private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(60);
 
+  /**
+   * A failing replay downloads its entries again, so repeated failures must not load the replicas.
+   */
+  private static final long MAX_BACKOFF_MILLIS = 16_000;
+
   /** One attempt. */
   @FunctionalInterface
   interface Task {
@@ -55,9 +60,14 @@ final class RetryLoop {
 
   private void repeatTask() {
     try {
+      long delayMillis = 0;
       while (true) {
         attemptTask();
-        Thread.sleep(interval);
+        delayMillis =
+            lastFailure.isPresent()
+                ? Math.clamp(2 * delayMillis, interval.toMillis(), MAX_BACKOFF_MILLIS)
+                : interval.toMillis();
+        Thread.sleep(delayMillis);
       }
     } catch (InterruptedException _) {
       LOGGER.debug("{} stopped", name);

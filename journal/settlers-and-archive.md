@@ -1,0 +1,37 @@
+# Publication, the archive and restore
+
+## Problem
+
+Three settlers must agree before anything is published. Any of them may return with an empty disk after
+the replicas have deleted the entries it lacks, and the archive may be down. At the target of 2.5 bytes a
+reading, a year is about 14 TB, so neither keeping everything locally nor replaying from the start works.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Collecting signatures | Buffer each peer's signatures until the local replay arrives. Memory then grows with the peer's lead, and a restart loses them. | A settler ignores offers that it has not reached, and asks when it gets there. Peers answer from their manifests. |
+| What is compared | Only the signed bytes. A settler with damaged saved state would then archive it over a good copy. | The signed bytes and an unsigned digest of the files. The cost: a release that changes a state file's format cannot form a quorum with an older one. |
+| Durability | A record for each statement. | One manifest for each seal, written after its files are synced and its digests journaled. Anything later is recomputed. A crash, an empty disk, deleted entries and a restore all use that one path. |
+| Publishing and archiving | Archive first, so that a restore can never reissue a statement. An archive outage would stop all statements. | Independent threads. `restore` reports the last seal that it recovered. |
+| Range files | Spool entries in arrival order and copy them at the seal: up to 800 MB inside the 5 s target. | Spool by journal and period, rename at the seal, and copy only the bytes after the cut. |
+| Listing statements | Ask one settler. A lagging one answers that a published revision does not exist. | Content from any settler; listings and absences from a majority. |
+| Finding the last seal | List the bucket. | Exponential search on consecutive manifest names, the same code for directories and buckets. |
+
+These were decided by argument. The rejected options were not built or timed.
+
+## Measured
+
+From the seal's journal time to the publication of revision 0, for 13 consecutive seals of `bench --workload
+stress --scale 0.01 --period-s 10` on a busy 32-core virtual machine: 993, 552, 429, 304, 173, 537, 134,
+294, 97, 119, 122, 113 and 127 ms. At 18,000 readings a period this is fixed overhead and JIT warm-up. It
+says nothing about a full period.
+
+## Wrong guesses
+
+- The first draft of the divergence test expected the two correct settlers as a statement's signers, and
+  failed. The settler with a false Merkle frontier computed the right statement and validly signed it; only
+  its checkpoint differed. The logs showed the statement staying invisible until the correct pair had signed
+  the checkpoint. The test now asserts the checkpoint's signers.
+- A restore seemed to lose nothing about archived statements. It loses their journaled digests, which follow
+  the last archived seal. Settlers of a later epoch append them again, and `RestoreTest` checks it.

@@ -1,0 +1,202 @@
+package com.rubicell.system;
+
+import static org.junit.jupiter.api.Assertions.fail;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.attestation.Receipt;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.OperatorClient;
+import com.rubicell.client.operator.OperatorInstruction;
+import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.transport.AccessRole;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A cluster with two simulated batteries and periods of 2 s, seen by an operator and an auditor.
+ */
+final class SettlingCluster implements AutoCloseable {
+  private static final int PERIOD_SECONDS = 2;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  final LocalCluster cluster;
+  final ApiClient apiClient;
+  final StatementClient statements;
+  final Path receiptsFile;
+  private final Path directory;
+  private Optional<Process> fleet = Optional.empty();
+  private int instructionCount;
+
+  SettlingCluster(Path directory) throws IOException, InterruptedException {
+    this.directory = directory;
+    receiptsFile = directory.resolve("receipts.jsonl");
+    cluster =
+        TestCluster.startCluster(
+            directory,
+            document -> {
+              document.withObjectProperty("cluster").put("period_s", PERIOD_SECONDS);
+              document.withObjectProperty("settler").put("retained_seals", 0);
+            });
+    apiClient = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
+    statements = new StatementClient(apiClient);
+  }
+
+  void startFleet() throws IOException, InterruptedException {
+    Path workload = Files.createDirectories(directory.resolve("workload"));
+    Files.writeString(
+        workload.resolve("fleet.csv"),
+        """
+        battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,initial_soc_wh,link_rtt_ms
+        first,north,5000,5000,13500,9000,0
+        second,north,5000,5000,13500,9000,0
+        """);
+    // The fleet runs until the workload's last instruction, which no operator process submits.
+    Files.writeString(
+        workload.resolve("instructions.csv"),
+        "offset_ms,instruction_id,region_ids,power_w,duration_s,price_per_mwh\n900000,last,north,0,1,0\n");
+    TestCluster.runCommand(cluster, "fleet", "import", workload.resolve("fleet.csv"))
+        .requireSuccess();
+    fleet =
+        Optional.of(
+            CommandResult.createRubicellProcess(
+                    "simulate",
+                    "fleet",
+                    "--workload",
+                    workload,
+                    "--history",
+                    directory.resolve("history"),
+                    "--cluster",
+                    cluster.getDirectory().root())
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("fleet.log").toFile())
+                .start());
+  }
+
+  /**
+   * Submits instructions until one is accepted, and appends its receipt to {@link #receiptsFile}.
+   */
+  Receipt dispatchInstruction() throws Exception {
+    Receipt receipt =
+        waitForValue(
+            "an accepted instruction",
+            () ->
+                new OperatorClient(apiClient)
+                    .submit(
+                        OperatorInstruction.createConstant(
+                            "instruction-" + instructionCount++,
+                            Instant.now(),
+                            List.of("north"),
+                            BigDecimal.valueOf(4000),
+                            3000,
+                            4))
+                    .get()
+                    .findReceipt());
+    Files.writeString(
+        receiptsFile,
+        receipt.toJson() + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+    return receipt;
+  }
+
+  /**
+   * Dispatches, and returns the first statement that attributes metered energy to an instruction.
+   */
+  StatementSummary dispatchAndWaitForDelivery() throws Exception {
+    long firstPeriod = Instant.now().getEpochSecond() / PERIOD_SECONDS;
+    dispatchInstruction();
+    return waitForValue(
+        "a statement with delivered energy",
+        () -> {
+          for (StatementSummary summary : statements.listStatements(firstPeriod, Long.MAX_VALUE)) {
+            if (Statement.parse(statements.getStatement(summary.period(), summary.revision()))
+                    .energy()
+                    .attributedJ()
+                > 0) {
+              return Optional.of(summary);
+            }
+          }
+          return Optional.empty();
+        });
+  }
+
+  /** Returns the newest revision 0 once its seal is at least {@code sealNumber}. */
+  StatementSummary waitForSeal(long sealNumber) throws Exception {
+    return waitForValue(
+        "a statement of seal " + sealNumber,
+        () ->
+            statements.listStatements().stream()
+                .filter(summary -> summary.revision() == 0 && summary.seal() >= sealNumber)
+                .max(Comparator.comparingLong(StatementSummary::period)));
+  }
+
+  /** Returns the status field {@code name} of a settler once it satisfies {@code condition}. */
+  JsonNode waitForStatus(NodeId settler, String name, Predicate<JsonNode> condition)
+      throws Exception {
+    return waitForValue(
+        name + " of " + settler,
+        () ->
+            Optional.of(cluster.fetchStatus(List.of(settler)).getReport(settler).findPath(name))
+                .filter(condition));
+  }
+
+  /** Runs {@code rubicell export} into a new directory, and returns that. */
+  Path exportBundles(Object... options) throws IOException, InterruptedException {
+    Path output = Files.createTempDirectory(directory, "export");
+    TestCluster.runCommand(
+            cluster,
+            Stream.concat(Stream.of("export", "--output", output), Stream.of(options)).toArray())
+        .requireSuccess();
+    return output;
+  }
+
+  CommandResult verifyBundles(Path bundles, Object... options)
+      throws IOException, InterruptedException {
+    return CommandResult.runRubicell(
+        Stream.concat(
+                Stream.of("verify", bundles, "--trust", cluster.getDirectory().getTrustFile()),
+                Stream.of(options))
+            .toArray());
+  }
+
+  @Override
+  public void close() throws IOException {
+    fleet.ifPresent(process -> process.destroyForcibly().onExit().join());
+    apiClient.close();
+    cluster.close();
+  }
+
+  /** Polls {@code probe}, whose I/O errors are expected while nodes restart. */
+  private static <T> T waitForValue(String description, Callable<Optional<T>> probe)
+      throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    IOException lastError = null;
+    while (System.nanoTime() - deadlineNanos < 0) {
+      try {
+        Optional<T> value = probe.call();
+        if (value.isPresent()) {
+          return value.get();
+        }
+      } catch (IOException e) {
+        lastError = e;
+      }
+      Thread.sleep(250);
+    }
+    return fail("timed out waiting for " + description, lastError);
+  }
+}

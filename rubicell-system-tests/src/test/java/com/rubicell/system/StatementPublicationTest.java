@@ -1,0 +1,253 @@
+package com.rubicell.system;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.attestation.SignedCheckpoint;
+import com.rubicell.attestation.SignedCheckpoint.NoteSignature;
+import com.rubicell.attestation.StatementClaim;
+import com.rubicell.attestation.TrustedKey;
+import com.rubicell.client.operator.ApiResponse;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.ExternalPrograms;
+import com.rubicell.verifier.trust.TrustInputs;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatementPublicationTest {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir private static Path directory;
+  private static SettlingCluster fixture;
+  private static LocalCluster cluster;
+  private static List<NodeId> settlers;
+  private static StatementSummary firstStatement;
+
+  @BeforeAll
+  static void publishFirstStatement() throws Exception {
+    fixture = new SettlingCluster(directory);
+    cluster = fixture.cluster;
+    settlers = cluster.getSettings().getSettlers();
+    fixture.startFleet();
+    firstStatement = fixture.dispatchAndWaitForDelivery();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    fixture.close();
+  }
+
+  @Test
+  void provesConsistencyWithAnOlderOrNewerCheckpoint() throws Exception {
+    Path oldCheckpoint =
+        fixture.exportBundles("--period", firstStatement.periodStart()).resolve("checkpoint.txt");
+    StatementSummary later = fixture.waitForSeal(firstStatement.seal() + 4);
+    Path newBundle =
+        fixture.exportBundles("--period", later.period(), "--checkpoint", oldCheckpoint);
+    fixture.verifyBundles(newBundle, "--checkpoint", oldCheckpoint).requireSuccess();
+
+    Path newCheckpoint = newBundle.resolve("checkpoint.txt");
+    Path allBundles = fixture.exportBundles("--all", "--checkpoint", newCheckpoint);
+    String output =
+        fixture
+            .verifyBundles(
+                allBundles, "--checkpoint", newCheckpoint, "--receipts", fixture.receiptsFile)
+            .requireSuccess();
+    assertTrue(output.contains("Receipts: 1 found"), output);
+  }
+
+  @Test
+  void signsAttestationsThatCosignVerifies() throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("cosign"), "cosign is not on PATH");
+    Path bundle =
+        fixture.exportBundles(
+            "--period", firstStatement.period(), "--revision", firstStatement.revision());
+    assertTrue(countKeysThatCosignAccepts(bundle) >= 2);
+    Files.writeString(bundle.resolve("statement.json"), " ", StandardOpenOption.APPEND);
+    assertEquals(0, countKeysThatCosignAccepts(bundle));
+  }
+
+  @Test
+  void servesAZipArchiveThatVerifies(@TempDir Path output) throws Exception {
+    byte[] archive =
+        fixture
+            .apiClient
+            .get("/v1/statements/" + firstStatement.period() + "/latest/bundle.zip")
+            .requireSuccess()
+            .body();
+    try (var zip = new ZipInputStream(new ByteArrayInputStream(archive))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Files.createDirectories(output.resolve(entry.getName()).getParent());
+        Files.copy(zip, output.resolve(entry.getName()));
+      }
+    }
+    fixture.verifyBundles(output).requireSuccess();
+  }
+
+  @Test
+  void publishesWithARotatedKeyOnAnEmptyDisk() throws Exception {
+    byte[] expectedBytes =
+        fixture.statements.getStatement(firstStatement.period(), firstStatement.revision());
+    Path oldTrustFile =
+        Files.copy(cluster.getDirectory().getTrustFile(), directory.resolve("old-keys.pem"));
+    TestCluster.runCommand(cluster, "statement", "rotate-key", settlers.get(0)).requireSuccess();
+    long firstSeal =
+        TrustInputs.readTrustFile(cluster.getDirectory().getTrustFile())
+            .keys()
+            .getLast()
+            .firstSeal();
+    cluster.killNode(settlers.get(0));
+    cluster.killNode(settlers.get(1));
+    assertEquals(503, fixture.apiClient.get("/v1/statements").status());
+
+    cluster.wipeDisk(settlers.get(0));
+    cluster.startNode(settlers.get(0));
+    StatementSummary statement =
+        fixture.waitForSeal(Math.max(firstSeal, fixture.waitForSeal(1).seal() + 2));
+
+    assertEquals(List.of("settler-0", "settler-2"), statement.signers());
+    assertArrayEquals(
+        expectedBytes,
+        fixture.statements.getStatement(firstStatement.period(), firstStatement.revision()));
+    Path bundles = fixture.exportBundles("--all");
+    fixture.verifyBundles(bundles).requireSuccess();
+    CommandResult withOldKeys =
+        CommandResult.runRubicell(
+            "verify", bundles.resolve(statement.formatBundleName()), "--trust", oldTrustFile);
+    assertTrue(
+        withOldKeys.standardError().contains("but found 1 [settler-2]"), withOldKeys.toString());
+    cluster.startNode(settlers.get(1));
+    cluster.waitUntilReady(START_TIMEOUT);
+  }
+
+  @Test
+  void raisesAnAlarmAndPublishesWithoutADivergedSettler() throws Exception {
+    settlers.forEach(cluster::killNode);
+    falsifyLastFrontier(settlers.get(2));
+    cluster.startNode(settlers.get(1));
+    cluster.startNode(settlers.get(2));
+    assertEquals(
+        "[\"settler-2\"]",
+        fixture.waitForStatus(settlers.get(1), "disagreeing_peers", JsonNode::isArray).toString());
+    long lastSeal = fixture.waitForSeal(1).seal();
+    assertEquals(listManifests(settlers.get(2)).size(), lastSeal);
+
+    cluster.startNode(settlers.get(0));
+    String path =
+        "/v1/statements/" + fixture.waitForSeal(lastSeal + 1).period() + "/0/bundle/checkpoint.txt";
+    var checkpoint =
+        SignedCheckpoint.parse(
+            new String(fixture.apiClient.get(path).body(), StandardCharsets.UTF_8));
+    assertEquals(
+        List.of("settler-0", "settler-1"),
+        checkpoint.signatures().stream().map(NoteSignature::keyName).toList());
+    fixture.waitForStatus(settlers.get(2), "disagreeing_peers", peers -> peers.size() == 2);
+    assertFalse(cluster.fetchStatus(settlers).isReady(settlers.get(2)));
+
+    cluster.killNode(settlers.get(2));
+    cluster.wipeDisk(settlers.get(2));
+    cluster.startNode(settlers.get(2));
+    cluster.waitUntilReady(START_TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/statements?from=yesterday, 400, from must be a period index",
+    "/v1/statements?from=2027-02-01&to=2027-01-31, 400, is after to",
+    "/v1/statements/1/first, 400, revision must be an integer",
+    "/v1/statements/1/latest, 404, revision 0 of period 1 is not published",
+    "/v1/statement-files?source=../signing-key.pem, 400, path must be",
+    "/v1/statement-files?source=spool/0.headers, 404, is not a published file",
+    "/v1/consistency-proof?old_size=9&new_size=8, 400, old_size must be",
+    "/v1/consistency-proof?old_size=1&new_size=999999999, 404, no published checkpoint"
+  })
+  void explainsABadRequest(String path, int expectedStatus, String expectedDetail)
+      throws IOException {
+    ApiResponse response = fixture.apiClient.get(path);
+    String detail = response.parseJson().path("detail").asText();
+    assertEquals(expectedStatus, response.status(), detail);
+    assertTrue(detail.contains(expectedDetail), detail);
+  }
+
+  private static int countKeysThatCosignAccepts(Path bundle) throws Exception {
+    int keyCount = 0;
+    for (TrustedKey key : TrustInputs.readTrustFile(cluster.getDirectory().getTrustFile()).keys()) {
+      Files.writeString(bundle.resolve("key.pem"), key.key().toPem());
+      var command =
+          new ProcessBuilder(
+              "cosign",
+              "verify-blob-attestation",
+              "--offline",
+              "--private-infrastructure",
+              "--key=key.pem",
+              "--signature=attestation.json",
+              "--type=" + StatementClaim.PREDICATE_TYPE,
+              "statement.json");
+      if (CommandResult.runProcess(command.directory(bundle.toFile())).exitStatus() == 0) {
+        keyCount++;
+      }
+    }
+    return keyCount;
+  }
+
+  /**
+   * Gives {@code settler} every manifest, the last with a wrong frontier and a matching checksum.
+   */
+  private static void falsifyLastFrontier(NodeId settler) throws IOException {
+    Path manifestDirectory = cluster.getDirectory().getDataDirectory(settler).resolve("manifests");
+    for (NodeId source : settlers) {
+      for (Path file : listManifests(source)) {
+        Files.copy(
+            file,
+            manifestDirectory.resolve(file.getFileName()),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    var mapper = new ObjectMapper();
+    Path file = listManifests(settler).getLast();
+    ObjectNode document = mapper.readValue(file.toFile(), ObjectNode.class);
+    ObjectNode manifest = document.withObjectProperty("manifest");
+    long treeSize = MerkleFrontier.parse(manifest.path("end_frontier").asText()).treeSize();
+    manifest.put(
+        "end_frontier",
+        new MerkleFrontier(treeSize, Collections.nCopies(Long.bitCount(treeSize), Digest.ZERO))
+            .format());
+    mapper.writeValue(
+        file.toFile(),
+        document.put("sha256", Digest.compute(mapper.writeValueAsBytes(manifest)).toHex()));
+  }
+
+  private static List<Path> listManifests(NodeId settler) throws IOException {
+    try (Stream<Path> files =
+        Files.list(cluster.getDirectory().getDataDirectory(settler).resolve("manifests"))) {
+      return files.filter(file -> file.toString().endsWith(".json")).sorted().toList();
+    }
+  }
+}

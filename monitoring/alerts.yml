@@ -1,0 +1,110 @@
+groups:
+  - name: rubicell
+    rules:
+      - alert: RubicellNodeDown
+        expr: up{job="rubicell"} == 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellJournalWithoutLeader
+        expr: rubicell_journal_has_leader == 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has no leader"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellReplicaRecovering
+        expr: rubicell_journal_is_recovering == 1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is still recovering"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellFrequentElections
+        expr: changes(rubicell_journal_term[15m]) > 4
+        labels:
+          severity: warning
+        annotations:
+          summary: "The journal of {{ $labels.instance }} keeps changing its leader"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellSlowAcknowledgements
+        expr: sum(increase(rubicell_api_acknowledgement_seconds_count[5m])) - sum(increase(rubicell_api_acknowledgement_seconds_bucket{le="0.5"}[5m])) > 0.5
+        labels:
+          severity: critical
+        annotations:
+          summary: "An acknowledgement took more than 500 ms"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellInstructionsNotJournaled
+        expr: sum by (reason) (increase(rubicell_api_instructions_total{reason=~"no_quorum|overloaded|pending"}[5m])) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "Instructions were answered with {{ $labels.reason }}"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellGatewayWithoutGrant
+        expr: rubicell_gateway_has_grant == 0
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} cannot send setpoints"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellReadingsNotCommitted
+        expr: rubicell_gateway_readings_pending > 0 and rate(rubicell_gateway_readings_committed_total[2m]) == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} commits no readings"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellPeriodNotSealed
+        expr: time() - max(rubicell_dispatch_sealed_until_timestamp_seconds) > 2100
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No period has been sealed for over 35 minutes"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellStatementLate
+        expr: max(rubicell_dispatch_last_seal_number) > max(rubicell_settler_complete_seal)
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: "A sealed period has no published statement"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellSettlersDisagree
+        expr: rubicell_settler_disagreeing_peers > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} computed another result than a peer"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellArchiveFailing
+        expr: rubicell_settler_archive_failing == 1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to the archive"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellDiskFilling
+        expr: disk_free_bytes{job="rubicell"} / disk_total_bytes < 0.15
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk free"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellCertificateExpiring
+        expr: rubicell_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          runbook: docs/monitoring.md#runbook

@@ -116,6 +116,14 @@ final class BatteryLink {
     return isSlow;
   }
 
+  /**
+   * Returns whether the link is slow, or its last setpoint expired on a round trip that no window
+   * covers.
+   */
+  boolean isMissingDeadlines() {
+    return isSlow || (failureCount > 0 && slowSampleCount > 0);
+  }
+
   boolean needsProbe() {
     return scaledRoundTrip < 0 || slowSampleCount > 0;
   }

@@ -94,6 +94,7 @@ final class SetpointSender {
     }
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch == null || session.appliedIndex != batch.key.setpointIndex()) {
+      revokeSupersededLease(session);
       queueIfUnsent(session);
     } else if (nowMillis - session.leaseMillis >= holdTimeoutMillis / 4
         && clock.canSend(nowMillis)) {
@@ -125,6 +126,7 @@ final class SetpointSender {
       completeAttempt(session, attempt, result, nowMillis);
     } else if (result == ConfirmationResult.EXPIRED && setpointIndex == session.appliedIndex) {
       // The battery refused a renewal, because its lease had expired.
+      session.appliedIndex = 0;
       session.link.recordOutcome(false);
       session.monitor.includePower(0);
     } else {
@@ -132,8 +134,8 @@ final class SetpointSender {
     }
     if (result == ConfirmationResult.EXPIRED && session.sentIndex == setpointIndex) {
       session.sentIndex = 0;
-      session.appliedIndex = 0;
     }
+    revokeSupersededLease(session);
     if (session.link.getFailureCount() <= MAX_IMMEDIATE_RESEND_COUNT) {
       queueIfUnsent(session);
     }
@@ -176,6 +178,26 @@ final class SetpointSender {
     session.removeAttempt(attempt);
     if (!session.region.isCurrent(batch)) {
       barrierReporter.scheduleCheck();
+    }
+  }
+
+  /**
+   * Stops a battery that follows a superseded setpoint and cannot take the current one in time.
+   * Stopping starts nothing, so it needs neither a deadline nor a grant.
+   */
+  private void revokeSupersededLease(BatterySession session) {
+    SetpointBatch batch = session.region.findCurrentBatch();
+    if (session.link.isMissingDeadlines()
+        && batch != null
+        && session.appliedIndex != 0
+        && session.appliedIndex < batch.key.setpointIndex()) {
+      sink.sendRenewal(
+          session,
+          new LeaseRenewal(session.link.getBootId(), settings.epoch(), session.appliedIndex, 0),
+          true);
+      session.appliedIndex = 0;
+      session.monitor.includePower(0);
+      scheduleSlice();
     }
   }
 

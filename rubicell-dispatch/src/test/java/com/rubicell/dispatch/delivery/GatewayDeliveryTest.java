@@ -115,7 +115,7 @@ final class GatewayDeliveryTest {
     cluster.gateways.get(0).environment.pause();
     cluster.awaitLeader().environment.pause();
 
-    cluster.runForMillis(2500);
+    cluster.runForMillis(5500);
     assertEquals(HALF_CHARGED, cluster.getAvailability(0));
     cluster.runForMillis(1000);
     assertEquals(RegionAvailability.OFFLINE, cluster.getAvailability(0));
@@ -134,6 +134,19 @@ final class GatewayDeliveryTest {
     cluster.runForMillis(3500);
     assertEquals(HALF_CHARGED, cluster.getAvailability(0));
     assertEquals(1000, battery.getPowerWatts());
+  }
+
+  @Test
+  void stopsBatteryThatIsTooSlowForItsNextSetpoint() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(100);
+    assertEquals(1000, battery.getPowerWatts());
+
+    battery.delayMillis = 300;
+    cluster.submitInstruction(0, 2000);
+    cluster.runForMillis(920);
+
+    assertEquals(0, battery.getPowerWatts());
   }
 
   @Test

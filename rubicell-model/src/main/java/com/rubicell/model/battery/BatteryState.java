@@ -44,8 +44,9 @@ public final class BatteryState {
   }
 
   /**
-   * Extends the lease if {@code renewal} names the active setpoint. A renewal has no deadline, so
-   * it must never resume a setpoint: a newer instruction may have been acknowledged since.
+   * Moves the end of the lease, in either direction, if {@code renewal} names the active setpoint.
+   * A renewal has no deadline, so it must never resume a setpoint: a newer instruction may have
+   * been acknowledged since.
    *
    * @return false if the battery must answer {@link ConfirmationResult#EXPIRED}
    */
@@ -57,8 +58,7 @@ public final class BatteryState {
       return false;
     }
     stopUptimeMillis =
-        Math.clamp(
-            renewal.holdUntilUptimeMillis(), stopUptimeMillis, computeEndUptimeMillis(setpoint));
+        Math.clamp(renewal.holdUntilUptimeMillis(), uptimeMillis, computeEndUptimeMillis(setpoint));
     return true;
   }
 

@@ -52,6 +52,14 @@ final class BatteryStateTest {
   }
 
   @Test
+  void renewalWithPastTimeStopsSetpoint() {
+    battery.applySetpoint(createSetpoint(1, 7, 5000), 0);
+
+    assertTrue(battery.renewLease(new LeaseRenewal(BOOT_ID, 1, 7, 0), 2000));
+    assertEquals(2000, battery.getStopUptimeMillis());
+  }
+
+  @Test
   void renewalDoesNotResumeExpiredLease() {
     battery.applySetpoint(createSetpoint(1, 7, 5000), 0);
 

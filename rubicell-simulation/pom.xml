@@ -18,8 +18,15 @@
       <artifactId>rubicell-metering</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-replica</artifactId>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.20.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-nop</artifactId>
+      <version>2.0.17</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
@@ -34,4 +41,23 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- Writes the class path for bin/simulate-faults. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>compile</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/class-path.txt</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

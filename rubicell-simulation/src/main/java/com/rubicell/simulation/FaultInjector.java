@@ -1,0 +1,302 @@
+package com.rubicell.simulation;
+
+import com.rubicell.consensus.ReplicaMessage;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.CutResponse;
+import com.rubicell.metering.UploadCommitted;
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.NetworkConditions;
+import com.rubicell.testkit.SimulatedDisk;
+import com.rubicell.testkit.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Injects the faults of one run. Each seed enables its own subset of the kinds and its own rate, so
+ * that no kind always masks another.
+ *
+ * <p>Faults stay inside docs/fault-model.md: in each journal, one replica at a time lacks state
+ * that it had made durable, and one has a wrong wall clock.
+ */
+final class FaultInjector {
+  private static final long MAX_FAULT_MILLIS = 4000;
+  private static final long AMPLE_FREE_BYTES = 1L << 40;
+
+  private enum Fault {
+    PAUSE,
+    KILL,
+    POWER_LOSS,
+    CLUSTER_POWER_LOSS,
+    ORDERLY_RESTART,
+    DISK_ROLLBACK,
+    EMPTY_DISK,
+    BIT_ROT,
+    FAILED_FSYNC,
+    FULL_DISK,
+    SLOW_DISK,
+    ISOLATION,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    PARTIAL_PARTITION,
+    UNRELIABLE_NETWORK,
+    CLOCK_JUMP,
+    BATTERY_REBOOT,
+    BATTERY_RECONNECT,
+    BATTERY_OUTAGE,
+    BATTERY_LINK_STALL,
+    BATTERY_SLOW_LINK,
+    BATTERY_EMPTY_OR_FULL,
+    BATTERY_NOT_DELIVERING,
+    READING_REPLAY
+  }
+
+  private record Partition(Set<NodeId> sources, Set<NodeId> destinations) {}
+
+  private final RunContext context;
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final List<Fault> enabledFaults = new ArrayList<>();
+  private final List<Partition> partitions = new ArrayList<>();
+  private final Map<Integer, ReplicaNode> damagedReplicaByJournal = new HashMap<>();
+  private final Map<Integer, ReplicaNode> wrongClockByJournal = new HashMap<>();
+  private final double targetedFaultProbability;
+  private boolean stopped;
+
+  FaultInjector(RunContext context, SimulatedCluster cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    this.network = context.simulation().getNetwork();
+    this.targetedFaultProbability = context.drawElement(List.of(0.0, 0.0, 0.01, 0.05));
+    double enabledFraction = context.drawElement(List.of(0.1, 0.3, 0.6));
+    while (enabledFaults.isEmpty()) {
+      Arrays.stream(Fault.values())
+          .filter(_ -> context.drawBoolean(enabledFraction))
+          .forEach(enabledFaults::add);
+    }
+    network.addFilter(this::observeMessage);
+  }
+
+  void injectRandomFault() {
+    context.drawElement(cluster.replicas).saveBackupImage();
+    ReplicaNode replica = drawReplica();
+    SimulatedNode node =
+        switch (context.getRandom().nextInt(4)) {
+          case 0 -> context.drawElement(cluster.gateways);
+          case 1 -> context.drawElement(cluster.nodes);
+          default -> replica;
+        };
+    injectFault(context.drawElement(enabledFaults), node, replica);
+  }
+
+  /** Ends every fault. A pending fsync failure may still stop a node once. */
+  void stopFaults() {
+    stopped = true;
+    partitions.clear();
+    network.setConditions(NetworkConditions.RELIABLE);
+    cluster.replicas.forEach(replica -> restoreDisk(replica.getDisk()));
+    cluster.nodes.forEach(node -> node.getEnvironment().resume());
+    cluster.batteries.forEach(SimulatedBattery::clearFaults);
+  }
+
+  /** Acts as the service manager: at once after {@link #stopFaults}, and at random before. */
+  void restartCrashedNodes() {
+    for (SimulatedNode node : cluster.nodes) {
+      if (node.isCrashed() && (stopped || context.drawBoolean(0.15))) {
+        node.restartProcess();
+      }
+    }
+  }
+
+  /**
+   * Injects {@code fault} into {@code replica} if it needs a disk, and otherwise into {@code node}.
+   */
+  private void injectFault(Fault fault, SimulatedNode node, ReplicaNode replica) {
+    boolean losesState =
+        fault == Fault.DISK_ROLLBACK || fault == Fault.EMPTY_DISK || fault == Fault.BIT_ROT;
+    if (stopped || (losesState && !tryMarkDamaged(replica))) {
+      return;
+    }
+    context.statistics().incrementCount("faults: " + fault.name().toLowerCase(Locale.ROOT));
+    SimulatedBattery battery = context.drawElement(cluster.batteries);
+    context.traceEvent(
+        () ->
+            "fault "
+                + fault
+                + " node="
+                + node.nodeId
+                + " replica="
+                + replica.nodeId
+                + " battery="
+                + battery.batteryId);
+    SimulatedDisk disk = replica.getDisk();
+    switch (fault) {
+      case PAUSE -> {
+        node.getEnvironment().pause();
+        context.scheduleWithin(MAX_FAULT_MILLIS, node.getEnvironment()::resume);
+      }
+      case KILL -> node.getEnvironment().crash();
+      case POWER_LOSS -> replica.losePower();
+      case CLUSTER_POWER_LOSS -> {
+        cluster.nodes.forEach(other -> other.getEnvironment().crash());
+        cluster.replicas.forEach(ReplicaNode::losePower);
+      }
+      case ORDERLY_RESTART ->
+          replica
+              .getEnvironment()
+              .execute(() -> replica.getReplica().retire(replica.getEnvironment()::crash));
+      case DISK_ROLLBACK -> replica.restartFromBackupImage();
+      case EMPTY_DISK -> replica.restartWithEmptyDisk();
+      case BIT_ROT -> {
+        replica.losePower();
+        disk.corruptRandomBit(context.drawBoolean(0.5) ? "segment" : "");
+        replica.restartProcess();
+      }
+      case FAILED_FSYNC -> disk.failNextSync();
+      case FULL_DISK -> {
+        disk.setFreeBytes(context.drawElement(List.of(0L, 200_000L, 800_000L)));
+        context.scheduleWithin(MAX_FAULT_MILLIS, () -> restoreDisk(disk));
+      }
+      case SLOW_DISK -> {
+        disk.setLatency(Duration.ZERO, Duration.ofNanos(context.drawDurationNanos(300)));
+        context.scheduleWithin(4 * MAX_FAULT_MILLIS, () -> restoreDisk(disk));
+      }
+      case ISOLATION, PARTITION -> {
+        Set<NodeId> side =
+            selectNodes(
+                other ->
+                    other.equals(node.nodeId)
+                        || (fault == Fault.PARTITION && context.drawBoolean(0.4)));
+        Set<NodeId> others = selectNodes(other -> !side.contains(other));
+        addPartitions(List.of(new Partition(side, others), new Partition(others, side)));
+      }
+      case ONE_WAY_PARTITION -> {
+        Set<NodeId> side = Set.of(node.nodeId);
+        Set<NodeId> others = selectNodes(_ -> context.drawBoolean(0.8));
+        addPartitions(
+            List.of(
+                context.drawBoolean(0.5)
+                    ? new Partition(side, others)
+                    : new Partition(others, side)));
+      }
+      case PARTIAL_PARTITION ->
+          addPartitions(
+              cluster.nodes.stream()
+                  .map(
+                      source ->
+                          new Partition(
+                              Set.of(source.nodeId), selectNodes(_ -> context.drawBoolean(0.2))))
+                  .toList());
+      case UNRELIABLE_NETWORK -> degradeNetwork();
+      case CLOCK_JUMP -> {
+        if (!(node instanceof ReplicaNode member)
+            || wrongClockByJournal.computeIfAbsent(member.journalId, _ -> member).equals(member)) {
+          node.setWallClockOffsetMillis(
+              context.getRandom().nextLong(-86_400_000, 86_400_000)
+                  >> context.getRandom().nextInt(16));
+        }
+      }
+      case BATTERY_REBOOT -> battery.reboot();
+      case BATTERY_RECONNECT -> battery.reconnect();
+      case BATTERY_OUTAGE -> battery.disconnectFor(context.drawDurationNanos(4 * MAX_FAULT_MILLIS));
+      case BATTERY_LINK_STALL -> battery.stallLink(context.drawDurationNanos(1500));
+      case BATTERY_SLOW_LINK -> battery.setLinkDelay(context.drawDurationNanos(600));
+      case BATTERY_EMPTY_OR_FULL ->
+          battery.setStateOfCharge(
+              context.getRandom().nextInt(3) * SimulatedBattery.CAPACITY_WATT_HOURS / 2);
+      case BATTERY_NOT_DELIVERING -> battery.stopDelivering();
+      case READING_REPLAY -> battery.replayReadings();
+    }
+  }
+
+  /**
+   * Applies partitions. It also injects a fault directly after a vote or an acknowledgement, which
+   * is when losing state does the most harm and which random timing rarely hits.
+   */
+  private boolean observeMessage(NodeId source, NodeId destination, Message message) {
+    double weight =
+        switch (message) {
+          case ReplicaMessage.VoteGrant _ -> 5;
+          case UploadCommitted _, DispatchAnswer _, CutResponse _ -> 1;
+          case ReplicaMessage.FollowerProgress _ -> 0.01;
+          default -> 0;
+        };
+    if (weight > 0 && context.drawBoolean(weight * targetedFaultProbability)) {
+      ReplicaNode sender = cluster.listReplicas(JournalIds.forReplica(source)).get(source.index());
+      Fault fault =
+          context.drawElement(
+              List.of(
+                  Fault.DISK_ROLLBACK,
+                  Fault.DISK_ROLLBACK,
+                  Fault.EMPTY_DISK,
+                  Fault.ISOLATION,
+                  Fault.CLUSTER_POWER_LOSS));
+      context.simulation().schedule(0, () -> injectFault(fault, sender, sender));
+    }
+    for (Partition partition : partitions) {
+      if (partition.sources().contains(source) && partition.destinations().contains(destination)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Draws a replica, favouring the dispatch journal and leaders. */
+  private ReplicaNode drawReplica() {
+    List<ReplicaNode> members =
+        cluster.listReplicas(
+            context.drawBoolean(0.3)
+                ? JournalIds.DISPATCH
+                : context.getRandom().nextInt(cluster.getJournalCount()));
+    List<ReplicaNode> leaders = members.stream().filter(ReplicaNode::isLeader).toList();
+    return context.drawElement(leaders.isEmpty() || context.drawBoolean(0.5) ? members : leaders);
+  }
+
+  private boolean tryMarkDamaged(ReplicaNode replica) {
+    ReplicaNode damaged = damagedReplicaByJournal.get(replica.journalId);
+    if (damaged != null && !damaged.equals(replica) && !damaged.isRepaired()) {
+      return false;
+    }
+    damagedReplicaByJournal.put(replica.journalId, replica);
+    return true;
+  }
+
+  private Set<NodeId> selectNodes(Predicate<NodeId> predicate) {
+    return cluster.nodes.stream()
+        .map(node -> node.nodeId)
+        .filter(predicate)
+        .collect(Collectors.toSet());
+  }
+
+  private void addPartitions(List<Partition> added) {
+    partitions.addAll(added);
+    context.scheduleWithin(MAX_FAULT_MILLIS, () -> partitions.removeAll(added));
+  }
+
+  private void degradeNetwork() {
+    RandomGenerator random = context.getRandom();
+    network.setConditions(
+        new NetworkConditions(
+            Duration.ZERO,
+            Duration.ofNanos(context.drawDurationNanos(30)),
+            random.nextDouble(0.2),
+            random.nextDouble(0.1),
+            random.nextDouble(0.3),
+            Duration.ofNanos(context.drawDurationNanos(3000))));
+  }
+
+  private static void restoreDisk(SimulatedDisk disk) {
+    disk.setFreeBytes(AMPLE_FREE_BYTES);
+    disk.setLatency(Duration.ZERO, Duration.ofMillis(2));
+  }
+}

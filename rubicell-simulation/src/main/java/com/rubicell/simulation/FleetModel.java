@@ -1,0 +1,91 @@
+package com.rubicell.simulation;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.protocol.ClusterSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/** The fleet as the dispatch journal defines it, computed independently of the state machine. */
+final class FleetModel {
+  /** A battery's position in a region's setpoint columns. */
+  record Position(int regionIndex, int regionOffset) {}
+
+  private record Battery(int shard, NavigableMap<Long, Position> positionByFirstIndex) {}
+
+  private final long periodMillis;
+  private final List<String> batteryIds = new ArrayList<>();
+  private final Map<String, Battery> batteryById = new HashMap<>();
+  private final Map<Integer, Integer> sizeByRegion = new HashMap<>();
+  private final Queue<BatteryMove> pendingMoves = new ArrayDeque<>();
+
+  FleetModel(ClusterSettings settings, CommittedJournals journals) {
+    this.periodMillis = settings.periodSeconds() * 1000L;
+    journals.addEntryListener(entry -> applyDueMove(entry.header()));
+    journals.addDispatchListener(this::applyEntry);
+  }
+
+  String getBatteryId(int batteryIndex) {
+    return batteryIds.get(batteryIndex);
+  }
+
+  int getShard(String batteryId) {
+    return getBattery(batteryId).shard();
+  }
+
+  /** Returns the position as of an entry, or nothing if the battery was enrolled later. */
+  Optional<Position> findPosition(String batteryId, long entryIndex) {
+    return Optional.ofNullable(getBattery(batteryId).positionByFirstIndex().floorEntry(entryIndex))
+        .map(Map.Entry::getValue);
+  }
+
+  private Battery getBattery(String batteryId) {
+    return Objects.requireNonNull(batteryById.get(batteryId), batteryId);
+  }
+
+  /** Each dispatch entry makes at most one move take effect. */
+  private void applyDueMove(EntryHeader header) {
+    if (header.journalId() == JournalIds.DISPATCH
+        && !pendingMoves.isEmpty()
+        && pendingMoves.element().effectivePeriod() * periodMillis <= header.timeMillis()) {
+      BatteryMove move = pendingMoves.remove();
+      for (int i = 0; i < move.batteryIndexes().length; i++) {
+        assignPosition(
+            getBatteryId(move.batteryIndexes()[i]), move.regionIndexes()[i], header.index());
+      }
+    }
+  }
+
+  private void applyEntry(EntryHeader header, DispatchEntry payload) {
+    if (payload instanceof BatteryMove move) {
+      pendingMoves.add(move);
+    } else if (payload instanceof Enrolment enrolment) {
+      for (Enrolment.Battery battery : enrolment.batteries()) {
+        batteryIds.add(battery.batteryId());
+        Check.P5_AGREEMENT.require(
+            batteryById.put(battery.batteryId(), new Battery(battery.shard(), new TreeMap<>()))
+                == null,
+            () -> battery.batteryId() + " is enrolled twice");
+        assignPosition(battery.batteryId(), battery.regionIndex(), header.index());
+      }
+    }
+  }
+
+  private void assignPosition(String batteryId, int regionIndex, long entryIndex) {
+    int regionOffset = sizeByRegion.merge(regionIndex, 1, Integer::sum) - 1;
+    getBattery(batteryId)
+        .positionByFirstIndex()
+        .put(entryIndex, new Position(regionIndex, regionOffset));
+  }
+}

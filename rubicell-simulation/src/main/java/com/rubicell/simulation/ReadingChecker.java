@@ -1,0 +1,74 @@
+package com.rubicell.simulation;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.reading.ReadingBatch;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Checks that the metering journals hold each acknowledged reading once, and nothing invented. */
+final class ReadingChecker {
+  private record ReadingKey(String batteryId, long second) {}
+
+  private final RunContext context;
+  private final FleetModel fleet;
+  private final ReadingBatch batch = new ReadingBatch();
+  private final Set<Reading> validReadings = new HashSet<>();
+  private final Set<ReadingKey> committedKeys = new HashSet<>();
+
+  ReadingChecker(RunContext context, CommittedJournals journals, FleetModel fleet) {
+    this.context = context;
+    this.fleet = fleet;
+    journals.addEntryListener(
+        entry -> {
+          if (entry.header().type() == ReadingBatch.ENTRY_TYPE) {
+            checkCommittedBatch(entry);
+          }
+        });
+  }
+
+  void recordValidReading(Reading reading) {
+    validReadings.add(reading);
+  }
+
+  void checkAcknowledgement(Reading reading) {
+    context.statistics().incrementCount("readings acknowledged");
+    Check.P3_READING.require(
+        committedKeys.contains(new ReadingKey(reading.batteryId(), reading.second())),
+        () -> reading + " was acknowledged, but is not committed");
+  }
+
+  List<Reading> decodeReadings(Entry entry) {
+    int periodSeconds = context.settings().periodSeconds();
+    batch.decode(entry.payload(), periodSeconds);
+    List<Reading> readings = new ArrayList<>();
+    for (int group = 0; group < batch.getGroupCount(); group++) {
+      for (int row = batch.getGroupStart(group); row < batch.getGroupEnd(group); row++) {
+        readings.add(
+            new Reading(
+                fleet.getBatteryId(batch.getBatteryIndexes()[row]),
+                entry.header().period() * periodSeconds + batch.getSecondOffsets()[row],
+                batch.getEnergyJoules()[row],
+                batch.getInstructionIndex(group)));
+      }
+    }
+    return readings;
+  }
+
+  private void checkCommittedBatch(Entry entry) {
+    int journalId = entry.header().journalId();
+    for (Reading reading : decodeReadings(entry)) {
+      Check.P3_READING.require(
+          committedKeys.add(new ReadingKey(reading.batteryId(), reading.second())),
+          () -> reading + " is committed twice");
+      Check.P3_READING.require(
+          validReadings.contains(reading),
+          () -> reading + " is committed, but is not a valid metered value");
+      Check.P3_READING.require(
+          journalId == JournalIds.forShard(fleet.getShard(reading.batteryId())),
+          () -> reading + " is in journal " + journalId + ", which is not its shard's");
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package com.rubicell.simulation;
+
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.ReplicaOptions;
+import com.rubicell.consensus.ReplicaRole;
+import com.rubicell.consensus.ReplicaStatus;
+import com.rubicell.consensus.StateMachine;
+import com.rubicell.consensus.storage.ReplicaDirectory;
+import com.rubicell.dispatch.DispatchReplica;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.MeteringStateMachine;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.SimulatedDisk;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A dispatch or metering replica that reports each applied entry to {@link CommittedJournals}. */
+final class ReplicaNode extends SimulatedNode {
+  private static final int STATE_CHECK_INTERVAL = 16;
+
+  final int journalId;
+  private final CommittedJournals journals;
+  private SimulatedDisk disk;
+  private SimulatedDisk backupImage;
+  private @Nullable JournalReplica replica;
+
+  ReplicaNode(RunContext context, NodeId nodeId, CommittedJournals journals) {
+    super(context, nodeId);
+    this.journalId = JournalIds.forReplica(nodeId);
+    this.journals = journals;
+    this.disk = new SimulatedDisk(context.simulation());
+    JournalReplica.format(disk, context.settings(), nodeId);
+    this.backupImage = disk.copyImage();
+  }
+
+  @Override
+  void startProcess(Environment newEnvironment) {
+    ClusterSettings settings = context.settings();
+    disk.attach(newEnvironment);
+    replica = new JournalReplica(newEnvironment, settings, createOptions(), disk);
+    replica.start(
+        new ObservedStateMachine(
+            journalId == JournalIds.DISPATCH
+                ? new DispatchReplica(newEnvironment, settings, replica)
+                : new MeteringStateMachine(newEnvironment, settings, replica)));
+  }
+
+  JournalReplica getReplica() {
+    return Objects.requireNonNull(replica, "the node has not been started");
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  boolean isLeader() {
+    return !isCrashed() && getReplica().isLeader();
+  }
+
+  void losePower() {
+    getEnvironment().crash();
+    disk.losePower();
+  }
+
+  void saveBackupImage() {
+    backupImage = disk.copyImage();
+  }
+
+  void restartFromBackupImage() {
+    disk = backupImage.copyImage();
+    restartProcess();
+  }
+
+  void restartWithEmptyDisk() {
+    disk = new SimulatedDisk(context.simulation());
+    restartProcess();
+  }
+
+  /** Returns whether the replica has regained all that it lost, so that another may lose state. */
+  boolean isRepaired() {
+    ReplicaStatus status = getReplica().getStatus();
+    if (isCrashed()
+        || status.role() == ReplicaRole.RECOVERING
+        || status.snapshotIndex() + 1 < status.firstIndex()) {
+      return false;
+    }
+    try {
+      ReplicaDirectory.scanEntries(disk, status.firstIndex(), status.commitIndex(), _ -> {});
+      return true;
+    } catch (FormatException _) {
+      return false;
+    }
+  }
+
+  /** Varies the snapshot interval down to a few entries, because a run writes only kilobytes. */
+  private ReplicaOptions createOptions() {
+    ReplicaOptions small = ReplicaOptions.createSmall(context.settings(), journalId);
+    return new ReplicaOptions(
+        journalId,
+        small.electionTimeoutNanos(),
+        small.batchBytes(),
+        small.maxPendingBytes(),
+        small.snapshotIntervalBytes() >> context.getRandom().nextInt(5),
+        small.storage());
+  }
+
+  private final class ObservedStateMachine implements StateMachine {
+    private final StateMachine delegate;
+
+    ObservedStateMachine(StateMachine delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void applyEntry(Entry entry) {
+      journals.recordAppliedEntry(nodeId, entry);
+      delegate.applyEntry(entry);
+      if (entry.header().index() % STATE_CHECK_INTERVAL == 0) {
+        journals.recordState(nodeId, entry.header(), delegate.captureSnapshot().get());
+      }
+    }
+
+    @Override
+    public void handleLeadershipGained(long term) {
+      context.statistics().incrementCount("elections");
+      journals.recordLeadership(nodeId, term);
+      delegate.handleLeadershipGained(term);
+    }
+
+    @Override
+    public void handleLeadershipLost() {
+      delegate.handleLeadershipLost();
+    }
+
+    @Override
+    public Supplier<byte[]> captureSnapshot() {
+      return delegate.captureSnapshot();
+    }
+
+    @Override
+    public void restoreSnapshot(EntryHeader lastHeader, byte[] snapshot) {
+      context.statistics().incrementCount("snapshots restored: " + nodeId.role().getLabel());
+      journals.requireCommitted(nodeId, lastHeader);
+      delegate.restoreSnapshot(lastHeader, snapshot);
+    }
+  }
+}

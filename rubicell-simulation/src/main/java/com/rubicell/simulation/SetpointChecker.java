@@ -1,0 +1,273 @@
+package com.rubicell.simulation;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.dispatch.DeliveryEntry;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.RegionDelivery;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.simulation.FleetModel.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what batteries receive, start and hold against the journal and the acknowledgements. */
+final class SetpointChecker {
+  private record SplitKey(long entryIndex, int regionIndex) {}
+
+  /** The instruction {@code index} forbids older ones in a region from {@code fromNanos} on. */
+  private record Supersession(long index, long entryIndex, long fromNanos) {}
+
+  private static final class CommittedSplit {
+    final long instructionIndex;
+    final RegionSplit split;
+    final BitSet startedOffsets = new BitSet();
+    @Nullable BitSet finalPossiblyStarted;
+
+    CommittedSplit(long instructionIndex, RegionSplit split) {
+      this.instructionIndex = instructionIndex;
+      this.split = split;
+    }
+  }
+
+  private final RunContext context;
+  private final FleetModel fleet;
+  private final Map<SplitKey, CommittedSplit> splits = new LinkedHashMap<>();
+  private final Map<Long, Instruction> unacknowledgedInstructions = new HashMap<>();
+  private final Set<SplitKey> futureStarts = new HashSet<>();
+  private final Map<Integer, List<Supersession>> supersessionsByRegion = new HashMap<>();
+
+  SetpointChecker(RunContext context, CommittedJournals journals, FleetModel fleet) {
+    this.context = context;
+    this.fleet = fleet;
+    journals.addDispatchListener(this::applyEntry);
+  }
+
+  /** Records the earliest moment at which an operator could know of an acceptance. */
+  void recordAcknowledgement(long index) {
+    Instruction instruction = unacknowledgedInstructions.remove(index);
+    if (instruction != null) {
+      for (RegionSplit region : instruction.regions()) {
+        getSupersessions(region.regionIndex())
+            .add(new Supersession(index, index, context.getNowNanos()));
+      }
+    }
+  }
+
+  void checkReceivedSetpoint(String batteryId, SetpointView setpoint) {
+    Position position = getPosition(batteryId, setpoint.setpointIndex());
+    var key = new SplitKey(setpoint.setpointIndex(), position.regionIndex());
+    CommittedSplit committed = getSplit(key);
+    int[] expectedWatts =
+        IntStream.range(0, committed.split.levelWatts().length)
+            .map(point -> committed.split.decodeSetpoints(point)[position.regionOffset()])
+            .toArray();
+    int[] actualWatts =
+        IntStream.range(0, setpoint.pointCount()).map(setpoint::pointWatts).toArray();
+    Check.F1_SETPOINT.require(
+        Arrays.equals(expectedWatts, actualWatts)
+            && committed.instructionIndex == setpoint.instructionIndex(),
+        () ->
+            batteryId
+                + " received "
+                + Arrays.toString(actualWatts)
+                + " for "
+                + key
+                + ", but the journal has "
+                + Arrays.toString(expectedWatts));
+    Check.F1_SETPOINT.require(
+        !futureStarts.contains(key), () -> batteryId + " received " + key + " before its start");
+  }
+
+  void checkStartedSetpoint(String batteryId, SetpointView setpoint) {
+    requireNotSuperseded(Check.P2_STALE_START, batteryId, setpoint.setpointIndex(), 0);
+    Position position = getPosition(batteryId, setpoint.setpointIndex());
+    var key = new SplitKey(setpoint.setpointIndex(), position.regionIndex());
+    CommittedSplit committed = getSplit(key);
+    committed.startedOffsets.set(position.regionOffset());
+    checkStartsAreRecorded(key, committed);
+  }
+
+  /** Checks that a lease on a superseded instruction is not renewed. */
+  void checkHeldSetpoint(String batteryId, long setpointIndex) {
+    long holdNanos = TimeUnit.SECONDS.toNanos(context.settings().holdTimeoutSeconds());
+    requireNotSuperseded(Check.P2_LEASE, batteryId, setpointIndex, holdNanos + getBarrierNanos());
+  }
+
+  /** Returns the battery's first point in the newest split of the region that it is now in. */
+  int getNewestWatts(String batteryId) {
+    Position position = fleet.findPosition(batteryId, Long.MAX_VALUE).orElseThrow();
+    int[] column =
+        List.copyOf(splits.values()).reversed().stream()
+            .filter(committed -> committed.split.regionIndex() == position.regionIndex())
+            .findFirst()
+            .orElseThrow()
+            .split
+            .decodeSetpoints(0);
+    return position.regionOffset() < column.length ? column[position.regionOffset()] : 0;
+  }
+
+  /** Returns the splits below {@code entryIndex} whose delivery has no final record. */
+  List<String> listUnaccountedSplits(long entryIndex) {
+    return splits.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey().entryIndex() < entryIndex
+                    && entry.getValue().finalPossiblyStarted == null
+                    && !futureStarts.contains(entry.getKey()))
+        .map(entry -> entry.getKey().toString())
+        .toList();
+  }
+
+  /**
+   * A battery that has moved since an acknowledgement follows its new region's instruction, which
+   * may be older.
+   */
+  private void requireNotSuperseded(
+      Check check, String batteryId, long setpointIndex, long graceNanos) {
+    int setpointRegion = getPosition(batteryId, setpointIndex).regionIndex();
+    long instructionIndex = getSplit(new SplitKey(setpointIndex, setpointRegion)).instructionIndex;
+    supersessionsByRegion.forEach(
+        (regionIndex, supersessions) -> {
+          for (Supersession newer : supersessions) {
+            long ageNanos = context.getNowNanos() - newer.fromNanos();
+            if (newer.index() > instructionIndex
+                && ageNanos > graceNanos
+                && (regionIndex == setpointRegion || setpointIndex < newer.entryIndex())
+                && fleet
+                    .findPosition(batteryId, newer.entryIndex())
+                    .filter(position -> position.regionIndex() == regionIndex)
+                    .isPresent()) {
+              throw check.createViolation(
+                  batteryId
+                      + " acts on instruction "
+                      + instructionIndex
+                      + ", "
+                      + Duration.ofNanos(ageNanos)
+                      + " after instruction "
+                      + newer.index()
+                      + " passed the barrier");
+            }
+          }
+        });
+  }
+
+  private void applyEntry(EntryHeader header, DispatchEntry payload) {
+    long index = header.index();
+    if (payload instanceof Instruction instruction) {
+      for (RegionSplit split : instruction.regions()) {
+        var key = new SplitKey(index, split.regionIndex());
+        splits.put(key, new CommittedSplit(index, split));
+        if (instruction.startMillis() > header.timeMillis()) {
+          futureStarts.add(key);
+        } else {
+          unacknowledgedInstructions.put(index, instruction);
+        }
+      }
+    } else if (payload instanceof Resplit resplit) {
+      int regionIndex = resplit.split().regionIndex();
+      long[] acceptedWatts =
+          getSplit(new SplitKey(resplit.instructionIndex(), regionIndex)).split.levelWatts();
+      long[] totalWatts = resplit.split().sumSetpoints();
+      Arrays.setAll(totalWatts, point -> totalWatts[point] + resplit.shortfallWatts()[point]);
+      Check.F1_SETPOINT.require(
+          Arrays.equals(
+              totalWatts,
+              Arrays.copyOfRange(
+                  acceptedWatts, acceptedWatts.length - totalWatts.length, acceptedWatts.length)),
+          () ->
+              "re-split "
+                  + index
+                  + " and its shortfall sum to "
+                  + Arrays.toString(totalWatts)
+                  + ", but the accepted level is "
+                  + Arrays.toString(acceptedWatts));
+      splits.put(
+          new SplitKey(index, regionIndex),
+          new CommittedSplit(resplit.instructionIndex(), resplit.split()));
+      // No acknowledgement marks when a re-split passes the barrier, so this uses the upper bound.
+      getSupersessions(regionIndex)
+          .add(
+              new Supersession(
+                  resplit.instructionIndex(), index, context.getNowNanos() + getBarrierNanos()));
+    } else if (payload instanceof DeliveryEntry delivery) {
+      delivery.regions().forEach(this::checkDeliveryRecord);
+    }
+  }
+
+  private void checkDeliveryRecord(RegionDelivery delivery) {
+    var key = new SplitKey(delivery.setpointIndex(), delivery.regionIndex());
+    CommittedSplit committed = getSplit(key);
+    BitSet recordedOffsets = BitSet.valueOf(delivery.applied());
+    Check.F1_ACCOUNTING.require(
+        committed.finalPossiblyStarted == null, () -> key + " has a record after its final one");
+    Check.F1_ACCOUNTING.require(
+        recordedOffsets.stream().allMatch(committed.startedOffsets::get),
+        () ->
+            key
+                + " is recorded as applied by "
+                + recordedOffsets
+                + ", but was started by "
+                + committed.startedOffsets);
+    if (delivery.closed()) {
+      recordedOffsets.or(BitSet.valueOf(delivery.unconfirmed()));
+      committed.finalPossiblyStarted = recordedOffsets;
+      checkStartsAreRecorded(key, committed);
+      context.statistics().incrementCount("final delivery records");
+    }
+  }
+
+  private static void checkStartsAreRecorded(SplitKey key, CommittedSplit committed) {
+    BitSet recordedOffsets = committed.finalPossiblyStarted;
+    Check.F1_ACCOUNTING.require(
+        recordedOffsets == null || committed.startedOffsets.stream().allMatch(recordedOffsets::get),
+        () ->
+            key
+                + " was started by "
+                + committed.startedOffsets
+                + ", but only "
+                + recordedOffsets
+                + " are recorded as applied or unconfirmed");
+  }
+
+  /** Returns the delivery window with an allowance for clock drift. */
+  private long getBarrierNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(context.settings().deliveryWindowMillis() + 2L);
+  }
+
+  private List<Supersession> getSupersessions(int regionIndex) {
+    return supersessionsByRegion.computeIfAbsent(regionIndex, _ -> new ArrayList<>());
+  }
+
+  private Position getPosition(String batteryId, long setpointIndex) {
+    return fleet
+        .findPosition(batteryId, setpointIndex)
+        .orElseThrow(
+            () ->
+                Check.F1_SETPOINT.createViolation(
+                    batteryId
+                        + " received setpoint "
+                        + setpointIndex
+                        + ", which precedes its enrolment"));
+  }
+
+  private CommittedSplit getSplit(SplitKey key) {
+    CommittedSplit committed = splits.get(key);
+    if (committed == null) {
+      throw Check.F1_SETPOINT.createViolation(key + " is not committed");
+    }
+    return committed;
+  }
+}

@@ -1,0 +1,142 @@
+package com.rubicell.simulation;
+
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest.Append;
+import com.rubicell.dispatch.request.DispatchRequest.BatteryAction;
+import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
+import com.rubicell.dispatch.request.DispatchRequest.Command;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.FleetImportPart.Row;
+import com.rubicell.model.dispatch.RevisionRequest;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.settlement.Ruleset;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Changes the fleet, the ruleset and the shards, one command at a time, each until it is answered.
+ */
+final class SimulatedAdministrator {
+  private static final String CALLER = "administrator:simulation";
+  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final int MAX_JOURNAL_COUNT = 4;
+
+  private final RunContext context;
+  private final SimulatedCluster cluster;
+  private final Queue<Command> unansweredCommands = new ArrayDeque<>();
+
+  SimulatedAdministrator(RunContext context, SimulatedCluster cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    int batteryCount = cluster.regionIds.size() + context.getRandom().nextInt(1, 8);
+    importRows(
+        IntStream.range(0, batteryCount)
+            .mapToObj(
+                index ->
+                    createRow(
+                        cluster.addBattery(),
+                        cluster.regionIds.get(index % cluster.regionIds.size())))
+            .toList());
+  }
+
+  List<Command> listUnansweredCommands() {
+    return List.copyOf(unansweredCommands);
+  }
+
+  void sendRandomCommand() {
+    // The first battery is never changed, so the fleet always has capacity once faults stop.
+    SimulatedBattery battery =
+        context.drawElement(cluster.batteries.subList(1, cluster.batteries.size()));
+    String regionId = context.drawElement(cluster.regionIds);
+    switch (context.getRandom().nextInt(7)) {
+      case 0 -> importRows(List.of(createRow(cluster.addBattery(), regionId)));
+      case 1 -> importRows(List.of(createRow(battery, regionId)));
+      case 2 ->
+          enqueueCommand(
+              new ChangeBatteries(CALLER, BatteryAction.EXCLUDE, List.of(battery.batteryId)));
+      case 3 ->
+          enqueueCommand(
+              new ChangeBatteries(CALLER, BatteryAction.INCLUDE, List.of(battery.batteryId)));
+      case 4 ->
+          enqueueCommand(
+              new Append(
+                  new RulesetEntry(
+                      CALLER, Append.NEXT_PERIOD, Ruleset.createDefault(1).toCanonicalJson())));
+      case 5 -> enqueueCommand(new Append(new RevisionRequest(CALLER)));
+      default -> {
+        if (cluster.getJournalCount() < MAX_JOURNAL_COUNT) {
+          enqueueCommand(new Append(new ShardAddition(CALLER, cluster.getJournalCount() - 1)));
+          cluster.addJournal();
+          importRows(List.of(createRow(cluster.addBattery(), regionId)));
+        }
+      }
+    }
+  }
+
+  private Row createRow(SimulatedBattery battery, String regionId) {
+    int dischargeWatts = SimulatedBattery.RATED_WATTS + context.getRandom().nextInt(2);
+    return new Row(
+        battery.batteryId,
+        regionId,
+        new BatteryRating(
+            SimulatedBattery.RATED_WATTS,
+            dischargeWatts,
+            SimulatedBattery.CAPACITY_WATT_HOURS,
+            ""));
+  }
+
+  private void importRows(List<Row> rows) {
+    long importId = context.getRandom().nextLong();
+    Optional<Long> enrolledFrom = Optional.of(context.settings().settlementStartSecond());
+    int partCount = Math.min(2, rows.size());
+    for (int part = 0; part < partCount; part++) {
+      List<Row> partRows =
+          rows.subList(part * rows.size() / partCount, (part + 1) * rows.size() / partCount);
+      enqueueCommand(
+          new Append(
+              new FleetImportPart(
+                  CALLER, importId, part, partCount, enrolledFrom, true, partRows)));
+    }
+  }
+
+  private void enqueueCommand(Command command) {
+    unansweredCommands.add(command);
+    if (unansweredCommands.size() == 1) {
+      sendUntilAnswered(command);
+    }
+  }
+
+  private void sendUntilAnswered(Command command) {
+    if (command.equals(unansweredCommands.peek())) {
+      context
+          .drawElement(cluster.apis)
+          .executeRequest(
+              client ->
+                  client.sendCommand(
+                      command,
+                      result -> result.ifPresent(answer -> handleAnswer(command, answer))));
+      context.simulation().schedule(RESEND_NANOS, () -> sendUntilAnswered(command));
+    }
+  }
+
+  private void handleAnswer(Command command, DispatchReply.CommandResult answer) {
+    if (command.equals(unansweredCommands.peek())) {
+      context
+          .statistics()
+          .incrementCount(
+              answer instanceof DispatchReply.Rejected
+                  ? "commands rejected"
+                  : "commands committed");
+      unansweredCommands.remove();
+      if (!unansweredCommands.isEmpty()) {
+        sendUntilAnswered(unansweredCommands.element());
+      }
+    }
+  }
+}

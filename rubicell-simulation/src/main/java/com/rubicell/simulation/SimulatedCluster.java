@@ -1,0 +1,85 @@
+package com.rubicell.simulation;
+
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Every node and battery of one run, with the checkers that observe them. */
+final class SimulatedCluster {
+  final CommittedJournals journals;
+  final SetpointChecker setpointChecker;
+  final ReadingChecker readingChecker;
+  final SealChecker sealChecker;
+  final List<SimulatedNode> nodes = new ArrayList<>();
+  final List<ReplicaNode> replicas = new ArrayList<>();
+  final List<GatewayNode> gateways = new ArrayList<>();
+  final List<ClientNode> apis = new ArrayList<>();
+  final List<SimulatedBattery> batteries = new ArrayList<>();
+  final List<String> regionIds;
+  final SettlerNode settler;
+  private final RunContext context;
+  private int journalCount;
+
+  SimulatedCluster(RunContext context) {
+    this.context = context;
+    journals = new CommittedJournals(context);
+    journals.addDispatchListener(
+        (header, payload) -> context.traceEvent(() -> "commit " + header.index() + " " + payload));
+    context
+        .simulation()
+        .getNetwork()
+        .addFilter(
+            (source, destination, message) -> {
+              context.traceEvent(() -> source + " > " + destination + " " + message);
+              return true;
+            });
+    context.simulation().getNetwork().addFilter(new GrantChecker(journals));
+    var fleet = new FleetModel(context.settings(), journals);
+    setpointChecker = new SetpointChecker(context, journals, fleet);
+    readingChecker = new ReadingChecker(context, journals, fleet);
+    sealChecker = new SealChecker(context, journals);
+    regionIds = List.of("north", "south", "west").subList(0, context.getRandom().nextInt(1, 4));
+    while (journalCount <= context.settings().meteringShardCount()) {
+      addJournal();
+    }
+    int gatewayCount = context.getRandom().nextInt(1, 4);
+    for (int index = 0; index < gatewayCount; index++) {
+      gateways.add(startNode(new GatewayNode(context, index)));
+    }
+    for (int index = 0; index < 2; index++) {
+      apis.add(startNode(new ClientNode(context, NodeId.of(NodeRole.API, index))));
+    }
+    settler = startNode(new SettlerNode(context, this));
+  }
+
+  int getJournalCount() {
+    return journalCount;
+  }
+
+  /** Formats and starts the replicas of the next journal. */
+  void addJournal() {
+    for (NodeId nodeId : JournalIds.getReplicas(context.settings(), journalCount++)) {
+      replicas.add(startNode(new ReplicaNode(context, nodeId, journals)));
+    }
+  }
+
+  /** Starts a battery, which keeps trying to connect until it is enrolled. */
+  SimulatedBattery addBattery() {
+    batteries.add(
+        new SimulatedBattery(
+            context, "b" + batteries.size(), gateways, setpointChecker, readingChecker));
+    return batteries.getLast();
+  }
+
+  List<ReplicaNode> listReplicas(int journalId) {
+    return replicas.stream().filter(replica -> replica.journalId == journalId).toList();
+  }
+
+  private <N extends SimulatedNode> N startNode(N node) {
+    nodes.add(node);
+    node.restartProcess();
+    return node;
+  }
+}

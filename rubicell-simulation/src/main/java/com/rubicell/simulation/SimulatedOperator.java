@@ -1,0 +1,166 @@
+package com.rubicell.simulation;
+
+import com.rubicell.dispatch.request.DispatchReply.Accepted;
+import com.rubicell.dispatch.request.DispatchReply.Outcome;
+import com.rubicell.dispatch.request.DispatchReply.OutcomeUnknown;
+import com.rubicell.dispatch.request.DispatchReply.Pending;
+import com.rubicell.dispatch.request.DispatchReply.Refused;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Submits instructions through one or both api nodes, and resubmits each until it is resolved. */
+final class SimulatedOperator {
+  private static final long RESUBMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private final RunContext context;
+  private final SimulatedCluster cluster;
+  private final OutcomeChecker checker;
+  private final Set<Submission> unresolvedSubmissions = new LinkedHashSet<>();
+  private final List<InstructionRequest> decidedRequests = new ArrayList<>();
+  private int instructionCount;
+
+  SimulatedOperator(RunContext context, SimulatedCluster cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    this.checker = new OutcomeChecker(cluster.journals);
+  }
+
+  /**
+   * Submits a new instruction, or sometimes an earlier one, or other content under an earlier id.
+   */
+  void submitRandomInstruction() {
+    InstructionRequest request;
+    if (decidedRequests.isEmpty() || context.drawBoolean(0.9)) {
+      request = generateRequest("i" + instructionCount++);
+    } else {
+      InstructionRequest earlier = context.drawElement(decidedRequests);
+      request = context.drawBoolean(0.7) ? earlier : generateRequest(earlier.instructionId());
+    }
+    new Submission(request, _ -> {}).start();
+  }
+
+  /** Submits constant power for every region, and reports its acceptance. */
+  void submitToFleet(long watts, Consumer<Accepted> acceptanceListener) {
+    var request =
+        InstructionRequest.createConstant(
+            "i" + instructionCount++,
+            context.simulation().getTimeMillis(),
+            List.of(),
+            1,
+            watts,
+            300);
+    new Submission(request, acceptanceListener).start();
+  }
+
+  List<String> listUnresolvedIds() {
+    return unresolvedSubmissions.stream()
+        .map(submission -> submission.request.instructionId())
+        .toList();
+  }
+
+  private InstructionRequest generateRequest(String instructionId) {
+    RandomGenerator random = context.getRandom();
+    long nowMillis = context.simulation().getTimeMillis();
+    List<String> regionIds =
+        context.drawBoolean(0.01)
+            ? List.of("unknown")
+            : cluster.regionIds.stream().filter(_ -> random.nextBoolean()).toList();
+    boolean isConstant = context.drawBoolean(0.7);
+    long maxWatts = context.drawElement(List.of(0L, 100L, 4000L, 4000L, 4000L, 30_000L));
+    int[] offsetsMillis =
+        new int[isConstant ? 2 : random.nextInt(2, InstructionRequest.MAX_POINT_COUNT + 1)];
+    long[] watts = new long[offsetsMillis.length];
+    for (int point = 0; point < watts.length; point++) {
+      offsetsMillis[point] =
+          point == 0 ? 0 : offsetsMillis[point - 1] + random.nextInt(1, 500 << random.nextInt(7));
+      watts[point] = point > 0 && isConstant ? watts[0] : random.nextLong(-maxWatts, maxWatts + 1);
+    }
+    return new InstructionRequest(
+        instructionId,
+        nowMillis + (context.drawBoolean(0.03) ? random.nextInt(-7000, 2000) : 0),
+        regionIds,
+        random.nextLong(-1_000_000_000L, 10_000_000_000L),
+        context.drawBoolean(0.15)
+            ? Optional.of(nowMillis + random.nextInt(2500))
+            : Optional.empty(),
+        offsetsMillis,
+        watts);
+  }
+
+  private final class Submission {
+    private final InstructionRequest request;
+    private final Consumer<Accepted> acceptanceListener;
+    private final Optional<String> afterId;
+
+    /** The attempts that may have entered a log. */
+    private int attemptCount;
+
+    Submission(InstructionRequest request, Consumer<Accepted> acceptanceListener) {
+      this.request = request;
+      this.acceptanceListener = acceptanceListener;
+      this.afterId =
+          context.drawBoolean(0.5) ? Optional.of("i" + (instructionCount - 2)) : Optional.empty();
+    }
+
+    void start() {
+      checker.recordRequest(request);
+      unresolvedSubmissions.add(this);
+      sendAttempts();
+    }
+
+    private void sendAttempts() {
+      if (!unresolvedSubmissions.contains(this)) {
+        return;
+      }
+      var message = new DispatchRequest.Submit("operator:simulation", request, afterId);
+      for (ClientNode api :
+          context.drawBoolean(0.5) ? cluster.apis : List.of(context.drawElement(cluster.apis))) {
+        attemptCount++;
+        api.executeRequest(client -> client.submitInstruction(message, this::handleOutcome));
+      }
+      context.simulation().schedule(RESUBMIT_NANOS, this::sendAttempts);
+    }
+
+    private void handleOutcome(Outcome outcome) {
+      switch (outcome) {
+        case Accepted accepted -> {
+          context.statistics().incrementCount("outcomes: accepted");
+          checker.checkAcceptance(request, accepted);
+          cluster.setpointChecker.recordAcknowledgement(accepted.index());
+          markDecided();
+          acceptanceListener.accept(accepted);
+        }
+        case Refused refused -> {
+          context.statistics().incrementCount("outcomes: " + refused.reason().getLabel());
+          if (refused.reason().isFinal()) {
+            checker.checkFinalRefusal(request, refused);
+            markDecided();
+          } else if (--attemptCount == 0) {
+            unresolvedSubmissions.remove(this);
+            if (!decidedRequests.contains(request)) {
+              checker.recordUnforwardedRequest(request);
+            }
+          }
+        }
+        case Pending _ -> context.statistics().incrementCount("outcomes: pending");
+        case OutcomeUnknown _ ->
+            throw Check.P1_OUTCOME.createViolation(
+                request.instructionId() + " was issued seconds ago, but its outcome is unknown");
+      }
+    }
+
+    private void markDecided() {
+      if (unresolvedSubmissions.remove(this)) {
+        decidedRequests.add(request);
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package com.rubicell.simulation;
+
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * One seed: a cluster of random shape runs under load and faults while the checkers watch. Then the
+ * faults stop, and all outstanding work must finish.
+ */
+final class SimulationRun {
+  private static final Duration STEP = Duration.ofMillis(20);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+  private static final long FINAL_WATTS = 1234;
+
+  private final RunContext context;
+
+  SimulationRun(long seed, boolean printsTrace) {
+    var simulation = new Simulation(seed);
+    RandomGenerator random = simulation.getRandom();
+    int periodSeconds = random.nextInt(2, 4);
+    var settings =
+        new ClusterSettings(
+            "simulation",
+            /* epoch= */ 1,
+            /* dispatchReplicaCount= */ random.nextBoolean() ? 3 : 5,
+            /* meteringShardCount= */ random.nextInt(1, 3),
+            /* settlerCount= */ 3,
+            periodSeconds,
+            /* closeGraceSeconds= */ random.nextInt(1, 3),
+            /* assessmentWindowSeconds= */ periodSeconds,
+            Simulation.START_TIME_MILLIS / 1000 - periodSeconds * random.nextLong(4),
+            /* deliveryWindowMillis= */ random.nextBoolean() ? 250 : 150,
+            /* holdTimeoutSeconds= */ random.nextBoolean() ? 15 : 5,
+            /* electionTimeoutMillis= */ random.nextBoolean() ? 60 : 120);
+    context = new RunContext(simulation, settings, new Statistics(), printsTrace);
+  }
+
+  RunContext getContext() {
+    return context;
+  }
+
+  /** Throws {@link Check.Violation} or the exception that stopped a node, if the run fails. */
+  void runToCompletion() {
+    var cluster = new SimulatedCluster(context);
+    var administrator = new SimulatedAdministrator(context, cluster);
+    var operator = new SimulatedOperator(context, cluster);
+    if (context.drawBoolean(0.8)) {
+      context.simulation().runFor(Duration.ofMillis(2500));
+    }
+    var faults = new FaultInjector(context, cluster);
+    double faultProbability = context.drawElement(List.of(0.01, 0.03, 0.06, 0.2));
+    double instructionProbability = context.drawElement(List.of(0.02, 0.1, 0.4));
+    for (int step = context.getRandom().nextInt(200, 700); step > 0; step--) {
+      scheduleInStep(faultProbability, faults::injectRandomFault);
+      scheduleInStep(instructionProbability, operator::submitRandomInstruction);
+      scheduleInStep(0.005, administrator::sendRandomCommand);
+      runStep(faults);
+    }
+    faults.stopFaults();
+    waitUntilEmpty(faults, "unanswered commands", administrator::listUnansweredCommands);
+    waitUntilEmpty(faults, "unresolved instructions", operator::listUnresolvedIds);
+    checkProgress(cluster, operator, faults);
+    new StatementChecker(context, cluster).checkStatements();
+  }
+
+  private void checkProgress(
+      SimulatedCluster cluster, SimulatedOperator operator, FaultInjector faults) {
+    long endSecond = context.simulation().getTimeMillis() / 1000;
+    List<Long> finalIndexes = new ArrayList<>();
+    waitUntilEmpty(
+        faults,
+        "refusals of a feasible instruction",
+        () -> {
+          if (finalIndexes.isEmpty()
+              && operator.listUnresolvedIds().isEmpty()
+              && context.drawBoolean(0.2)) {
+            operator.submitToFleet(FINAL_WATTS, accepted -> finalIndexes.add(accepted.index()));
+          }
+          return finalIndexes.isEmpty() ? List.of(FINAL_WATTS + " W") : List.of();
+        });
+    waitUntilEmpty(
+        faults,
+        "batteries with unacknowledged readings",
+        () ->
+            cluster.batteries.stream()
+                .filter(battery -> battery.hasBufferedReadingBefore(endSecond))
+                .map(battery -> battery.batteryId)
+                .toList());
+    int[] lastIndexes =
+        IntStream.range(0, cluster.getJournalCount())
+            .map(journalId -> cluster.journals.getEntries(journalId).size())
+            .toArray();
+    waitUntilEmpty(
+        faults,
+        "batteries that do not follow their newest setpoint",
+        () ->
+            cluster.batteries.stream()
+                .filter(
+                    battery ->
+                        battery.getPowerWatts()
+                            != cluster.setpointChecker.getNewestWatts(battery.batteryId))
+                .map(battery -> battery.batteryId)
+                .toList());
+    waitUntilEmpty(
+        faults,
+        "setpoints without a final delivery record",
+        () -> cluster.setpointChecker.listUnaccountedSplits(finalIndexes.getFirst()));
+    waitUntilEmpty(
+        faults,
+        "replicas that have not caught up",
+        () ->
+            cluster.replicas.stream()
+                .map(replica -> replica.getReplica().getStatus())
+                .filter(
+                    status ->
+                        !status.isReady()
+                            || status.appliedIndex() < lastIndexes[status.journalId()])
+                .toList());
+    waitUntilEmpty(
+        faults,
+        "journals with entries that are unsealed or unknown to the settler",
+        () ->
+            IntStream.range(0, lastIndexes.length)
+                .filter(
+                    journalId ->
+                        Math.min(
+                                cluster.sealChecker.getSealedIndex(journalId),
+                                cluster.settler.getLastIndex(journalId))
+                            < lastIndexes[journalId])
+                .boxed()
+                .toList());
+  }
+
+  /** Schedules {@code task} at random times in the next step, a geometric number of times. */
+  private void scheduleInStep(double probability, Runnable task) {
+    while (context.drawBoolean(probability)) {
+      context.simulation().schedule(context.getRandom().nextLong(STEP.toNanos()), task);
+    }
+  }
+
+  private void runStep(FaultInjector faults) {
+    faults.restartCrashedNodes();
+    context.simulation().runFor(STEP);
+  }
+
+  private void waitUntilEmpty(
+      FaultInjector faults, String description, Supplier<List<?>> remainingWork) {
+    long deadlineNanos = context.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
+    while (!remainingWork.get().isEmpty()) {
+      Check.PROGRESS.require(
+          context.getNowNanos() < deadlineNanos,
+          () ->
+              description
+                  + " after "
+                  + PROGRESS_TIMEOUT
+                  + " without faults: "
+                  + remainingWork.get());
+      runStep(faults);
+    }
+  }
+}

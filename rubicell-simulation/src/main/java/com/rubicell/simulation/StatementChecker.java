@@ -1,0 +1,149 @@
+package com.rubicell.simulation;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.bundle.BundleFile;
+import com.rubicell.verifier.replay.BundleReplay;
+import com.rubicell.verifier.replay.PreparedSeal;
+import com.rubicell.verifier.replay.SettledStatement;
+import com.rubicell.verifier.replay.StoreSettlement;
+import com.rubicell.verifier.store.RangeSpool;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.commons.io.file.PathUtils;
+
+/**
+ * Settles a finished run's journals with the settlers' incremental replay. Each revision must count
+ * exactly the readings sealed so far, and the verifier's full replay must reproduce each period's
+ * last revision from its bundle.
+ */
+final class StatementChecker {
+  private record Totals(long readingCount, long joules) {
+    static final Totals ZERO = new Totals(0, 0);
+
+    Totals add(Totals other) {
+      return new Totals(readingCount + other.readingCount, joules + other.joules);
+    }
+  }
+
+  private final RunContext context;
+  private final SimulatedCluster cluster;
+  private final Map<Long, Totals> sealedTotalsByPeriod = new HashMap<>();
+  private final Map<Long, SettledStatement> latestByPeriod = new TreeMap<>();
+
+  StatementChecker(RunContext context, SimulatedCluster cluster) {
+    this.context = context;
+    this.cluster = cluster;
+  }
+
+  void checkStatements() {
+    try {
+      Path directory = Files.createTempDirectory("rubicell-simulation");
+      try {
+        settleAndVerify(directory);
+      } finally {
+        PathUtils.deleteDirectory(directory);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void settleAndVerify(Path directory) throws IOException {
+    Path store = directory.resolve("store");
+    var spool = new RangeSpool(store, 0, List.of());
+    for (int journalId = 0; journalId < cluster.getJournalCount(); journalId++) {
+      for (Entry entry : cluster.journals.getEntries(journalId)) {
+        spool.appendEntry(entry);
+      }
+    }
+    var settlement = new StoreSettlement(store, store::resolve, 1);
+    for (Seal seal : cluster.sealChecker.getSeals()) {
+      Check.P4_STATEMENT.require(
+          spool.completeNextSeal().isPresent(), () -> "seal " + seal.number() + " is incomplete");
+      settleSeal(settlement, seal);
+    }
+    for (SettledStatement latest : latestByPeriod.values()) {
+      Statement statement = latest.statement();
+      Path bundle = directory.resolve("bundle-" + statement.period());
+      for (BundleFile file :
+          settlement.listBundleFiles(statement.seal().number(), statement.period())) {
+        Path target = bundle.resolve(file.bundlePath());
+        Files.createDirectories(target.getParent());
+        Files.createLink(target, store.resolve(file.storePath()));
+      }
+      Statement replayed = new BundleReplay(bundle, 1).replayStatement().statement();
+      Check.P4_STATEMENT.require(
+          Arrays.equals(latest.json(), replayed.toCanonicalJson()),
+          () -> "the replay differs from " + statement);
+      context.statistics().incrementCount("bundles verified");
+    }
+  }
+
+  private void settleSeal(StoreSettlement settlement, Seal seal) throws IOException {
+    seal.cuts().stream()
+        .flatMap(cut -> cluster.sealChecker.getRange(seal, cut).stream())
+        .filter(entry -> entry.header().type() == ReadingBatch.ENTRY_TYPE)
+        .flatMap(entry -> cluster.readingChecker.decodeReadings(entry).stream())
+        .forEach(
+            reading ->
+                sealedTotalsByPeriod.merge(
+                    reading.second() / context.settings().periodSeconds(),
+                    new Totals(1, reading.energyJoules()),
+                    Totals::add));
+    PreparedSeal prepared = settlement.prepareSeal(seal.number());
+    for (long period = seal.firstClosedPeriod(); period <= seal.lastClosedPeriod(); period++) {
+      recordRevision(settlement.settlePeriod(seal.number(), period));
+    }
+    for (long period : prepared.revisedPeriods()) {
+      recordRevision(settlement.settlePeriod(seal.number(), period));
+    }
+    latestByPeriod.forEach(
+        (period, latest) -> {
+          Totals expected = sealedTotalsByPeriod.getOrDefault(period, Totals.ZERO);
+          var actual =
+              new Totals(
+                  latest.statement().readings().counted(), latest.statement().energy().meteredJ());
+          Check.P4_STATEMENT.require(
+              expected.equals(actual),
+              () ->
+                  "after seal "
+                      + seal.number()
+                      + ", period "
+                      + period
+                      + " must have "
+                      + expected
+                      + ", but has "
+                      + actual);
+        });
+  }
+
+  private void recordRevision(SettledStatement settled) {
+    Statement statement = settled.statement();
+    SettledStatement previous = latestByPeriod.put(statement.period(), settled);
+    Statement.Correction correction = statement.correction();
+    Check.P4_STATEMENT.require(
+        previous == null
+            ? statement.revision() == 0
+            : statement.revision() == previous.statement().revision() + 1
+                && correction != null
+                && correction.previousRevisionDigest().equals(Digest.compute(previous.json())),
+        () ->
+            "revision "
+                + statement.revision()
+                + " of period "
+                + statement.period()
+                + " does not continue the previous one");
+    context.statistics().incrementCount(previous == null ? "statements" : "corrections");
+  }
+}

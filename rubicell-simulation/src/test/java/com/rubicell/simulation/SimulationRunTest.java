@@ -1,0 +1,55 @@
+package com.rubicell.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SimulationRunTest {
+  private static final int SEED_COUNT = 60;
+
+  @Test
+  void promisesHoldUnderFaults() {
+    var totals = new Statistics();
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      runSeed(seed).statistics().getCounts().forEach(totals::addCount);
+    }
+    for (String name :
+        List.of(
+            "outcomes: accepted",
+            "outcomes: pending",
+            "outcomes: no_quorum",
+            "setpoints: applied",
+            "setpoints: expired",
+            "readings acknowledged",
+            "snapshots restored: dispatch",
+            "snapshots restored: metering",
+            "stops on a disk error",
+            "corrections",
+            "bundles verified")) {
+      assertTrue(totals.getCounts().containsKey(name), "no seed exercised " + name);
+    }
+  }
+
+  @Test
+  void sameSeedGivesSameTrace() {
+    Set<Long> traceHashes = new HashSet<>();
+    for (long seed = 1; seed <= 5; seed++) {
+      long expectedHash = runSeed(seed).simulation().getTraceHash();
+      assertEquals(expectedHash, runSeed(seed).simulation().getTraceHash(), "seed=" + seed);
+      assertTrue(traceHashes.add(expectedHash), "seed=" + seed + " repeats another seed's trace");
+    }
+  }
+
+  private static RunContext runSeed(long seed) {
+    var run = new SimulationRun(seed, /* printsTrace= */ false);
+    assertDoesNotThrow(
+        run::runToCompletion,
+        "reproduce with: bin/simulate-faults --seeds 1 --trace --first-seed " + seed);
+    return run.getContext();
+  }
+}

@@ -119,7 +119,25 @@ public final class Registry {
       }
     }
     return new PeriodFleet(
-        regionIds, batteryIds, regionIndexes, shards.toIntArray(), expectedCounts, sortBatteries());
+        regionIds,
+        batteryIds,
+        regionIndexes,
+        shards.toIntArray(),
+        findRunEnds(regionIndexes),
+        expectedCounts,
+        sortBatteries());
+  }
+
+  private int[] findRunEnds(int[] regionIndexes) {
+    int[] runEnds = new int[regionIndexes.length];
+    for (int next = runEnds.length; next > 0; next--) {
+      boolean continuesRun =
+          next < runEnds.length
+              && regionIndexes[next] == regionIndexes[next - 1]
+              && shards.getInt(next) == shards.getInt(next - 1);
+      runEnds[next - 1] = continuesRun ? runEnds[next] : next;
+    }
+    return runEnds;
   }
 
   private void applyEnrolment(Enrolment enrolment) {

@@ -140,6 +140,7 @@ public final class DayReplay implements Callable<Integer> {
 
   private void verifyInOtherProcesses(Path bundle, Path trustFile)
       throws IOException, InterruptedException {
+    var processes = new ArrayList<Process>();
     for (Path javaHome : javaHomes) {
       Platform platform = PLATFORMS.get(verificationCount++ % PLATFORMS.size());
       Process process =
@@ -156,10 +157,16 @@ public final class DayReplay implements Callable<Integer> {
                   "--threads=" + platform.threadCount())
               .redirectErrorStream(true)
               .start();
+      processes.add(process);
+    }
+    var exitCodes = new ArrayList<Integer>();
+    for (Process process : processes) {
       process.getInputStream().transferTo(System.out);
-      if (process.waitFor() != 0) {
-        throw new IllegalStateException(bundle + " differs on " + javaHome + " with " + platform);
-      }
+      exitCodes.add(process.waitFor());
+    }
+    if (exitCodes.stream().anyMatch(exitCode -> exitCode != 0)) {
+      throw new IllegalStateException(
+          bundle + " gave the exit codes " + exitCodes + " on " + javaHomes);
     }
   }
 

@@ -22,6 +22,10 @@ public final class PackedBlocks {
   private static final int UNARY_FLAG = 0x80;
   private static final int MAX_HEADER_BYTES = 6;
   private static final int MAX_UNARY_BYTES = 512;
+
+  /** Four values of this width fit in a 64-bit load at any bit offset within a byte. */
+  private static final int MAX_QUAD_WIDTH = 14;
+
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -134,7 +138,18 @@ public final class PackedBlocks {
     byte[] bytes = input.array();
     int position = input.position();
     long mask = (1L << width) - 1;
-    for (int i = start, bitIndex = 0; i < end; i++, bitIndex += width) {
+    int i = start;
+    int bitIndex = 0;
+    if (width <= MAX_QUAD_WIDTH) {
+      for (; i < end - 3; i += 4, bitIndex += 4 * width) {
+        long word = loadWord(bytes, position + (bitIndex >>> 3)) >>> (bitIndex & 7);
+        values[i] = base + (int) (word & mask);
+        values[i + 1] = base + (int) ((word >>> width) & mask);
+        values[i + 2] = base + (int) ((word >>> (2 * width)) & mask);
+        values[i + 3] = base + (int) ((word >>> (3 * width)) & mask);
+      }
+    }
+    for (; i < end; i++, bitIndex += width) {
       long word = loadWord(bytes, position + (bitIndex >>> 3));
       values[i] = base + (int) ((word >>> (bitIndex & 7)) & mask);
     }

@@ -17,7 +17,7 @@ public final class BatteryTotalsCsv {
 
   private BatteryTotalsCsv() {}
 
-  static byte[] encodeTotals(PeriodFleet fleet, ReadingTotals totals) {
+  public static byte[] encodeTotals(PeriodFleet fleet, ReadingTotals totals) {
     var csv = new StringBuilder(fleet.getBatteryCount() * TYPICAL_ROW_BYTES).append(HEADER);
     for (int battery : fleet.indexesSortedById()) {
       if (totals.getReadingCount(battery) > 0 || fleet.expectedReadingCounts()[battery] > 0) {

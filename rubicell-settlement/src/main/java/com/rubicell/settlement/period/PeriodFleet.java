@@ -6,7 +6,8 @@ import java.util.List;
  * The fleet in one period, as known at one seal. Holders never modify the arrays.
  *
  * @param regionIds by region index
- * @param batteryIds by battery index, like the next three components
+ * @param batteryIds by battery index, like the next four components
+ * @param runEnds the first higher battery index with another region or shard, or the battery count
  * @param expectedReadingCounts the seconds of the period in which each battery was enrolled
  * @param indexesSortedById the battery indexes in ascending order of id
  */
@@ -15,6 +16,7 @@ public record PeriodFleet(
     List<String> batteryIds,
     int[] regionIndexes,
     int[] shards,
+    int[] runEnds,
     int[] expectedReadingCounts,
     int[] indexesSortedById) {
 

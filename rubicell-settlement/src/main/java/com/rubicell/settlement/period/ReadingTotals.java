@@ -21,7 +21,7 @@ public final class ReadingTotals {
   private final PeriodFleet fleet;
   private final Attribution attribution;
   private final int periodSeconds;
-  private final ReadingSet countedReadings;
+  private final CountedReadings countedReadings;
   private final long[] joulesAndCountByBattery;
   private final long[] uninstructedJoulesByBattery;
   private final long[] invalidJoulesByBattery;
@@ -29,14 +29,13 @@ public final class ReadingTotals {
   private final long[] deliveredJoulesByLine;
   private long duplicateCount;
 
-  private record Snapshot(
-      List<ReadingSet.ChangedWords> countedReadings, List<long[]> sums, long duplicateCount) {}
+  private record Snapshot(List<byte[]> countedReadings, List<long[]> sums, long duplicateCount) {}
 
   public ReadingTotals(PeriodInputs inputs) {
     fleet = inputs.fleet();
     attribution = inputs.attribution();
     periodSeconds = inputs.interval().seconds();
-    countedReadings = new ReadingSet(periodSeconds, fleet.getBatteryCount());
+    countedReadings = new CountedReadings(periodSeconds, fleet.getBatteryCount());
     joulesAndCountByBattery = new long[fleet.getBatteryCount()];
     uninstructedJoulesByBattery = new long[fleet.getBatteryCount()];
     invalidJoulesByBattery = new long[fleet.getBatteryCount()];
@@ -51,14 +50,14 @@ public final class ReadingTotals {
   public static ReadingTotals decode(byte[] bytes, PeriodInputs inputs) {
     Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(bytes);
     var totals = new ReadingTotals(inputs);
-    totals.countedReadings.restoreChanges(snapshot.countedReadings());
+    totals.countedReadings.decodeBlocks(snapshot.countedReadings());
     totals.addSums(snapshot.sums(), snapshot.duplicateCount());
     return totals;
   }
 
   public byte[] encode() {
     return RecordCodec.of(Snapshot.class)
-        .encode(new Snapshot(countedReadings.listChanges(), listSums(), duplicateCount));
+        .encode(new Snapshot(countedReadings.encodeBlocks(), listSums(), duplicateCount));
   }
 
   /**
@@ -71,7 +70,7 @@ public final class ReadingTotals {
       int end = batch.getGroupEnd(group);
       int offset = batch.getGroupStart(group);
       while (offset < end) {
-        offset = addRegionRun(shard, batch, batch.getInstructionIndex(group), offset, end);
+        offset = addRun(shard, batch, batch.getInstructionIndex(group), offset, end);
       }
     }
   }
@@ -117,52 +116,63 @@ public final class ReadingTotals {
   }
 
   /**
-   * Adds readings from {@code start} while the region stays the same, and returns the next offset.
+   * Adds readings from {@code start} while their batteries stay in one run of the fleet, so that
+   * shard, region and line are looked up once. Returns the next offset.
    */
-  private int addRegionRun(
-      int shard, ReadingBatch batch, long instructionIndex, int start, int end) {
+  private int addRun(int shard, ReadingBatch batch, long instructionIndex, int start, int limit) {
+    int[] batteries = batch.getBatteryIndexes();
+    int firstBattery = batteries[start];
+    if (firstBattery >= fleet.getBatteryCount() || fleet.shards()[firstBattery] != shard) {
+      throw createEnrolmentError(shard, firstBattery, start);
+    }
+    int[] seconds = batch.getSecondOffsets();
+    int[] energies = batch.getEnergyJoules();
+    int end =
+        countedReadings.addWhileAbsent(
+            batteries, seconds, start, limit, fleet.runEnds()[firstBattery]);
+    if (end == start) {
+      duplicateCount++;
+      return start + 1;
+    }
+    int region = fleet.regionIndexes()[firstBattery];
+    int line = attribution.findLine(region, instructionIndex);
+    for (int offset = start; offset < end; offset++) {
+      if (line != Attribution.NO_LINE) {
+        offset = addWhileAttributed(batch, region, line, offset, end);
+      }
+      if (offset < end) {
+        long joules = energies[offset];
+        joulesAndCountByBattery[batteries[offset]] += (joules << COUNT_BITS) + 1;
+        (instructionIndex == ReadingBatch.NO_INSTRUCTION
+                    ? uninstructedJoulesByBattery
+                    : invalidJoulesByBattery)
+                [batteries[offset]] +=
+            joules;
+      }
+    }
+    return end;
+  }
+
+  /** Sums counted readings until one is not attributed to {@code line}, and returns its offset. */
+  private int addWhileAttributed(ReadingBatch batch, int region, int line, int start, int end) {
     int[] batteries = batch.getBatteryIndexes();
     int[] seconds = batch.getSecondOffsets();
     int[] energies = batch.getEnergyJoules();
-    int region = findRegion(shard, batteries[start], start);
-    int line = attribution.findLine(region, instructionIndex);
     int startSecond = attribution.getStartSecond(line);
     int endSecond = attribution.getEndSecond(line);
     int regionStart = region * periodSeconds;
-    long[] unattributedJoulesByBattery =
-        instructionIndex == ReadingBatch.NO_INSTRUCTION
-            ? uninstructedJoulesByBattery
-            : invalidJoulesByBattery;
     long deliveredJoules = 0;
     int offset = start;
-    for (; offset < end; offset++) {
-      int battery = batteries[offset];
-      if (findRegion(shard, battery, offset) != region) {
-        break;
-      }
-      int second = seconds[offset];
-      if (!countedReadings.add(battery, second)) {
-        duplicateCount++;
-        continue;
-      }
+    for (;
+        offset < end && seconds[offset] >= startSecond && seconds[offset] < endSecond;
+        offset++) {
       long joules = energies[offset];
-      joulesAndCountByBattery[battery] += (joules << COUNT_BITS) + 1;
-      if (second >= startSecond && second < endSecond) {
-        attributedJoulesByRegionAndSecond[regionStart + second] += joules;
-        deliveredJoules += joules;
-      } else {
-        unattributedJoulesByBattery[battery] += joules;
-      }
+      joulesAndCountByBattery[batteries[offset]] += (joules << COUNT_BITS) + 1;
+      attributedJoulesByRegionAndSecond[regionStart + seconds[offset]] += joules;
+      deliveredJoules += joules;
     }
     deliveredJoulesByLine[line] = Math.addExact(deliveredJoulesByLine[line], deliveredJoules);
     return offset;
-  }
-
-  private int findRegion(int shard, int batteryIndex, int offset) {
-    if (batteryIndex >= fleet.shards().length || fleet.shards()[batteryIndex] != shard) {
-      throw createEnrolmentError(shard, batteryIndex, offset);
-    }
-    return fleet.regionIndexes()[batteryIndex];
   }
 
   private static FormatException createEnrolmentError(int shard, int batteryIndex, int offset) {

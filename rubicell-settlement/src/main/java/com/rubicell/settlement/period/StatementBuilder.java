@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -59,12 +60,15 @@ public final class StatementBuilder {
    * Builds the revision that follows {@code previous}.
    *
    * @param marketEntries all of the period's market entries so far, in journal order
+   * @param csvSupplier the {@link BatteryTotalsCsv} of {@code totals}, which another thread may
+   *     encode meanwhile
    * @param newRanges the ranges that were replayed since the previous revision
    */
   public static Revision buildRevision(
       PeriodInputs inputs,
       List<Entry> marketEntries,
       ReadingTotals totals,
+      Supplier<byte[]> csvSupplier,
       Statement.SealReference seal,
       List<JournalRange> newRanges,
       Optional<Revision.Summary> previous) {
@@ -79,7 +83,7 @@ public final class StatementBuilder {
     long counted = sumValues(regions, Region::readingsCounted);
     long expected = sumValues(regions, Region::readingsExpected);
     long completeness = expected == 0 ? BASIS_POINTS : counted * BASIS_POINTS / expected;
-    byte[] batteriesCsv = BatteryTotalsCsv.encodeTotals(inputs.fleet(), totals);
+    byte[] batteriesCsv = csvSupplier.get();
     PeriodInterval interval = inputs.interval();
     long startSecond = interval.getStartSecond();
     Ruleset ruleset = inputs.ruleset();

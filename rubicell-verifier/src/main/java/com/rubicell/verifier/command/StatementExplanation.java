@@ -5,8 +5,8 @@ import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.Money;
 import com.rubicell.settlement.algorithm.PowerProfile;
 import com.rubicell.settlement.algorithm.RegionInstruction;
+import com.rubicell.settlement.period.CountedReadings;
 import com.rubicell.settlement.period.PeriodFleet;
-import com.rubicell.settlement.period.ReadingSet;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
 import com.rubicell.settlement.statement.Statement.Region;
@@ -224,7 +224,7 @@ final class StatementExplanation {
   }
 
   private void readSelectedReadings(Consumer<Reading> consumer) {
-    var counted = new ReadingSet(bundle.statement().periodSeconds(), fleet.getBatteryCount());
+    var counted = new CountedReadings(bundle.statement().periodSeconds(), fleet.getBatteryCount());
     replay.readReadings(
         bundle,
         (entry, batch) -> {

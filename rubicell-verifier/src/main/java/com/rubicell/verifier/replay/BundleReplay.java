@@ -6,6 +6,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -82,6 +84,10 @@ public final class BundleReplay {
           Statement.FILE_NAME,
           "no seal up to " + lastSeal.seal().number() + " closes period " + period);
     }
+    Supplier<RegistryEntries> registryEntries =
+        source.getWorkers().startTask(() -> readRegistry(closingSeal));
+    Supplier<CarriedInputs> lastCarriedInputs =
+        source.getWorkers().startTask(() -> source.readCarriedInputs(lastSeal.seal()));
     DispatchReplay.Result dispatch = DispatchReplay.replayRange(source, closingSeal);
     for (long earlySeal : dispatch.closingInputs().listEarlySeals(period)) {
       while (seals.getFirst().seal().number() > Math.max(1, earlySeal)) {
@@ -90,7 +96,14 @@ public final class BundleReplay {
     }
 
     var claims = new ArrayList<StatementClaim>();
-    PeriodReplay.Result result = replayRevisions(period, seals, dispatch.closingInputs(), claims);
+    PeriodReplay.Result result =
+        replayRevisions(
+            period,
+            seals,
+            dispatch.closingInputs(),
+            registryEntries.get(),
+            lastCarriedInputs.get().registryDigest(),
+            claims);
     Revision revision = result.revision();
     StatementComparison.compareBatteryTotals(
         reader.readBytes(BatteryTotalsCsv.FILE_NAME), revision.batteriesCsv());
@@ -148,10 +161,11 @@ public final class BundleReplay {
       long period,
       Deque<SealedRanges> seals,
       CarriedInputs closingInputs,
+      RegistryEntries registryEntries,
+      Digest lastRegistryDigest,
       List<StatementClaim> claims) {
     long lastSealNumber = seals.getLast().seal().number();
     var replay = new PeriodReplay(source, period, closingInputs);
-    var registryEntries = new RegistryEntries(reader, listRegistrySeals());
     var inputSeals = new ArrayList<SealedRanges>();
     Optional<PeriodReplay.SavedState> previous = Optional.empty();
     for (SealedRanges sealedRanges : seals) {
@@ -174,7 +188,7 @@ public final class BundleReplay {
         registryEntries.checkDigest(closingInputs.registryDigest());
       }
       if (number == lastSealNumber) {
-        registryEntries.checkDigest(source.readCarriedInputs(sealedRanges.seal()).registryDigest());
+        registryEntries.checkDigest(lastRegistryDigest);
       }
       PeriodReplay.Result result =
           replay.replayRevision(sealedRanges, inputSeals, registry, previous);
@@ -187,6 +201,12 @@ public final class BundleReplay {
     }
     throw new VerificationException(
         Statement.FILE_NAME, "seal " + lastSealNumber + " yields no revision of period " + period);
+  }
+
+  private RegistryEntries readRegistry(SealedRanges closingSeal) {
+    var entries = new RegistryEntries(reader, listRegistrySeals());
+    entries.advanceToIndex(closingSeal.ranges().get(JournalIds.DISPATCH).lastIndex());
+    return entries;
   }
 
   private List<Long> listRegistrySeals() {

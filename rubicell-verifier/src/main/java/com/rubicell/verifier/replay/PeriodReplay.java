@@ -6,6 +6,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
+import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.period.Revision;
@@ -74,6 +75,9 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               inputs,
               marketEntries,
               totals,
+              source
+                  .getWorkers()
+                  .startTask(() -> BatteryTotalsCsv.encodeTotals(inputs.fleet(), totals)),
               new SealReference(yieldingSeal.seal().number(), yieldingSeal.header().computeHash()),
               inputSeals.stream().flatMap(sealedRanges -> sealedRanges.ranges().stream()).toList(),
               previous.map(SavedState::summary));

@@ -6,8 +6,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Runs independent tasks in parallel. No thread outlives a call. */
+/** Runs independent tasks in parallel. It keeps no idle threads. */
 record WorkerPool(int threadCount) {
   /** Below this size, a chunk's own totals cost more to allocate and merge than it saves. */
   private static final long MIN_CHUNK_BYTES = 1 << 20;
@@ -34,7 +35,24 @@ record WorkerPool(int threadCount) {
           inputs.stream()
               .map(input -> CompletableFuture.supplyAsync(() -> task.apply(input), executor))
               .toList();
-      return futures.stream().map(CompletableFuture::join).toList();
+      return futures.stream().map(WorkerPool::joinTask).toList();
+    }
+  }
+
+  /** Starts a task that only reads. The returned supplier, called once, waits for its result. */
+  <R> Supplier<R> startTask(Supplier<R> task) {
+    if (threadCount == 1) {
+      return task;
+    }
+    CompletableFuture<R> future =
+        CompletableFuture.supplyAsync(
+            task, Thread.ofPlatform().daemon().name("replay-task")::start);
+    return () -> joinTask(future);
+  }
+
+  private static <R> R joinTask(CompletableFuture<R> future) {
+    try {
+      return future.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -30,6 +30,12 @@
       <artifactId>rubicell-settler</artifactId>
     </dependency>
     <dependency>
+      <!-- DispatchWarmUp runs a simulated cluster at start. -->
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-testkit</artifactId>
+      <scope>compile</scope>
+    </dependency>
+    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>

@@ -1,0 +1,175 @@
+package com.rubicell.node;
+
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.consensus.ReplicaOptions;
+import com.rubicell.dispatch.DispatchReplica;
+import com.rubicell.dispatch.ParallelLoop;
+import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.dispatch.delivery.BatterySink;
+import com.rubicell.dispatch.delivery.GatewayDelivery;
+import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.SimulatedDisk;
+import com.rubicell.testkit.SimulatedEnvironment;
+import com.rubicell.testkit.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Runs a small cluster in memory and in simulated time, so that the JVM links and compiles the code
+ * of elections and of the leader. A follower would otherwise first run that code during a failover.
+ * The cluster shares no state with the real replica. journal/failover.md has the measured gain.
+ */
+final class DispatchWarmUp implements BatterySink {
+  static final int INSTRUCTION_COUNT = 600;
+  private static final int INSTRUCTION_INTERVAL_MILLIS = 10;
+  private static final int REGION_COUNT = 4;
+  private static final int BATTERIES_PER_REGION = 250;
+  private static final long BOOT_ID = 1;
+  private static final String CALLER = "warm-up";
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(
+          CALLER, 1, 3, 1, 3, 5, 1, 5, Simulation.START_TIME_MILLIS / 1000, 250, 15, 60);
+
+  private final Simulation simulation = new Simulation(0);
+  private final Map<NodeId, SimulatedEnvironment> replicaEnvironments = new TreeMap<>();
+  private final Environment gatewayEnvironment =
+      simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));
+  private final GatewayDelivery gateway;
+  private final LeaderTracker leaderTracker;
+  private final DispatchClient client;
+  private int acceptedCount;
+
+  DispatchWarmUp(ParallelLoop parallelLoop) {
+    for (NodeId nodeId : SETTINGS.getDispatchReplicas()) {
+      SimulatedEnvironment environment = simulation.startNode(nodeId);
+      SimulatedDisk disk = new SimulatedDisk(simulation);
+      JournalReplica.format(disk, SETTINGS, nodeId);
+      disk.attach(environment);
+      var journal =
+          new JournalReplica(
+              environment,
+              SETTINGS,
+              ReplicaOptions.createSmall(SETTINGS, JournalIds.DISPATCH),
+              disk);
+      journal.start(new DispatchReplica(environment, SETTINGS, journal, parallelLoop, _ -> {}));
+      replicaEnvironments.put(nodeId, environment);
+    }
+    Environment apiEnvironment = simulation.startNode(NodeId.of(NodeRole.API, 0));
+    leaderTracker = new LeaderTracker(apiEnvironment, SETTINGS);
+    client = new DispatchClient(apiEnvironment, SETTINGS, leaderTracker);
+    gateway =
+        new GatewayDelivery(
+            gatewayEnvironment, SETTINGS, new LeaderTracker(gatewayEnvironment, SETTINGS), this);
+  }
+
+  /** Dispatches through one failover, and returns the number of accepted instructions. */
+  int runWorkload() {
+    simulation.runUntil(client::hasQuorum, TIMEOUT);
+    enrolFleet();
+    for (int number = 0; number < INSTRUCTION_COUNT; number++) {
+      submitInstruction(number);
+      if (number == INSTRUCTION_COUNT / 3) {
+        leaderTracker
+            .findLeader(JournalIds.DISPATCH)
+            .map(replicaEnvironments::get)
+            .ifPresent(SimulatedEnvironment::crash);
+      }
+      simulation.runFor(Duration.ofMillis(INSTRUCTION_INTERVAL_MILLIS));
+    }
+    simulation.runFor(Duration.ofMillis(2L * SETTINGS.deliveryWindowMillis()));
+    return acceptedCount;
+  }
+
+  private void enrolFleet() {
+    BatteryRating rating = new BatteryRating(5_000, 5_000, 16_000, "");
+    List<FleetImportPart.Row> rows =
+        IntStream.range(0, REGION_COUNT * BATTERIES_PER_REGION)
+            .mapToObj(
+                index ->
+                    new FleetImportPart.Row(
+                        "battery-" + index, "region-" + index / BATTERIES_PER_REGION, rating))
+            .toList();
+    client.sendCommand(
+        new DispatchRequest.Append(
+            new FleetImportPart(CALLER, 1, 0, 1, Optional.empty(), false, rows)),
+        _ -> rows.forEach(row -> connectBattery(row.batteryId())));
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  private void connectBattery(String batteryId) {
+    gateway.lookUpBattery(
+        batteryId,
+        enrolment -> {
+          BatterySession session = gateway.attach(enrolment.orElseThrow(), 0);
+          int chargeWattHours = simulation.getRandom().nextInt(2_000, 14_000);
+          gatewayEnvironment.scheduleRepeating(
+              500_000_000,
+              () ->
+                  gateway.recordStatus(
+                      session, BOOT_ID, simulation.getElapsedNanos() / 1_000_000, chargeWattHours));
+        });
+  }
+
+  private void submitInstruction(int number) {
+    List<String> regionIds =
+        IntStream.range(0, REGION_COUNT)
+            .filter(region -> number % 7 == 0 || region == number % REGION_COUNT)
+            .mapToObj(region -> "region-" + region)
+            .toList();
+    InstructionRequest request =
+        InstructionRequest.createConstant(
+            "instruction-" + number,
+            simulation.getTimeMillis(),
+            regionIds,
+            100_000,
+            simulation.getRandom().nextLong(-200_000, 200_000),
+            60);
+    Optional<String> previousId =
+        number == 0 ? Optional.empty() : Optional.of("instruction-" + (number - 1));
+    client.submitInstruction(
+        new DispatchRequest.Submit(CALLER, request, previousId),
+        outcome -> acceptedCount += outcome instanceof DispatchReply.Accepted ? 1 : 0);
+  }
+
+  @Override
+  public boolean sendSetpoint(BatterySession session, SetpointView setpoint) {
+    long setpointIndex = setpoint.setpointIndex();
+    long applyByMillis = setpoint.applyByUptimeMillis();
+    gatewayEnvironment.execute(
+        () ->
+            gateway.recordConfirmation(
+                session, BOOT_ID, setpointIndex, applyByMillis, ConfirmationResult.APPLIED));
+    return true;
+  }
+
+  @Override
+  public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {}
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public void closeSession(BatterySession session, String reason) {}
+
+  @Override
+  public void setRevokedSerialNumbers(List<String> serialNumbers) {}
+}

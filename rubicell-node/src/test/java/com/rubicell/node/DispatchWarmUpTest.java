@@ -1,0 +1,15 @@
+package com.rubicell.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.dispatch.ParallelLoop;
+import org.junit.jupiter.api.Test;
+
+class DispatchWarmUpTest {
+  @Test
+  void acceptsEveryInstructionThroughAFailover() {
+    assertEquals(
+        DispatchWarmUp.INSTRUCTION_COUNT,
+        new DispatchWarmUp(ParallelLoop.SEQUENTIAL).runWorkload());
+  }
+}

@@ -14,3 +14,24 @@ and `applied + unconfirmed`. P2 held from the first run. The accounting check fa
 
 After the third fix, 1,000 seeds pass. Each bug needs a gateway failure plus one more event within a
 few hundred milliseconds, and none of the scripted tests reached one.
+
+## A connected battery followed a superseded setpoint for 13.6 s
+
+Found by `hold_overrun_ms` in a benchmark in which no battery was cut off for more than 6 s. A battery
+with a round trip close to the delivery window applied one setpoint, missed the deadline of the next,
+and was classed as a slow link. Nothing was sent to it after that, so it ran until its lease expired.
+P2 held, since nothing started late. The fix lets a renewal shorten a lease: stopping needs no
+deadline. The next run, 1,800 batteries with two gateway kills, reported 1.0 s.
+
+## A feasible instruction was refused after a gateway was killed
+
+Found once in 46 faults under load, with half of the fleet on the killed gateway. Its batteries were
+journaled as offline after 3 s, although they keep their leases. They now stay available for 6 s,
+which is about the shortest remaining lease. The refusal was not reproduced, so that the 3 s was its
+cause is an inference.
+
+## A rule that no test covered
+
+Four rules were removed from the Java code, one at a time. Three removals failed 6, 25 and 15 of the
+50 tests. Not counting a deregistered gateway for one more window failed none, because the leader
+deregisters only after two windows of silence. The barrier now has a direct test for it.

@@ -26,10 +26,11 @@ final class DeliveryLeader {
   private static final int MIN_SILENCE_TIMEOUT_MILLIS = 500;
 
   /**
-   * A silent gateway's batteries stay available this long after its deregistration, so that a short
-   * pause causes no re-split.
+   * A silent gateway's batteries stay available this long after its deregistration. They keep their
+   * leases, and most reconnect elsewhere sooner, so a gateway failure causes no refusal or
+   * re-split.
    */
-  private static final int ROSTER_RETENTION_TICKS = 2500 / TICK_MILLIS;
+  private static final int ROSTER_RETENTION_TICKS = 5500 / TICK_MILLIS;
 
   /** Grant requests that arrive within this time share one round of leadership confirmation. */
   private static final long GRANT_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(8);

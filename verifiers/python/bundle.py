@@ -1,0 +1,128 @@
+"""The files under seals/ in a bundle, with their hash checks: docs/spec/bundles.md."""
+
+import re
+from collections.abc import Callable
+from io import BytesIO
+from itertools import pairwise
+from pathlib import Path
+from typing import BinaryIO
+
+from carried_state import CarriedState, decode_carried_state
+from encoding import MEBIBYTE, RecordReader, get_file_size, read_file
+from entries import (
+    DISPATCH_JOURNAL,
+    HEADER_FORMAT,
+    NO_PERIOD,
+    Entry,
+    Header,
+    Seal,
+    check_chain_rules,
+    check_payload_length,
+    decode_header,
+    decode_seal,
+    follow_chain,
+    get_cut,
+)
+from errors import prefix_errors, require, require_equal
+
+MAX_FILE_BYTES = 512 * MEBIBYTE
+
+
+class Bundle:
+    """Reads one bundle directory. Each failure names the file relative to `directory`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.seals: dict[int, Seal] = {}
+
+    def read_file(self, name: str, size_limit: int = MAX_FILE_BYTES) -> bytes:
+        with prefix_errors(name):
+            return read_file(self.directory / name, size_limit)
+
+    def read_entries(self, name: str) -> list[Entry]:
+        reader = RecordReader(self.read_file(name))
+        entries: list[Entry] = []
+        with prefix_errors(name):
+            while reader.count_remaining() or not entries:
+                header = decode_header(reader.read_raw(HEADER_FORMAT.size))
+                entries.append(Entry(header, reader.read_raw(check_payload_length(header))))
+        return entries
+
+    def _read_seal_file(self, number: int) -> Seal:
+        if number not in self.seals:
+            name = f"seals/{number}/seal.entries"
+            entries = self.read_entries(name)
+            with prefix_errors(name):
+                seal = decode_seal(entries[-1])
+                require_equal("seal number", seal.number, number)
+                follow_chain(DISPATCH_JOURNAL, seal.cuts[DISPATCH_JOURNAL], [entry.header for entry in entries])
+            self.seals[number] = seal
+        return self.seals[number]
+
+    def read_predecessor(self, seal: Seal) -> Seal | None:
+        return self._read_seal_file(seal.number - 1) if seal.number > 1 else None
+
+    def read_seal(self, number: int) -> Seal:
+        """Read a seal and check its chain rules against its predecessor."""
+        seal = self._read_seal_file(number)
+        previous = self.read_predecessor(seal)
+        predecessor_name = f" (after seals/{number - 1}/seal.entries)" if previous else ""
+        with prefix_errors(f"seals/{number}/seal.entries{predecessor_name}"):
+            check_chain_rules(previous, seal)
+        return seal
+
+    def read_carried_state(self, seal: Seal) -> CarriedState:
+        name = f"seals/{seal.number}/carried.state"
+        content = self.read_file(name)
+        with prefix_errors(name):
+            state = decode_carried_state(content)
+            require_equal("carried state digest", state.compute_digest(), seal.carried_state_digest)
+        return state
+
+    def read_ranges(self, seal: Seal) -> list[list[Header]]:
+        """Check the header rules of `seal`, and return the headers of its range in each journal."""
+        ranges = [self._read_range(seal, journal) for journal in range(len(seal.cuts))]
+        periods = sorted({header.period for headers in ranges for header in headers} - {NO_PERIOD})
+        require_equal(f"seals/{seal.number}/seal.entries: periods", seal.periods, periods)
+        return ranges
+
+    def _read_range(self, seal: Seal, journal: int) -> list[Header]:
+        start, end = get_cut(self.read_predecessor(seal), journal), seal.cuts[journal]
+        entry_count = end.entry_index - start.entry_index
+        name = f"seals/{seal.number}/journal-{journal}.headers"
+        headers = []
+        with prefix_errors(name):
+            if entry_count:
+                require_equal("size", get_file_size(self.directory / name), entry_count * HEADER_FORMAT.size)
+                with (self.directory / name).open("rb") as file:
+                    headers = [decode_header(file.read(HEADER_FORMAT.size)) for _ in range(entry_count)]
+            require_equal("last entry hash", follow_chain(journal, start, headers).entry_hash, end.entry_hash)
+            for earlier, later in pairwise(headers):
+                require(earlier.time_ms <= later.time_ms, f"time_ms decreases at entry {later.index}")
+            for header in headers:
+                header.check_period()
+        return headers
+
+    def visit_entries(self, seal: Seal, headers: list[Header], period: int, visitor: Callable[[Entry], None]) -> None:
+        """Pass each entry of one range that has the header period `period` to `visitor`."""
+        selected = [header for header in headers if header.period == period]
+        if not selected:
+            return
+        suffix = "" if period == NO_PERIOD else f"-period-{period}"
+        name = f"seals/{seal.number}/journal-{selected[0].journal}{suffix}.payloads"
+        with prefix_errors(name):
+            size = sum(map(check_payload_length, selected))
+            if size:
+                require_equal("size", get_file_size(self.directory / name), size)
+            file: BinaryIO = (self.directory / name).open("rb") if size else BytesIO()
+            with file:
+                for header in selected:
+                    entry = Entry(header, file.read(header.payload_length))
+                    with prefix_errors(f"entry {header.index}"):
+                        visitor(entry)
+
+    def list_registry_files(self, last_seal_number: int) -> list[str]:
+        """List the directory, since a loop up to an untrusted `last_seal_number` might not end."""
+        names = [path.parent.name for path in self.directory.glob("seals/*/registry.entries")]
+        numbers = {1, *(int(name) for name in names if re.fullmatch(r"[1-9][0-9]*", name))}
+        return [f"seals/{number}/registry.entries" for number in sorted(numbers) if number <= last_seal_number]

@@ -1,0 +1,105 @@
+"""Packed integer columns and reading batches: docs/spec/readings.md."""
+
+from array import array
+from collections.abc import Iterator
+from itertools import chain
+
+from encoding import RecordReader, check_range
+from errors import require, require_equal
+
+BLOCK_LENGTH = 128
+MAX_HIGH_PART_BYTES = 512
+MAX_COLUMN_LENGTH = 2**26
+MAX_BATCH_READINGS = 262_144
+
+
+def _wrap_i32(value: int) -> int:
+    return ((value + 2**31) & 0xFFFFFFFF) - 2**31
+
+
+def _read_varint(reader: RecordReader, field_name: str, minimum: int, maximum: int) -> int:
+    value = 0
+    for shift in range(0, 63, 7):
+        byte = reader.read_byte()
+        value |= (byte & 0x7F) << shift
+        if byte < 0x80:
+            break
+    require(byte < 0x80, f"{field_name} is longer than 9 bytes")
+    return check_range(field_name, value, minimum, maximum)
+
+
+def _read_high_part(reader: RecordReader, value_count: int) -> list[int]:
+    window = reader.content[reader.position : reader.position + MAX_HIGH_PART_BYTES]
+    bits = format(int.from_bytes(window, "little"), "b")[::-1]
+    highs = [len(zero_run) for zero_run in bits.split("1", value_count)[:-1]]
+    require_equal("value count of a high part", len(highs), value_count)
+    reader.read_raw((sum(highs) + value_count + 7) // 8)
+    return highs
+
+
+def _read_block(reader: RecordReader, value_count: int) -> list[int]:
+    mode = reader.read_byte()
+    require(mode <= 32 or 128 <= mode <= 159, f"block mode is {mode}, expected 0 to 32 or 128 to 159")
+    width = mode & 0x7F
+    zigzag = _read_varint(reader, "block base", 0, 2**32 - 1)
+    base = (zigzag >> 1) ^ -(zigzag & 1)
+    low_bits = int.from_bytes(reader.read_raw((value_count * width + 7) // 8), "little")
+    mask = (1 << width) - 1
+    values = [base + (low_bits >> index * width & mask) for index in range(value_count)]
+    if mode >= 128:
+        values = [value + (high << width) for value, high in zip(values, _read_high_part(reader, value_count))]
+    return values if max(values) < 2**31 else [_wrap_i32(value) for value in values]
+
+
+def _iterate_blocks(reader: RecordReader, value_count: int) -> Iterator[list[int]]:
+    for start in range(0, value_count, BLOCK_LENGTH):
+        yield _read_block(reader, min(BLOCK_LENGTH, value_count - start))
+
+
+def _read_values(reader: RecordReader, value_count: int) -> "array[int]":
+    return array("i", chain.from_iterable(_iterate_blocks(reader, value_count)))
+
+
+def sum_column(content: bytes) -> int:
+    """Return the exact sum of an integer column, which is all that settlement reads of setpoints."""
+    reader = RecordReader(content)
+    value_count = _read_varint(reader, "column count", 0, MAX_COLUMN_LENGTH)
+    transform = _read_varint(reader, "column transform", 0, 2)
+    total = 0
+    if transform == 0:
+        total = sum(chain.from_iterable(_iterate_blocks(reader, value_count)))
+    elif transform == 1:
+        value = 0
+        for delta in chain.from_iterable(_iterate_blocks(reader, value_count)):
+            value = _wrap_i32(value + delta)
+            total += value
+    else:
+        dictionary = _read_values(reader, _read_varint(reader, "dictionary size", 0, MAX_COLUMN_LENGTH))
+        for block in _iterate_blocks(reader, value_count):
+            for index in (min(block), max(block)):
+                check_range("dictionary index", index, 0, len(dictionary) - 1)
+            total += sum(dictionary[index] for index in block)
+    reader.require_end()
+    return total
+
+
+def decode_readings(payload: bytes, period_seconds: int) -> Iterator[tuple[int, int, int, int]]:
+    """Yield (battery index, second offset, energy, instruction index) in order of offset."""
+    reader = RecordReader(payload)
+    remaining_count = _read_varint(reader, "reading count", 0, MAX_BATCH_READINGS)
+    instruction_index = 0
+    for _ in range(_read_varint(reader, "group count", 0, remaining_count)):
+        instruction_index += _read_varint(reader, "instruction delta", 0, 2**63 - 1 - instruction_index)
+        group_size = _read_varint(reader, "group size", 1, remaining_count)
+        remaining_count -= group_size
+        battery_index, second = 0, -1
+        for battery_delta, second_value, energy in zip(*[_read_values(reader, group_size) for _ in range(3)]):
+            # A sum that would wrap is out of range both before and after wrapping.
+            if battery_delta:
+                battery_index = check_range("battery index", battery_index + battery_delta, 0, 2**31 - 1)
+                second = second_value
+            else:
+                second += 1 + second_value
+            yield battery_index, check_range("second offset", second, 0, period_seconds - 1), energy, instruction_index
+    require_equal("count of readings outside all groups", remaining_count, 0)
+    reader.require_end()

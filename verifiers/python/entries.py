@@ -1,0 +1,221 @@
+"""Entry headers, seals and instructions: docs/spec/entries.md."""
+
+import struct
+from dataclasses import dataclass
+from enum import IntEnum
+from itertools import pairwise
+from typing import NamedTuple
+
+from columns import sum_column
+from encoding import MEBIBYTE, ZERO_HASH, RecordReader, check_range, compute_hash
+from errors import require, require_equal
+
+HEADER_FORMAT = struct.Struct("<iiqqqqii32s32s")
+DISPATCH_JOURNAL = 0
+NO_PERIOD = -1
+MAX_PAYLOAD_BYTES = 64 * MEBIBYTE
+MAX_MS = 253_402_300_799_999
+MAX_S = MAX_MS // 1000
+
+
+class EntryType(IntEnum):
+    GENESIS = 16
+    ENROLMENT = 18
+    MOVE = 19
+    RETIREMENT = 20
+    INSTRUCTION = 24
+    RULESET = 31
+    BASELINE = 32
+    BID_OFFER_PRICES = 33
+    SYSTEM_PRICE = 34
+    SEAL = 35
+    STATEMENT_DIGEST = 36
+    READING_BATCH = 64
+
+
+REGISTRY_TYPES = {EntryType.GENESIS, EntryType.ENROLMENT, EntryType.MOVE, EntryType.RETIREMENT, EntryType.RULESET}
+MARKET_TYPES = {EntryType.BASELINE, EntryType.BID_OFFER_PRICES, EntryType.SYSTEM_PRICE}
+
+
+class Cut(NamedTuple):
+    entry_index: int
+    entry_hash: bytes
+
+
+EMPTY_CUT = Cut(0, ZERO_HASH)
+
+
+@dataclass(frozen=True, slots=True)
+class Header:
+    journal: int
+    index: int
+    term: int
+    time_ms: int
+    period: int
+    entry_type: int
+    payload_length: int
+    payload_hash: bytes
+    previous_hash: bytes
+    encoded: bytes
+
+    @property
+    def entry_hash(self) -> bytes:
+        return compute_hash(self.encoded)
+
+    def check_period(self) -> None:
+        """Check the combination of journal, type and period."""
+        if self.journal == DISPATCH_JOURNAL:
+            has_period = self.entry_type in MARKET_TYPES
+        else:
+            has_period = self.entry_type == EntryType.READING_BATCH
+            require(has_period or 0 <= self.entry_type <= 15, f"entry {self.index} has type {self.entry_type}")
+        require(
+            self.period >= 0 if has_period else self.period == NO_PERIOD,
+            f"entry {self.index} of type {self.entry_type} has period {self.period}",
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    """A header and a payload that matches its payload_hash."""
+
+    header: Header
+    payload: bytes
+
+    def __post_init__(self) -> None:
+        field_name = f"payload hash of entry {self.header.index}"
+        require_equal(field_name, compute_hash(self.payload), self.header.payload_hash)
+
+
+def decode_header(encoded: bytes) -> Header:
+    version, *fields = HEADER_FORMAT.unpack(encoded)
+    require_equal("header version", version, 1)
+    header = Header(*[*fields, encoded])
+    check_range("payload_length", header.payload_length, 0, 2**31 - 1)
+    return header
+
+
+def check_payload_length(header: Header) -> int:
+    """Return the length of a payload that is about to be read."""
+    return check_range(f"payload_length of entry {header.index}", header.payload_length, 0, MAX_PAYLOAD_BYTES)
+
+
+def follow_chain(journal: int, start: Cut, headers: list[Header]) -> Cut:
+    """Check that `headers` continue the hash chain of `journal` from `start`, and return its end."""
+    index, entry_hash = start
+    for header in headers:
+        index += 1
+        require_equal("entry index", header.index, index)
+        require_equal(f"journal of entry {index}", header.journal, journal)
+        require_equal(f"previous_hash of entry {index}", header.previous_hash, entry_hash)
+        entry_hash = header.entry_hash
+    return Cut(index, entry_hash)
+
+
+@dataclass(frozen=True)
+class Seal:
+    header: Header
+    number: int
+    previous_seal_hash: bytes
+    first_closed_period: int
+    last_closed_period: int
+    cuts: list[Cut]
+    periods: list[int]
+    revise_all: bool
+    carried_state_digest: bytes
+
+    def can_revise(self, period: int, period_seconds: int) -> bool:
+        """Return whether this seal yields a correction of a `period` that has new inputs."""
+        return self.revise_all or self.last_closed_period - period <= 86400 // period_seconds
+
+
+def decode_seal(entry: Entry) -> Seal:
+    require_equal(f"type of entry {entry.header.index}", entry.header.entry_type, EntryType.SEAL.value)
+    reader = RecordReader(entry.payload)
+    number, previous_hash = reader.read_i64(), reader.read_hash()
+    first_period, last_period = reader.read_i64(), reader.read_i64()
+    check_range("first_closed_period", first_period, 0, last_period)
+    cuts = []
+    for journal in range(check_range("cut count", reader.read_i32(), 1, reader.count_remaining())):
+        require_equal(f"cuts[{journal}].journal", reader.read_i32(), journal)
+        cuts.append(Cut(check_range(f"cuts[{journal}].index", reader.read_i64(), 0, 2**53), reader.read_hash()))
+    periods = reader.read_list(reader.read_i64)
+    revise_all = check_range("revise_all", reader.read_byte(), 0, 1) == 1
+    state_digest = reader.read_hash()
+    reader.require_end()
+    return Seal(entry.header, number, previous_hash, first_period, last_period, cuts, periods, revise_all, state_digest)
+
+
+def get_cut(seal: Seal | None, journal: int) -> Cut:
+    """Return the cut of `seal` in `journal`. None stands for the predecessor of seal 1."""
+    return seal.cuts[journal] if seal and journal < len(seal.cuts) else EMPTY_CUT
+
+
+def check_chain_rules(previous: Seal | None, seal: Seal) -> None:
+    require_equal("previous_seal_hash", seal.previous_seal_hash, previous.header.entry_hash if previous else ZERO_HASH)
+    if previous:
+        require_equal("first_closed_period", seal.first_closed_period, previous.last_closed_period + 1)
+        check_range("cut count", len(seal.cuts), len(previous.cuts), 2**31 - 1)
+        for journal, previous_cut in enumerate(previous.cuts):
+            minimum = previous.header.index if journal == DISPATCH_JOURNAL else previous_cut.entry_index
+            check_range(f"cuts[{journal}].index", seal.cuts[journal].entry_index, minimum, 2**53)
+
+
+@dataclass(frozen=True)
+class RegionProfile:
+    region_index: int
+    previous_index: int
+    level_w: list[int]
+
+
+@dataclass(frozen=True)
+class Instruction:
+    """The fields of an instruction that the carried state holds."""
+
+    instruction_id: str
+    price: int
+    start_ms: int
+    offsets_ms: list[int]
+    regions: list[RegionProfile]
+
+    def __post_init__(self) -> None:
+        offsets = self.offsets_ms
+        check_range("start_ms", self.start_ms, 0, MAX_MS)
+        check_range("count of offsets_ms", len(offsets), 2, 64)
+        require(
+            offsets[0] == 0 < offsets[-1] and offsets == sorted(offsets),
+            f"offsets_ms is {offsets}, expected a non-decreasing sequence from 0 to a positive value",
+        )
+        require(self.regions, "regions is empty")
+        for lower, upper in pairwise([-1, *(region.region_index for region in self.regions)]):
+            check_range("region_index", upper, lower + 1, 2**20 - 1)
+        for region in self.regions:
+            require_equal("count of level_w", len(region.level_w), len(offsets))
+
+    @property
+    def end_ms(self) -> int:
+        return self.start_ms + self.offsets_ms[-1]
+
+
+def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction:
+    """Validate an instruction entry. Each region's previous_index comes from `last_instruction`."""
+    reader = RecordReader(entry.payload)
+
+    def read_region() -> RegionProfile:
+        region_index, level_w = reader.read_i32(), reader.read_list(reader.read_i64)
+        column_indexes, columns = reader.read_bytes(), reader.read_list(reader.read_bytes)
+        check_range("count of columns", len(columns), max(column_indexes, default=0) + 1, len(level_w))
+        sums = [sum_column(column) for column in columns]
+        require_equal(f"level_w of region {region_index}", level_w, [sums[index] for index in column_indexes])
+        previous_index = last_instruction[region_index] if 0 <= region_index < len(last_instruction) else 0
+        return RegionProfile(region_index, previous_index, level_w)
+
+    instruction_id, _caller, _request_digest = reader.read_id(), reader.read_text(), reader.read_hash()
+    _issued_at_ms, price, start_ms = reader.read_i64(), reader.read_i64(), reader.read_i64()
+    offsets_ms, total_w = reader.read_list(reader.read_i32), reader.read_list(reader.read_i64)
+    regions = reader.read_list(read_region)
+    reader.require_end()
+    instruction = Instruction(instruction_id, price, start_ms, offsets_ms, regions)
+    require_equal("total_w", total_w, [sum(levels) for levels in zip(*(region.level_w for region in regions))])
+    check_range("start_ms", start_ms, entry.header.time_ms, MAX_MS)
+    return instruction

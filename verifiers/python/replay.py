@@ -1,0 +1,209 @@
+"""Recomputes the statement of one bundle: steps 1 to 7 of docs/spec/bundles.md."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from itertools import zip_longest
+from typing import NamedTuple
+
+from bundle import Bundle
+from carried_state import CarriedState, EarlyRange
+from encoding import RecordReader, check_range, get_member, parse_decimal, parse_json_object
+from entries import (
+    DISPATCH_JOURNAL,
+    MAX_MS,
+    NO_PERIOD,
+    REGISTRY_TYPES,
+    Entry,
+    EntryType,
+    Header,
+    Seal,
+    decode_instruction,
+    decode_seal,
+    get_cut,
+)
+from errors import VerificationError, format_value, prefix_errors, require, require_equal
+from period_inputs import PeriodInputs
+from registry import Registry, decode_genesis, extend_registry_digest
+from statement import FORMAT, JournalRange, Revision, build_revision
+
+
+class JournaledDigest(NamedTuple):
+    period: int
+    revision: int
+    seal_number: int
+    digest: bytes
+
+
+@dataclass
+class ClosingRange:
+    """The result of applying the dispatch range of a closing seal."""
+
+    seal: Seal
+    state: CarriedState
+    journaled_digests: list[JournaledDigest] = field(default_factory=list)
+
+    def apply_entry(self, entry: Entry) -> None:
+        state, entry_type = self.state, entry.header.entry_type
+        if entry_type in REGISTRY_TYPES:
+            state.registry_digest = extend_registry_digest(state.registry_digest, entry.header)
+        if entry_type == EntryType.GENESIS:
+            genesis = decode_genesis(entry)
+            state.period_seconds = genesis.period_seconds
+            first_period = genesis.settlement_start_s // genesis.period_seconds
+            require_equal("the seal's first_closed_period", self.seal.first_closed_period, first_period)
+        elif entry_type == EntryType.INSTRUCTION:
+            require(state.period_seconds > 0, "an instruction precedes genesis")
+            instruction = decode_instruction(entry, state.last_instruction)
+            if self.seal.number > 1:
+                first_open_ms = self.seal.first_closed_period * state.period_seconds * 1000
+                check_range("start_ms", instruction.start_ms, first_open_ms, MAX_MS)
+            state.add_instruction(entry.header.index, instruction)
+        elif entry_type == EntryType.SEAL:
+            state.add_early_ranges(decode_seal(entry))
+        elif entry_type == EntryType.STATEMENT_DIGEST:
+            reader = RecordReader(entry.payload)
+            self.journaled_digests.append(
+                JournaledDigest(reader.read_i64(), reader.read_i32(), reader.read_i64(), reader.read_hash())
+            )
+            reader.require_end()
+
+
+@dataclass(frozen=True)
+class Replay:
+    """A revision that was recomputed and equals the published files."""
+
+    period: int
+    revision: Revision
+    revision_digests: list[bytes]
+    seal: Seal
+    dispatch_headers: list[Header]
+    closing_range: ClosingRange
+
+
+def _replay_closing_range(bundle: Bundle, seal: Seal) -> ClosingRange:
+    previous = bundle.read_predecessor(seal)
+    closing = ClosingRange(seal, bundle.read_carried_state(previous) if previous else CarriedState())
+    headers = bundle.read_ranges(seal)[DISPATCH_JOURNAL]
+    require(
+        [header for header in headers if header.entry_type == EntryType.SEAL]
+        == ([previous.header] if previous else []),
+        f"seals/{seal.number}/journal-0.headers: the range must hold the previous seal and no other",
+    )
+    bundle.visit_entries(seal, headers, NO_PERIOD, closing.apply_entry)
+    with prefix_errors(f"seals/{seal.number}/seal.entries"):
+        require(closing.state.period_seconds > 0, "the seal precedes genesis")
+        end_ms = (seal.last_closed_period + 1) * closing.state.period_seconds * 1000
+        check_range("time_ms", seal.header.time_ms, end_ms, 2**63 - 1)
+        state_digest = closing.state.close_periods(seal.last_closed_period).compute_digest()
+        require_equal("carried state digest", seal.carried_state_digest, state_digest)
+    return closing
+
+
+class _RegistryLoader:
+    """Applies the registry files of a bundle up to successive seals."""
+
+    def __init__(self, bundle: Bundle, period: int, last_seal: Seal) -> None:
+        names = bundle.list_registry_files(last_seal.number)
+        self.pending = deque((name, entry) for name in names for entry in bundle.read_entries(name))
+        name, genesis_entry = self.pending.popleft()
+        with prefix_errors(name):
+            self.registry = Registry(genesis_entry, period)
+
+    def advance_registry(self, seal: Seal) -> None:
+        while self.pending and self.pending[0][1].header.index <= seal.cuts[DISPATCH_JOURNAL].entry_index:
+            name, entry = self.pending.popleft()
+            with prefix_errors(f"{name}: entry {entry.header.index}"):
+                self.registry.apply_entry(entry)
+
+    def check_state(self, seal: Seal, state: CarriedState) -> None:
+        """Check that the registry at `seal`, which must not be applied beyond it yet, is that of `state`."""
+        digest = self.registry.digest
+        for _, entry in self.pending:
+            if entry.header.index > seal.cuts[DISPATCH_JOURNAL].entry_index:
+                break
+            digest = extend_registry_digest(digest, entry.header)
+        with prefix_errors(f"a registry.entries file of seals 1 to {seal.number} is missing or altered"):
+            require_equal("registry digest", digest, state.registry_digest)
+            require_equal("period_seconds", self.registry.genesis.period_seconds, state.period_seconds)
+
+
+def _check_members(path: str, published: object, computed: object) -> None:
+    """Raise for the first JSON value at or below `path` that differs."""
+    if published == computed:
+        return
+    if isinstance(published, dict) and isinstance(computed, dict):
+        # A digest differs whenever the figures that it covers do, and those are more informative.
+        for name in sorted(published.keys() | computed.keys(), key=lambda key: (key.endswith("_digest"), key)):
+            _check_members(f"{path}/{format_value(name)[1:-1]}", published.get(name), computed.get(name))
+    if isinstance(published, list) and isinstance(computed, list):
+        for index, values in enumerate(zip_longest(published, computed)):
+            _check_members(f"{path}/{index}", *values)
+    raise VerificationError(f"{path} is {format_value(published)}, but the journal gives {format_value(computed)}")
+
+
+def replay_bundle(bundle: Bundle) -> Replay:
+    published_json = bundle.read_file("statement.json")
+    with prefix_errors("statement.json"):
+        published = parse_json_object(published_json)
+        require_equal("format", published.get("format"), FORMAT)
+        period = parse_decimal("period", published.get("period"))
+        published_seal = get_member(published, "seal", dict)
+        seal_number = check_range("seal.number", parse_decimal("seal.number", published_seal.get("number")), 1, 2**53)
+
+    seals = deque([last_seal := bundle.read_seal(seal_number)])
+    with prefix_errors(f"statement.json and seals/{seal_number}/seal.entries disagree"):
+        require_equal("seal.hash", published_seal.get("hash"), last_seal.header.entry_hash.hex())
+        check_range("period", period, 0, last_seal.last_closed_period)
+    while seals[0].first_closed_period > period:
+        require(seals[0].number > 1, f"statement.json: no seal closes period {period}")
+        seals.appendleft(bundle.read_seal(seals[0].number - 1))
+
+    closing = _replay_closing_range(bundle, seals[0])
+    input_numbers = {closing.seal.number, *(seal.number for seal in seals if period in seal.periods)}
+    for item in closing.state.inputs:
+        if isinstance(item.content, EarlyRange) and item.last_period == period:
+            field_name = f"seals/{closing.seal.number - 1}/carried.state: seal_number"
+            input_numbers.add(check_range(field_name, item.content.seal_number, 1, closing.seal.number - 1))
+    for number in range(closing.seal.number - 1, min(input_numbers) - 1, -1):
+        seals.appendleft(bundle.read_seal(number))
+
+    loader = _RegistryLoader(bundle, period, last_seal)
+    loader.check_state(closing.seal, closing.state)
+    loader.check_state(last_seal, bundle.read_carried_state(last_seal))
+    loader.advance_registry(closing.seal)
+    with prefix_errors(f"seals/{closing.seal.number}/seal.entries: closing state"):
+        inputs = PeriodInputs(loader.registry, closing.state)
+
+    ranges: list[JournalRange] = []
+    unapplied_seals: list[Seal] = []
+    revision: Revision | None = None
+    revision_digests = []
+    for seal in seals:
+        if seal.number in input_numbers:
+            unapplied_seals.append(seal)
+        is_correcting = seal.number > closing.seal.number and seal.can_revise(period, inputs.period_seconds)
+        if not (seal is closing.seal or (unapplied_seals and is_correcting)):
+            require(seal is not last_seal, f"statement.json: seal {seal.number} yields no revision of period {period}")
+            continue
+        loader.advance_registry(seal)
+        for input_seal in unapplied_seals:
+            for journal, headers in enumerate(bundle.read_ranges(input_seal)):
+                after = get_cut(bundle.read_predecessor(input_seal), journal)
+                ranges.append(JournalRange(input_seal.number, journal, after, input_seal.cuts[journal]))
+                bundle.visit_entries(input_seal, headers, period, inputs.apply_entry)
+        unapplied_seals.clear()
+        with prefix_errors("statement.json"):
+            revision = build_revision(inputs, seal, ranges, revision)
+        revision_digests.append(revision.digest)
+    assert revision is not None  # The closing seal always yields one.
+    for name, entry in loader.pending:
+        raise VerificationError(f"{name}: entry {entry.header.index} is beyond the cut of seal {last_seal.number}")
+
+    with prefix_errors("statement.json"):
+        _check_members("", published, revision.document)
+        require(published_json == revision.statement_json, "the JSON is not in canonical form")
+    rows = zip_longest(bundle.read_file("batteries.csv").split(b"\n"), revision.batteries_csv.split(b"\n"))
+    for line_number, pair in enumerate(rows, 1):
+        require_equal(f"batteries.csv: line {line_number}", *(row and row.decode("latin-1") for row in pair))
+    dispatch_headers = bundle.read_ranges(last_seal)[DISPATCH_JOURNAL]
+    return Replay(period, revision, revision_digests, last_seal, dispatch_headers, closing)

@@ -1,0 +1,174 @@
+"""The bytes of statement.json and batteries.csv: docs/spec/statements.md."""
+
+import struct
+from dataclasses import dataclass
+from datetime import date, datetime, timedelta, timezone
+from typing import NamedTuple
+
+from algorithms import get_system_price, settle_gb_balancing, settle_pay_as_instructed
+from encoding import JsonObject, check_range, compute_hash, encode_json, format_decimals
+from entries import MAX_S, Cut, Seal
+from period_inputs import BatteryTotals, PeriodInputs
+from registry import GB_BALANCING
+
+FORMAT = "rubicell-statement/1"
+UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+CSV_HEADER = "battery_id,region_id,readings_counted,readings_expected,metered_j,uninstructed_j,invalid_reference_j\n"
+
+
+class JournalRange(NamedTuple):
+    seal_number: int
+    journal: int
+    after: Cut
+    last: Cut
+
+
+@dataclass(frozen=True)
+class Revision:
+    document: JsonObject
+    statement_json: bytes
+    batteries_csv: bytes
+
+    @property
+    def digest(self) -> bytes:
+        return compute_hash(self.statement_json)
+
+
+def _compute_day_start(day: date) -> int:
+    """Return the Unix second at which a London day starts."""
+    spring_change, autumn_change = (
+        last_day - timedelta(last_day.isoweekday() % 7) for last_day in (date(day.year, 3, 31), date(day.year, 10, 31))
+    )
+    return 86400 * (day - UNIX_EPOCH.date()).days - (3600 if spring_change < day <= autumn_change else 0)
+
+
+def _format_labels(start_s: int, period_seconds: int) -> JsonObject:
+    start = UNIX_EPOCH + timedelta(seconds=check_range("period start", start_s, 0, MAX_S))
+    day = start.date()
+    if day < date.max and _compute_day_start(day + timedelta(1)) <= start_s:
+        day += timedelta(1)
+    return {
+        "period_start": start.strftime("%Y-%m-%dT%H:%M:%SZ"),
+        "settlement_date": day.isoformat(),
+        "settlement_period": (start_s - _compute_day_start(day)) // period_seconds + 1,
+    }
+
+
+def _format_ranges(ranges: list[JournalRange]) -> JsonObject:
+    encoded = b"".join(struct.pack("<qiq32sq32s", *item[:2], *item.after, *item.last) for item in ranges)
+    return {
+        "range_hash": compute_hash(encoded).hex(),
+        "ranges": [
+            {
+                "journal": journal,
+                "after_hash": after.entry_hash.hex(),
+                "last_hash": last.entry_hash.hex(),
+                **format_decimals(seal=seal_number, after_index=after.entry_index, last_index=last.entry_index),
+            }
+            for seal_number, journal, after, last in ranges
+        ],
+    }
+
+
+def _format_energy(totals: list[BatteryTotals]) -> JsonObject:
+    return format_decimals(
+        metered_j=sum(item.metered_j for item in totals),
+        attributed_j=sum(item.attributed_j for item in totals),
+        uninstructed_j=sum(item.uninstructed_j for item in totals),
+        invalid_reference_j=sum(item.invalid_reference_j for item in totals),
+    )
+
+
+def _escape_csv_id(identifier: str) -> str:
+    return "'" + identifier if identifier.startswith("-") else identifier
+
+
+def _encode_batteries_csv(inputs: PeriodInputs) -> bytes:
+    rows = [CSV_HEADER]
+    for index, battery in sorted(enumerate(inputs.registry.batteries), key=lambda item: item[1].battery_id):
+        totals = inputs.batteries[index]
+        if totals.counted_seconds or battery.expected_count:
+            region_id = inputs.registry.region_ids[battery.region_index]
+            rows.append(
+                f"{_escape_csv_id(battery.battery_id)},{_escape_csv_id(region_id)},"
+                f"{totals.counted_seconds.bit_count()},{battery.expected_count},"
+                f"{totals.metered_j},{totals.uninstructed_j},{totals.invalid_reference_j}\n"
+            )
+    return "".join(rows).encode()
+
+
+def _settle_regions(inputs: PeriodInputs) -> list[JsonObject]:
+    registry = inputs.registry
+    battery_indexes: list[list[int]] = [[] for _ in registry.region_ids]
+    for index, battery in enumerate(registry.batteries):
+        battery_indexes[battery.region_index].append(index)
+    regions = []
+    for region_index, region_id in sorted(enumerate(registry.region_ids), key=lambda item: item[1]):
+        indexes, region = battery_indexes[region_index], inputs.regions[region_index]
+        totals = [inputs.batteries[index] for index in indexes]
+        energy = _format_energy(totals)
+        if inputs.ruleset.version == GB_BALANCING:
+            net_pence, details = settle_gb_balancing(inputs, region, int(energy["metered_j"]))
+        else:
+            net_pence, details = settle_pay_as_instructed(inputs, region)
+        decimals = format_decimals(
+            readings_counted=sum(item.counted_seconds.bit_count() for item in totals),
+            readings_expected=sum(registry.batteries[index].expected_count for index in indexes),
+            net_pence=net_pence,
+        )
+        regions.append({"region_id": region_id, "energy": energy, **decimals, **details})
+    return regions
+
+
+def _format_correction(regions: list[JsonObject], previous: Revision) -> JsonObject:
+    def get_figures(region: JsonObject) -> dict[str, int]:
+        return {
+            "readings_counted": int(region["readings_counted"]),
+            "metered_j": int(region["energy"]["metered_j"]),
+            "net_pence": int(region["net_pence"]),
+        }
+
+    previous_figures = {region["region_id"]: get_figures(region) for region in previous.document["regions"]}
+    totals = dict.fromkeys(["readings_counted", "metered_j", "net_pence"], 0)
+    changed_regions = []
+    for region in regions:
+        old_figures = previous_figures.get(region["region_id"], {})
+        differences = {name: value - old_figures.get(name, 0) for name, value in get_figures(region).items()}
+        if any(differences.values()):
+            changed_regions.append({"region_id": region["region_id"], **format_decimals(**differences)})
+            totals = {name: total + differences[name] for name, total in totals.items()}
+    return {"previous_revision_digest": previous.digest.hex(), "regions": changed_regions, **format_decimals(**totals)}
+
+
+def build_revision(inputs: PeriodInputs, seal: Seal, ranges: list[JournalRange], previous: Revision | None) -> Revision:
+    """Build the revision that `seal` yields. `inputs` has applied every entry of `ranges`."""
+    regions = _settle_regions(inputs)
+    batteries_csv = _encode_batteries_csv(inputs)
+    counted, expected, net_pence = (
+        sum(int(region[name]) for region in regions) for name in ("readings_counted", "readings_expected", "net_pence")
+    )
+    document: JsonObject = {
+        "format": FORMAT,
+        "cluster_id": inputs.registry.genesis.cluster_id,
+        "period_seconds": inputs.period_seconds,
+        "revision": previous.document["revision"] + 1 if previous else 0,
+        "ruleset": {"version": inputs.ruleset.version, "digest": inputs.ruleset.digest.hex()},
+        "seal": {"number": str(seal.number), "hash": seal.header.entry_hash.hex()},
+        "readings": format_decimals(
+            counted=counted,
+            expected=expected,
+            duplicates=inputs.duplicate_count,
+            completeness_bp=counted * 10_000 // expected if expected else 10_000,
+        ),
+        "energy": _format_energy(list(inputs.batteries.values())),
+        "batteries_csv_digest": compute_hash(batteries_csv).hex(),
+        "regions": regions,
+        **format_decimals(period=inputs.registry.period, net_pence=net_pence),
+        **_format_labels(inputs.start_s, inputs.period_seconds),
+        **_format_ranges(ranges),
+    }
+    if inputs.ruleset.version == GB_BALANCING:
+        document["system_price"] = {"price": str(get_system_price(inputs)), "provisional": inputs.system_price is None}
+    if previous:
+        document["correction"] = _format_correction(regions, previous)
+    return Revision(document, encode_json(document), batteries_csv)

@@ -75,7 +75,7 @@ public final class CsvRow {
   /** Returns the value times ten to the power {@code scale}. Never rounds. */
   public long getScaledDecimal(String column, int scale) {
     try {
-      return getDecimal(column).scaleByPowerOfTen(scale).longValueExact();
+      return getDecimal(column, scale == 0).scaleByPowerOfTen(scale).longValueExact();
     } catch (ArithmeticException e) {
       throw createError(
           column,
@@ -87,9 +87,13 @@ public final class CsvRow {
 
   /** Returns the exact value of a number. */
   public BigDecimal getDecimal(String column) {
+    return getDecimal(column, false);
+  }
+
+  private BigDecimal getDecimal(String column, boolean isInteger) {
     try {
       return NumberParser.parseNumber(
-          getText(column), table.isCommaSeparated(), createColumnSearch(column));
+          getText(column), isInteger, table.isCommaSeparated(), createColumnSearch(column));
     } catch (IllegalArgumentException e) {
       throw createError(column, String.valueOf(e.getMessage()));
     }

@@ -14,6 +14,11 @@ final class NumberParser {
   private static final Pattern ONLY_COMMA_NOTATION =
       compileDifference(COMMA_NOTATION, POINT_NOTATION);
 
+  /** In a column of integers, three digits other than 000 cannot be a fraction. */
+  private static final Pattern GROUPED_BY_POINT = Pattern.compile(".*\\.(?!000)\\d{3}");
+
+  private static final Pattern GROUPED_BY_COMMA = Pattern.compile(".*,(?!000)\\d{3}");
+
   private NumberParser() {}
 
   /**
@@ -23,7 +28,7 @@ final class NumberParser {
    * @param columnSearch tests whether any value of the same column matches a pattern
    */
   static BigDecimal parseNumber(
-      String text, boolean isCommaSeparated, Predicate<Pattern> columnSearch) {
+      String text, boolean isInteger, boolean isCommaSeparated, Predicate<Pattern> columnSearch) {
     boolean isShort = text.length() <= MAX_LENGTH;
     boolean usesPoint = isShort && POINT_NOTATION.matcher(text).matches();
     boolean hasMark = text.indexOf('.') >= 0 || text.indexOf(',') >= 0;
@@ -34,6 +39,10 @@ final class NumberParser {
     if (usesPoint && usesComma) {
       usesComma = columnSearch.test(ONLY_COMMA_NOTATION);
       usesPoint = (isCommaSeparated && !usesComma) || columnSearch.test(ONLY_POINT_NOTATION);
+      if (!usesPoint && !usesComma && isInteger) {
+        usesPoint = columnSearch.test(GROUPED_BY_COMMA);
+        usesComma = columnSearch.test(GROUPED_BY_POINT);
+      }
       if (usesPoint == usesComma) {
         throw new IllegalArgumentException(
             "must not be ambiguous between a decimal mark and a thousands separator");

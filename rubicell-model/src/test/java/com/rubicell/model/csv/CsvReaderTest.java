@@ -68,6 +68,9 @@ final class CsvReaderTest {
     assertEquals(List.of(1234L, 2500L), parseColumn("1.234\n2.5", parser));
     assertEquals(List.of(1_234_000L, -2500L), parseColumn("1.234\n−2,5", parser));
     assertError(() -> parseColumn("1.234\n2", parser), "line 2", "ambiguous");
+    assertEquals(
+        List.of(5_000L, 13_500L), parseColumn("5.000\n13.500", row -> row.getLong("value")));
+    assertError(() -> parseColumn("5.000", row -> row.getLong("value")), "ambiguous");
   }
 
   @Test

@@ -188,7 +188,8 @@ public final class Benchmark implements AutoCloseable {
           output
               .addObject()
               .put("fault", fault.fault().getLabel())
-              .put("offset_ms", fault.fault().offsetMillis());
+              .put("offset_ms", fault.fault().offsetMillis())
+              .put("duration_ms", (fault.endNanos() - fault.startNanos()) / 1_000_000);
       fault.nodes().stream().map(Object::toString).forEach(figures.putArray("nodes")::add);
       figures.setAll(HistoryChecker.summarizeAnswers(affected));
     }

@@ -85,6 +85,14 @@ final class FaultInjector {
       case PARTITION -> cluster.partitionNode(node);
       case CLOCK_OFFSET -> cluster.offsetWallClock(node, fault.clockOffsetMillis());
       case KILL -> cluster.killNode(node);
+      case ROLLING_RESTART -> {
+        cluster.stopNode(node);
+        cluster.startNode(node);
+        Polling.waitForValue(
+            node + " to be ready",
+            () -> Optional.of(node).filter(cluster.fetchStatus(List.of(node))::isReady));
+        Thread.sleep(fault.durationMillis());
+      }
       case WIPE_DISK -> {
         cluster.killNode(node);
         cluster.wipeDisk(node);
@@ -104,6 +112,7 @@ final class FaultInjector {
   private void endFault(Fault fault, NodeId node) throws IOException, InterruptedException {
     switch (fault.kind()) {
       case PAUSE -> cluster.resumeNode(node);
+      case ROLLING_RESTART -> {}
       case PARTITION, CLOCK_OFFSET -> cluster.healNode(node);
       case KILL, WIPE_DISK, ROLLBACK_DISK, CORRUPT_DISK -> cluster.startNode(node);
     }

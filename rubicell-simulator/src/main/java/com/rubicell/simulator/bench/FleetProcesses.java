@@ -31,6 +31,8 @@ final class FleetProcesses implements AutoCloseable {
                 "-XX:CICompilerCount=3",
                 "-Xms512m",
                 "-XX:SoftMaxHeapSize=1g",
+                "-Xmx8g",
+                "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled");
     for (int part = 0; part < processCount; part++) {
       List<String> command = NodeProcesses.createJavaCommand(jvmOptions, "com.rubicell.cli.Main");

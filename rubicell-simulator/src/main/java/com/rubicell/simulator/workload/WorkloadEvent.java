@@ -23,7 +23,9 @@ public sealed interface WorkloadEvent {
     /** The node restarts with inverted bytes in a journal segment. */
     CORRUPT_DISK,
     /** The node's wall clock is wrong by {@link Fault#clockOffsetMillis}. */
-    CLOCK_OFFSET
+    CLOCK_OFFSET,
+    /** Each node in turn gets SIGTERM and restarts. The duration separates one from the next. */
+    ROLLING_RESTART
   }
 
   /** Which server processes a fault affects. */
@@ -40,7 +42,7 @@ public sealed interface WorkloadEvent {
     /** Returns whether {@code kind} can be applied to this target. */
     public boolean supportsFault(FaultKind kind) {
       return switch (kind) {
-        case PAUSE, KILL, PARTITION -> true;
+        case PAUSE, KILL, PARTITION, ROLLING_RESTART -> true;
         case WIPE_DISK, ROLLBACK_DISK, CLOCK_OFFSET -> this != ALL;
         case CORRUPT_DISK -> compareTo(METERING_FOLLOWER) <= 0;
       };

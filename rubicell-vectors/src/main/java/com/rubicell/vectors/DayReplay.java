@@ -4,7 +4,6 @@ import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.verifier.VerifierMain;
-import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -87,7 +87,8 @@ public final class DayReplay implements Callable<Integer> {
     var secondSettler = new SyntheticSettler(stores.resolve("1"), 3);
     long readingCount = 0;
     for (int sealNumber = 1; sealNumber <= periodCount; sealNumber++) {
-      writePeriod(journals, fleet, sealNumber == periodCount / 2);
+      boolean hasLateReadings = sealNumber == periodCount / 2;
+      writePeriod(journals, fleet, hasLateReadings);
       entries.forEach(firstSettler::appendEntry);
       long startNanos = System.nanoTime();
       List<SettledStatement> statements = firstSettler.settleNewSeals();
@@ -110,15 +111,15 @@ public final class DayReplay implements Callable<Integer> {
                 ? settled.statement().readings().counted()
                 : correction.readingsCounted();
         if (sealNumber < periodCount) {
-          deleteTree(bundle);
+          deleteFiles(bundle, _ -> true);
         }
       }
       System.out.println("Seal " + sealNumber + " was settled in " + settleMillis + " ms.");
-      for (String store : List.of("0", "1")) {
-        deleteTree(stores.resolve(store, SealFiles.getPath(sealNumber - 2L, "")));
+      if (!hasLateReadings) {
+        deleteFiles(stores, path -> path.getFileName().toString().matches("journal-.*payloads"));
       }
     }
-    deleteTree(stores);
+    deleteFiles(stores, _ -> true);
     System.out.println(
         readingCount + " readings; " + verificationCount + " verifications gave identical bytes.");
     return readingCount == (long) batteryCount * periodCount * periodSeconds ? 0 : 1;
@@ -170,12 +171,10 @@ public final class DayReplay implements Callable<Integer> {
     }
   }
 
-  private static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.toList().reversed()) {
-          Files.delete(path);
-        }
+  private static void deleteFiles(Path root, Predicate<Path> condition) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.filter(condition).toList().reversed()) {
+        Files.delete(path);
       }
     }
   }

@@ -27,7 +27,7 @@ class DeterminismTest {
     assertEquals(
         0,
         new CommandLine(new DayReplay())
-            .execute(directory.toString(), "--batteries=500", "--periods=2", "--period-s=30"));
+            .execute(directory.toString(), "--batteries=500", "--periods=4", "--period-s=30"));
   }
 
   @Test

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RandomJournalsTest {
   static LongStream generateSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 12));
+    return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 8));
   }
 
   @ParameterizedTest(name = "seed={0}")

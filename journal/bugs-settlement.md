@@ -1,0 +1,8 @@
+# Bugs in settlement and its tools
+
+| Bug | Found by | Fix |
+|---|---|---|
+| An error message in `Ruleset` was formatted in the default locale. | The architecture test | `Locale.ROOT`, in the verifier too |
+| The synthetic journals left the period list of their seals empty. | The replay's check for hidden entries, on its first run | Record the period of every entry |
+| The day replay deleted the first seal's registry file, which every later bundle needs. | The full-size run, at its fourth period. The test had only two. | Delete only payloads; the test has four periods. |
+| That fix also deleted the spool's open payload files. | A small run | Match only sealed files |

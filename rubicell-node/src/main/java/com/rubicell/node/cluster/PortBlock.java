@@ -12,10 +12,10 @@ import java.util.Random;
  */
 record PortBlock(ServerSocket reservation) implements AutoCloseable {
   private static final int FIRST_PORT = 11_000;
-  private static final int BLOCK_SIZE = 500;
+  private static final int BLOCK_SIZE = 480;
 
-  /** The blocks end below 32768, where Linux starts to assign ports to outgoing connections. */
-  private static final int BLOCK_COUNT = 43;
+  /** The blocks end below 16384, from where some systems assign ports to outgoing connections. */
+  private static final int BLOCK_COUNT = 11;
 
   static PortBlock reserve() throws IOException {
     int firstBlock = new Random().nextInt(BLOCK_COUNT);

@@ -19,6 +19,7 @@
       <outputDirectory></outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>bin/verifier.options</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>examples/**</include>

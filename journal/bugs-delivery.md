@@ -35,3 +35,9 @@ cause is an inference.
 Four rules were removed from the Java code, one at a time. Three removals failed 6, 25 and 15 of the
 50 tests. Not counting a deregistered gateway for one more window failed none, because the leader
 deregisters only after two windows of silence. The barrier now has a direct test for it.
+
+## Probes kept batteries on a cut-off gateway
+
+With a gateway partitioned for 22 s, most batteries left after 6 s of silence, but readings still had
+a p99 of 21.5 s. The gateway kept probing slow links every second, which hid its silence from those
+batteries. It now probes only under a grant.

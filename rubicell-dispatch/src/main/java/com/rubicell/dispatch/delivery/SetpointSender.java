@@ -79,7 +79,10 @@ final class SetpointSender {
   /** Sends what a battery that has just reported is missing: a probe, its setpoint or a renewal. */
   void serveSession(BatterySession session, long nowMillis) {
     BatteryLink link = session.link;
-    if (link.needsProbe() && session.probeSentMillis == BatterySession.NO_TIME) {
+    // A gateway without a grant stays silent, so that its batteries time out and move to another.
+    if (link.needsProbe()
+        && session.probeSentMillis == BatterySession.NO_TIME
+        && clock.canSend(nowMillis)) {
       session.probeSentMillis = nowMillis;
       session.probeUptimeMillis = Math.max(0, link.toUptimeMillis(nowMillis));
       sink.sendRenewal(

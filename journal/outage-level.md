@@ -1,0 +1,27 @@
+# A region's level during an outage
+
+**Problem.** When batteries drop out, the rest must take over their share. But a battery that has
+only lost its link keeps its setpoint until its lease expires, and a gateway sees the same closed
+connection in both cases.
+
+**Measurement.** 3,600 batteries on field links, one fleet-wide instruction of 4 MW, and an `outage` of
+1,000 batteries for 20 s with 1,200 s of backlog each. The figures are the sum of all batteries' own
+readings, in percent of the level. One run.
+
+| Seconds from the outage | before | 0 | 1 to 7 | 8 | 9 | 10 | 11 | 12 to 14 | 15 onward, through the reconnection |
+|---|---|---|---|---|---|---|---|---|---|
+| Power | 100.0 | 105.2 | 127.7 | 127.0 | 119.7 | 111.2 | 102.7 | 100.6 to 100.2 | 100.0 |
+
+The level is never missed from below. The excess is the offline batteries' share, for their leases.
+
+**Options.** Only the first was built.
+
+| Option | Link lost, battery runs | Battery stopped |
+|---|---|---|
+| Re-split at once (chosen) | +28% for about 10 s | Short for under 1 s after the connection closes |
+| Re-split when the leases expire | About right | -28% for about 10 s |
+| A battery stops when its connection closes | Short for under 1 s | The same, but every gateway restart drops that gateway's share until its batteries reconnect |
+
+Settlement charges a shortfall and ignores an excess, so the first option has the cheaper error. An
+operator for whom the excess matters more can lower `hold_timeout_s`, at the cost of more renewals
+and of batteries going idle in shorter outages of the dispatch journal.

@@ -3,6 +3,8 @@ package com.rubicell.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.journal.Entry;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Digest;
@@ -38,11 +40,13 @@ class JournalCommandTest {
               new byte[80],
               index == 1 ? Digest.ZERO : entries.getLast().header().computeHash()));
     }
-    Replicas.seed(
-        nodeDirectory.resolve("data"),
-        new ClusterSettings("test", 1, 3, 1, 3, 1800, 60, 60, 0, 250, 15, 60),
-        NodeId.parse("dispatch-0"),
-        entries.iterator());
+    ReplicaSeeder seeder =
+        JournalReplica.createSeeder(
+            Replicas.openDisk(nodeDirectory.resolve("data")),
+            new ClusterSettings("test", 1, 3, 1, 3, 1800, 60, 60, 0, 250, 15, 60),
+            NodeId.parse("dispatch-0"));
+    entries.forEach(seeder::addEntry);
+    seeder.finish();
   }
 
   private int runCommand(String... arguments) {

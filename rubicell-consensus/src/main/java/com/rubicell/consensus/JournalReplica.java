@@ -1,7 +1,7 @@
 package com.rubicell.consensus;
 
-import com.rubicell.consensus.storage.ReplicaDirectory;
 import com.rubicell.consensus.storage.ReplicaLog;
+import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -9,8 +9,6 @@ import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,21 +58,17 @@ public final class JournalReplica implements ReplicatedJournal {
 
   /** Prepares an empty disk as a member of a new cluster. Never use it to replace a member. */
   public static void format(Disk disk, ClusterSettings settings, NodeId nodeId) {
-    format(disk, settings, nodeId, Collections.emptyIterator());
+    createSeeder(disk, settings, nodeId).finish();
   }
 
-  /**
-   * Prepares a member of a new cluster whose committed history is {@code entries}, from index 1.
-   */
-  public static void format(
-      Disk disk, ClusterSettings settings, NodeId nodeId, Iterator<Entry> entries) {
+  /** Starts to prepare a member of a restored cluster. Every member must get the same history. */
+  public static ReplicaSeeder createSeeder(Disk disk, ClusterSettings settings, NodeId nodeId) {
     int journalId = JournalIds.forReplica(nodeId);
-    ReplicaDirectory.format(
+    return new ReplicaSeeder(
         disk,
         describeOwner(settings, nodeId),
         JournalIds.getReplicas(settings, journalId).size(),
-        ReplicaOptions.createDefault(settings, journalId).storage().segmentBytes(),
-        entries);
+        ReplicaOptions.createDefault(settings, journalId).storage().segmentBytes());
   }
 
   private static String describeOwner(ClusterSettings settings, NodeId nodeId) {

@@ -9,6 +9,7 @@ import com.rubicell.consensus.ReplicaMessage.RecoveryRequest;
 import com.rubicell.consensus.ReplicaMessage.RecoveryResponse;
 import com.rubicell.consensus.ReplicaMessage.VoteGrant;
 import com.rubicell.consensus.ReplicaMessage.VoteRequest;
+import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.Digest;
@@ -158,19 +159,14 @@ class RecoveryTest {
     Entry second = Entry.create(0, 2, 7, 1_001, 16, 0, new byte[50], first.header().computeHash());
     for (SimulatedReplica replica : cluster.replicas) {
       SimulatedDisk disk = new SimulatedDisk(cluster.simulation);
-      JournalReplica.format(
-          disk, cluster.settings, replica.nodeId, List.of(first, second).iterator());
+      ReplicaSeeder seeder = JournalReplica.createSeeder(disk, cluster.settings, replica.nodeId);
+      assertThrows(FormatException.class, () -> seeder.addEntry(second));
+      seeder.addEntry(first);
+      seeder.addEntry(second);
+      seeder.finish();
       replica.restartWith(disk);
     }
     assertEquals(8, cluster.waitForLeader().getStatus().term());
     assertEquals(second.header(), cluster.history.getHeader(2));
-    assertThrows(
-        FormatException.class,
-        () ->
-            JournalReplica.format(
-                new SimulatedDisk(cluster.simulation),
-                cluster.settings,
-                cluster.replicas.getFirst().nodeId,
-                List.of(second).iterator()));
   }
 }

@@ -4,7 +4,6 @@ import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.ReplicaRole;
 import com.rubicell.consensus.ReplicaStatus;
-import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
@@ -17,8 +16,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,17 +46,15 @@ public final class Replicas {
 
   /** Creates an empty member of a new cluster. A replacement machine needs no such call. */
   public static void format(Path dataDirectory, ClusterSettings settings, NodeId nodeId) {
-    seed(dataDirectory, settings, nodeId, Collections.emptyIterator());
+    JournalReplica.format(openDisk(dataDirectory), settings, nodeId);
   }
 
   /**
-   * Creates a member of a restored cluster. Every replica must get the same entries, from index 1.
+   * Opens a replica's directory for blocking calls outside a node, creating it if necessary. Such
+   * calls start no thread, so the disk needs no closing.
    */
-  public static void seed(
-      Path dataDirectory, ClusterSettings settings, NodeId nodeId, Iterator<Entry> entries) {
-    try (FileDisk disk = new FileDisk(createJournalDirectory(dataDirectory), Runnable::run)) {
-      JournalReplica.format(disk, settings, nodeId, entries);
-    }
+  public static FileDisk openDisk(Path dataDirectory) {
+    return new FileDisk(createJournalDirectory(dataDirectory), Runnable::run);
   }
 
   /**

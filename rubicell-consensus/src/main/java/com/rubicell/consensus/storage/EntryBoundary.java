@@ -14,6 +14,11 @@ public record EntryBoundary(
   /** The boundary before entry 1. */
   static final EntryBoundary ORIGIN = new EntryBoundary(0, 0, 0, Digest.ZERO, 1, 0);
 
+  /** Returns the boundary before the first entry of a log whose earlier entries are deleted. */
+  static EntryBoundary createBefore(EntryHeader header) {
+    return new EntryBoundary(header.index() - 1, 0, 0, header.previousHash(), header.index(), 0);
+  }
+
   /** Returns whether {@code header} is the next link of the hash chain. */
   public boolean isFollowedBy(EntryHeader header) {
     return header.index() == index + 1 && header.previousHash().equals(hash);

@@ -5,7 +5,6 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.FormatException;
-import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,7 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
-/** Blocking operations on the files of a replica: creation, loading and inspection. */
+/** Blocking operations on the files of a replica: loading and inspection. */
 public final class ReplicaDirectory {
   /** What a start finds on the disk. All of it is durable. */
   record LoadedLog(ReplicaMetadata metadata, NavigableSet<Long> segments, LogTail tail) {}
@@ -30,41 +29,6 @@ public final class ReplicaDirectory {
                     stored.sequence(),
                     stored.voterState(),
                     MetadataFiles.readAnchor(disk)));
-  }
-
-  /**
-   * Creates a member of a new cluster whose committed history is {@code entries}, from index 1. The
-   * metadata is written last, so an interrupted call leaves a disk that counts as empty.
-   */
-  public static void format(
-      Disk disk, String owner, int replicaCount, int segmentBytes, Iterator<Entry> entries) {
-    if (readMetadata(disk).isPresent() || !SegmentFormat.FILE_NAME.listIndexes(disk).isEmpty()) {
-      throw new IllegalStateException(
-          "cannot create " + owner + ": its directory already holds a journal");
-    }
-    SegmentWriter writer = new SegmentWriter(disk);
-    EntryBoundary boundary = EntryBoundary.ORIGIN;
-    while (entries.hasNext()) {
-      Entry entry = entries.next();
-      if (!boundary.isFollowedBy(entry.header()) || !entry.isPayloadIntact()) {
-        throw new FormatException(
-            "cannot create "
-                + owner
-                + ": entry "
-                + entry.header().index()
-                + " is altered or does not follow entry "
-                + boundary.index());
-      }
-      boundary = boundary.computeNext(entry.header(), boundary.endOffset() >= segmentBytes);
-      writer.writeFrame(boundary, entry);
-    }
-    writer.flush();
-    disk.syncDirectory();
-    VoterState voterState =
-        new VoterState(boundary.term(), VoterState.NO_VOTE, new long[replicaCount], false);
-    MetadataFiles.writeMetadata(
-        disk, new ReplicaMetadata(owner, 0, voterState, new LogAnchor(1, boundary)));
-    disk.syncDirectory();
   }
 
   /**

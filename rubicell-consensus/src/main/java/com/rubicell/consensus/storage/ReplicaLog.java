@@ -211,9 +211,7 @@ public final class ReplicaLog {
   public void restartAt(Entry entry) {
     EntryHeader header = entry.header();
     truncateAfter(header.index() - 1);
-    tail =
-        new LogTail(
-            new EntryBoundary(header.index() - 1, 0, 0, header.previousHash(), header.index(), 0));
+    tail = new LogTail(EntryBoundary.createBefore(header));
     appendEntry(entry, true);
     commitIndex = header.index();
     moveAnchor(new LogAnchor(header.index(), tail.getLastBoundary()));

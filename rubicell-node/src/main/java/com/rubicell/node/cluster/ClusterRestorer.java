@@ -1,6 +1,9 @@
 package com.rubicell.node.cluster;
 
 import com.rubicell.attestation.Receipt;
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.storage.ReplicaSeeder;
+import com.rubicell.consensus.storage.Snapshot;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -21,7 +24,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,9 +98,7 @@ public final class ClusterRestorer {
     try {
       deleteStagingDirectories();
       for (int journalId = 0; journalId < journalCount; journalId++) {
-        for (NodeId replica : JournalIds.getReplicas(settings, journalId)) {
-          Replicas.seed(getStagingDirectory(replica), settings, replica, readEntries(journalId));
-        }
+        seedReplicas(journalId);
       }
       String suffix = ".before-restore-" + Instant.now().toEpochMilli();
       for (NodeId node : nodes) {
@@ -120,21 +120,40 @@ public final class ClusterRestorer {
     return createReport();
   }
 
-  private Iterator<Entry> readEntries(int journalId) {
-    Iterator<Entry> entries = history.readEntries(journalId);
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        return entries.hasNext();
-      }
-
-      @Override
-      public Entry next() {
-        Entry entry = entries.next();
-        recordEntry(entry);
-        return entry;
-      }
-    };
+  /**
+   * Writes a snapshot at the last seal's cut and the entries from there to every replica, because
+   * the whole history need not fit on their disks.
+   */
+  private void seedReplicas(int journalId) {
+    List<Long> cutIndexes = history.getLastManifest().cutIndexes();
+    long snapshotIndex = journalId < cutIndexes.size() ? cutIndexes.get(journalId) : 0;
+    List<NodeId> replicas = JournalIds.getReplicas(settings, journalId);
+    List<ReplicaSeeder> seeders =
+        replicas.stream()
+            .map(
+                replica ->
+                    JournalReplica.createSeeder(
+                        Replicas.openDisk(getStagingDirectory(replica)), settings, replica))
+            .toList();
+    var builder = new SnapshotBuilder(settings, replicas.getFirst());
+    history
+        .readEntries(journalId)
+        .forEachRemaining(
+            entry -> {
+              recordEntry(entry);
+              long index = entry.header().index();
+              if (index <= snapshotIndex) {
+                builder.applyEntry(entry);
+              }
+              if (index == snapshotIndex) {
+                var snapshot = new Snapshot(entry.header(), builder.serializeState());
+                seeders.forEach(seeder -> seeder.startAtSnapshot(snapshot));
+              }
+              if (index >= snapshotIndex) {
+                seeders.forEach(seeder -> seeder.addEntry(entry));
+              }
+            });
+    seeders.forEach(ReplicaSeeder::finish);
   }
 
   private void recordEntry(Entry entry) {

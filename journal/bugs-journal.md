@@ -1,0 +1,9 @@
+# Bugs in the replicated journal
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A replica with a corrupt entry that its peers had archived and deleted asked for it forever and applied nothing more. Once it was also elected, and the journal stopped. | The convergence check of the random simulation: 6 of the first 1,000 seeds | A repair response carries the peer's first index, and the replica then fetches a snapshot. A replica with a backlog campaigns last. Test: `takesASnapshotFromAPeerWhenACorruptEntryIsDeletedEverywhereElse`. |
+| 16 terms without any fault, 12 of them in 2 s. A leader in a long task looked dead, and each successor ran the same task. | The first end-to-end benchmark, on a loaded machine | Keepalives from a second thread; see failover.md. |
+| Commits took up to 497 ms to resume after a leader was killed. | The benchmark's fault runs, on a loaded machine | Followers had never run the leader's code. They now warm it up; see failover.md. |
+| An emptied replica would have reported ready before it had a snapshot. Replacing machines in turn could then destroy the last snapshot. | Defining "has regained its state" for the simulation | Readiness requires that the next entry to apply is in the log. |
+| A restore wrote the whole history to every replica, whose disk holds only what is not archived. | Review of the restore command | It writes a snapshot at the last seal and the entries from there. |

@@ -1,0 +1,76 @@
+package com.rubicell.consensus.storage;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.disk.Disk;
+import com.rubicell.protocol.FormatException;
+
+/**
+ * Creates the files of a member of a new or restored cluster, with blocking calls. The metadata is
+ * written last, so an interrupted seeder leaves a disk that counts as empty.
+ */
+public final class ReplicaSeeder {
+  private final Disk disk;
+  private final String owner;
+  private final int replicaCount;
+  private final int segmentBytes;
+  private final SegmentWriter writer;
+  private LogAnchor anchor = LogAnchor.EMPTY;
+
+  public ReplicaSeeder(Disk disk, String owner, int replicaCount, int segmentBytes) {
+    if (MetadataFiles.readMetadata(disk).isPresent()
+        || !SegmentFormat.FILE_NAME.listIndexes(disk).isEmpty()) {
+      throw new IllegalStateException(
+          "cannot create " + owner + ": its directory already holds a journal");
+    }
+    this.disk = disk;
+    this.owner = owner;
+    this.replicaCount = replicaCount;
+    this.segmentBytes = segmentBytes;
+    writer = new SegmentWriter(disk);
+  }
+
+  /** Starts the log at the last entry of {@code snapshot}, which must be the first one added. */
+  public void startAtSnapshot(Snapshot snapshot) {
+    if (!SnapshotFiles.saveSnapshot(disk, snapshot, 0)) {
+      throw new IllegalStateException(
+          "cannot create "
+              + owner
+              + ": no disk space for a snapshot of "
+              + snapshot.state().length
+              + " bytes");
+    }
+    anchor =
+        new LogAnchor(
+            snapshot.lastHeader().index(), EntryBoundary.createBefore(snapshot.lastHeader()));
+  }
+
+  /** Adds the next committed entry. */
+  public void addEntry(Entry entry) {
+    EntryBoundary last = anchor.committed();
+    if (!last.isFollowedBy(entry.header()) || !entry.isPayloadIntact()) {
+      throw new FormatException(
+          "cannot create "
+              + owner
+              + ": entry "
+              + entry.header().index()
+              + " is altered or does not follow entry "
+              + last.index());
+    }
+    anchor =
+        new LogAnchor(
+            anchor.firstIndex(),
+            last.computeNext(entry.header(), last.endOffset() >= segmentBytes));
+    writer.writeFrame(anchor.committed(), entry);
+  }
+
+  /** Makes the replica durable and startable. */
+  public void finish() {
+    writer.flush();
+    disk.syncDirectory();
+    VoterState voterState =
+        new VoterState(
+            anchor.committed().term(), VoterState.NO_VOTE, new long[replicaCount], false);
+    MetadataFiles.writeMetadata(disk, new ReplicaMetadata(owner, 0, voterState, anchor));
+    disk.syncDirectory();
+  }
+}

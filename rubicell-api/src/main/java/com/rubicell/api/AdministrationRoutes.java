@@ -24,7 +24,9 @@ public final class AdministrationRoutes {
                 request.getCaller().toString(),
                 new JsonFields(request.parseJsonBody(), List.of("serial_number"))
                     .getText("serial_number")
-                    .toLowerCase(Locale.ROOT)));
+                    .toLowerCase(Locale.ROOT)
+                    .replace(":", "")
+                    .replaceFirst("^0+", "")));
     addEndpoint(
         router,
         access,

@@ -19,9 +19,11 @@ import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -39,8 +41,8 @@ public final class ApiServer {
     this.limits = limits;
   }
 
-  /** Lets {@code routes} register the endpoints, and returns once the server listens. */
-  public static void start(NodeContext node, Consumer<ApiRouter> routes)
+  /** Lets {@code routes} register the endpoints, and returns them once the server listens. */
+  public static List<ApiRouter.Endpoint> start(NodeContext node, Consumer<ApiRouter> routes)
       throws IOException, InterruptedException {
     Vertx vertx =
         Vertx.vertx(
@@ -56,6 +58,13 @@ public final class ApiServer {
     var apiServer = new ApiServer(node, new CallerLimits(vertx));
     var router = new ApiRouter(vertx, node, apiServer.limits);
     routes.accept(router);
+    try (InputStream input = ApiServer.class.getResourceAsStream("openapi.yaml")) {
+      byte[] document = input.readAllBytes();
+      router.addGet(
+          "/v1/openapi.yaml",
+          ApiRouter.READERS,
+          request -> request.sendBytes(200, "application/yaml", document));
+    }
     HttpServer server =
         vertx
             .createHttpServer(createOptions(node.getTlsProvider().map(TlsProvider::getCredentials)))
@@ -92,6 +101,7 @@ public final class ApiServer {
                 .toCompletableFuture()
                 .completeOnTimeout(null, 2, TimeUnit.SECONDS)
                 .join());
+    return router.getEndpoints();
   }
 
   private static HttpServerOptions createOptions(Optional<Credentials> optionalCredentials) {

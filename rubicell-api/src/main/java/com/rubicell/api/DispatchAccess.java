@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.protocol.Environment;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -17,6 +19,8 @@ import java.util.stream.Collectors;
  * request.
  */
 public final class DispatchAccess {
+  private static final int MAX_LISTED_ERRORS = 100;
+
   private final Environment environment;
   private final DispatchClient client;
 
@@ -34,6 +38,15 @@ public final class DispatchAccess {
       DispatchRequest.Query query,
       Class<R> replyType,
       Function<R, JsonNode> formatter) {
+    fetchReply(request, query, replyType, reply -> request.sendJson(200, formatter.apply(reply)));
+  }
+
+  /**
+   * Passes the reply to {@code consumer}, which runs on the HTTP thread, must answer {@code
+   * request} and may throw.
+   */
+  <R extends DispatchReply> void fetchReply(
+      ApiRequest request, DispatchRequest.Query query, Class<R> replyType, Consumer<R> consumer) {
     environment.execute(
         () ->
             client.sendQuery(
@@ -41,11 +54,7 @@ public final class DispatchAccess {
                 replyType,
                 reply ->
                     request.resume(
-                        () ->
-                            request.sendJson(
-                                200,
-                                formatter.apply(
-                                    reply.orElseThrow(DispatchAccess::createNoQuorum))))));
+                        () -> consumer.accept(reply.orElseThrow(DispatchAccess::createNoQuorum)))));
   }
 
   /** Answers {@code request} with the result of {@code command}. */
@@ -55,45 +64,68 @@ public final class DispatchAccess {
 
   /** Sends each command once the one before it has committed, and answers with the last result. */
   void sendCommands(ApiRequest request, Iterator<? extends DispatchRequest.Command> commands) {
+    sendCommands(
+        request,
+        commands,
+        rejected ->
+            request.sendProblem(
+                createRejection(
+                    rejected.detail()
+                        + rejected.batteryErrors().stream()
+                            .limit(MAX_LISTED_ERRORS)
+                            .map(
+                                error ->
+                                    "\nbattery "
+                                        + Fields.abbreviateText(error.batteryId())
+                                        + ": "
+                                        + error.detail())
+                            .collect(Collectors.joining()))));
+  }
+
+  /**
+   * As {@link #sendCommands(ApiRequest, Iterator)}, but leaves the answer to a rejection to {@code
+   * rejectionHandler}.
+   */
+  void sendCommands(
+      ApiRequest request,
+      Iterator<? extends DispatchRequest.Command> commands,
+      Consumer<DispatchReply.Rejected> rejectionHandler) {
     DispatchRequest.Command command = commands.next();
+    Consumer<DispatchReply.CommandResult> resultHandler =
+        result -> {
+          ObjectNode json = JsonNodeFactory.instance.objectNode();
+          switch (result) {
+            case DispatchReply.Rejected rejected -> rejectionHandler.accept(rejected);
+            case DispatchReply.Committed _ when commands.hasNext() ->
+                sendCommands(request, commands, rejectionHandler);
+            case DispatchReply.Committed committed ->
+                request.sendJson(
+                    200,
+                    json.put("index", committed.index())
+                        .put("effective_period", committed.effectivePeriod().orElse(null))
+                        .removeNulls());
+            case DispatchReply.Imported imported ->
+                request.sendJson(
+                    200,
+                    json.put("row_count", imported.rowCount())
+                        .put("enrolled_count", imported.enrolledCount())
+                        .put("changed_count", imported.changedCount())
+                        .put("moved_count", imported.movedCount()));
+          }
+        };
     environment.execute(
         () ->
             client.sendCommand(
                 command,
                 result ->
                     request.resume(
-                        () -> {
-                          JsonNode answer =
-                              formatResult(result.orElseThrow(DispatchAccess::createNoQuorum));
-                          if (commands.hasNext()) {
-                            sendCommands(request, commands);
-                          } else {
-                            request.sendJson(200, answer);
-                          }
-                        })));
+                        () ->
+                            resultHandler.accept(
+                                result.orElseThrow(DispatchAccess::createNoQuorum)))));
   }
 
-  private static JsonNode formatResult(DispatchReply.CommandResult result) {
-    ObjectNode json = JsonNodeFactory.instance.objectNode();
-    return switch (result) {
-      case DispatchReply.Committed committed ->
-          json.put("index", committed.index())
-              .put("effective_period", committed.effectivePeriod().orElse(null))
-              .removeNulls();
-      case DispatchReply.Imported imported ->
-          json.put("row_count", imported.rowCount())
-              .put("enrolled_count", imported.enrolledCount())
-              .put("changed_count", imported.changedCount())
-              .put("moved_count", imported.movedCount());
-      case DispatchReply.Rejected rejected ->
-          throw new ApiException(
-              422,
-              "rejected",
-              rejected.detail()
-                  + rejected.batteryErrors().stream()
-                      .map(error -> "\nbattery " + error.batteryId() + ": " + error.detail())
-                      .collect(Collectors.joining()));
-    };
+  static ApiException createRejection(String detail) {
+    return new ApiException(422, "rejected", detail);
   }
 
   private static ApiException createNoQuorum() {

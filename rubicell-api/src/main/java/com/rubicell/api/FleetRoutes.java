@@ -15,8 +15,10 @@ import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.security.SecureRandom;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -65,8 +67,12 @@ public final class FleetRoutes {
         request
             .findParameter("enrolled_from")
             .map(_ -> request.getLongParameter("enrolled_from", 0, 0, Long.MAX_VALUE));
-    boolean allowChanges =
-        request.findParameter("allow_changes").filter("true"::equals).isPresent();
+    String allowChangesText = request.findParameter("allow_changes").orElse("false");
+    if (!List.of("true", "false").contains(allowChangesText)) {
+      throw ApiException.createInvalid(
+          "allow_changes must be true or false, but was '" + allowChangesText + "'");
+    }
+    boolean allowChanges = Boolean.parseBoolean(allowChangesText);
     request
         .getRouting()
         .vertx()
@@ -102,8 +108,40 @@ public final class FleetRoutes {
                                   parts.get(index))))
                   .toList();
             })
-        .onSuccess(commands -> access.sendCommands(request, commands.iterator()))
+        .onSuccess(
+            commands ->
+                access.sendCommands(
+                    request, commands.iterator(), rejected -> reportRejection(request, rejected)))
         .onFailure(request.getRouting()::fail);
+  }
+
+  /** Reads the file again to name the line of each battery that the leader rejected. */
+  private static void reportRejection(ApiRequest request, DispatchReply.Rejected rejected) {
+    Map<String, String> errorById = new HashMap<>();
+    rejected.batteryErrors().forEach(error -> errorById.put(error.batteryId(), error.detail()));
+    request
+        .getRouting()
+        .vertx()
+        .executeBlocking(
+            () ->
+                CsvReader.parse(
+                    "fleet",
+                    request.getBody(),
+                    List.of("battery_id"),
+                    row -> {
+                      String batteryId = row.getIdentifier("battery_id");
+                      if (errorById.containsKey(batteryId)) {
+                        throw new IllegalArgumentException(
+                            batteryId + ": " + errorById.get(batteryId));
+                      }
+                      return batteryId;
+                    }))
+        .onComplete(
+            result ->
+                request.sendProblem(
+                    DispatchAccess.createRejection(
+                        rejected.detail()
+                            + (result.failed() ? "\n" + result.cause().getMessage() : ""))));
   }
 
   private static FleetImportPart.Row convertRow(FleetRow row) {

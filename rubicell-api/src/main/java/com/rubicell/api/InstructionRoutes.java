@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,6 +33,8 @@ import java.util.stream.IntStream;
 public final class InstructionRoutes {
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_BATCH_SIZE = 200;
+  private static final int MAX_WAIT_SECONDS = 30;
+  private static final int POLL_INTERVAL_MILLIS = 100;
   private static final Set<AccessRole> OPERATORS = Set.of(AccessRole.OPERATOR);
 
   private final Environment environment;
@@ -215,34 +218,51 @@ public final class InstructionRoutes {
         new DispatchRequest.ListEvents(
             afterIndex,
             (int) request.getLongParameter("limit", 100, 1, DispatchRequest.ListEvents.MAX_LIMIT));
-    access.sendQuery(
+    pollEvents(
+        request,
+        query,
+        System.nanoTime()
+            + TimeUnit.SECONDS.toNanos(request.getLongParameter("wait_s", 0, 0, MAX_WAIT_SECONDS)));
+  }
+
+  private void pollEvents(
+      ApiRequest request, DispatchRequest.ListEvents query, long deadlineNanos) {
+    access.fetchReply(
         request,
         query,
         DispatchReply.Events.class,
         reply -> {
-          if (afterIndex.isPresent() && afterIndex.get() < reply.expiredIndex()) {
+          long afterIndex = query.afterIndex().orElse(reply.expiredIndex());
+          if (afterIndex < reply.expiredIndex()) {
             throw new ApiException(
                 410,
                 "events_expired",
                 "events up to index "
                     + reply.expiredIndex()
                     + " are no longer retained, but after was "
-                    + afterIndex.get());
+                    + afterIndex);
+          }
+          if (reply.events().isEmpty()
+              && System.nanoTime() - deadlineNanos < 0
+              && !request.getRouting().response().closed()) {
+            request
+                .getRouting()
+                .vertx()
+                .setTimer(POLL_INTERVAL_MILLIS, _ -> pollEvents(request, query, deadlineNanos));
+            return;
           }
           ObjectNode body =
               JsonNodeFactory.instance
                   .objectNode()
                   .put(
                       "next_after",
-                      reply.events().isEmpty()
-                          ? afterIndex.orElse(reply.expiredIndex())
-                          : reply.events().getLast().index());
+                      reply.events().isEmpty() ? afterIndex : reply.events().getLast().index());
           body.putArray("events")
               .addAll(
                   reply.events().stream()
                       .map(event -> OutcomeFormatter.formatEvent(event, reply.regionIds()))
                       .toList());
-          return body;
+          request.sendJson(200, body);
         });
   }
 }

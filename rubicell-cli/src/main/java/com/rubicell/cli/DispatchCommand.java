@@ -267,13 +267,10 @@ public final class DispatchCommand {
                           event.has("outcome")
                               ? DispatchCommand::printOutcome
                               : Events::printStatement));
-          if (page.path("events").size() < 100 || query.isEmpty()) {
-            if (!follows) {
-              return 0;
-            }
-            Thread.sleep(250);
+          if (!follows && (page.path("events").size() < 100 || query.isEmpty())) {
+            return 0;
           }
-          query = "?after=" + page.path("next_after").asLong();
+          query = "?after=" + page.path("next_after").asLong() + (follows ? "&wait_s=30" : "");
         }
       }
     }

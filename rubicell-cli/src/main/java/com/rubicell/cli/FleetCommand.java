@@ -3,11 +3,12 @@ package com.rubicell.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -39,26 +40,23 @@ public final class FleetCommand {
           @Nullable Instant enrolledFrom,
       @Parameters(paramLabel = "FILE") Path file)
       throws IOException {
-    var normalizedRows = new StringBuilder();
-    FleetCsv.write(FleetCsv.read(file), normalizedRows);
     if (isDryRun) {
+      var normalizedRows = new StringBuilder();
+      FleetCsv.write(FleetCsv.read(file), normalizedRows);
       System.out.print(normalizedRows);
       return 0;
     }
+    // The file is sent unchanged, so that the lines named in errors are its own.
+    Fields.requireRange(
+        "the size of " + file + " in bytes", Files.size(file), 0, CsvReader.MAX_FILE_BYTES);
+    byte[] content = Files.readAllBytes(file);
     String path =
         "/v1/fleet?allow_changes="
             + allowsChanges
             + (enrolledFrom == null ? "" : "&enrolled_from=" + enrolledFrom.getEpochSecond());
     try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
       output.print(
-          client
-              .send(
-                  "POST",
-                  path,
-                  "text/csv",
-                  normalizedRows.toString().getBytes(StandardCharsets.UTF_8))
-              .requireSuccess()
-              .parseJson(),
+          client.send("POST", path, "text/csv", content).requireSuccess().parseJson(),
           JsonOption::printFields);
     }
     return 0;

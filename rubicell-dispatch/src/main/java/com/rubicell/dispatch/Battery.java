@@ -5,6 +5,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 /**
  * An enrolled battery. It is immutable, so that a snapshot copies only references.
  *
+ * @param moveIndex the entry at which its last move took effect, or 0
  * @param plannedRegionIndex its region once every journaled change has taken effect, or {@link
  *     #NO_REGION} if it will be retired
  */
@@ -12,6 +13,7 @@ record Battery(
     String batteryId,
     int regionIndex,
     int regionOffset,
+    long moveIndex,
     int plannedRegionIndex,
     int shard,
     BatteryRating rating,
@@ -20,11 +22,12 @@ record Battery(
     boolean retired) {
   static final int NO_REGION = -1;
 
-  Battery withPosition(int newRegionIndex, int newRegionOffset) {
+  Battery withPosition(int newRegionIndex, int newRegionOffset, long entryIndex) {
     return new Battery(
         batteryId,
         newRegionIndex,
         newRegionOffset,
+        entryIndex,
         plannedRegionIndex,
         shard,
         rating,
@@ -38,6 +41,7 @@ record Battery(
         batteryId,
         regionIndex,
         regionOffset,
+        moveIndex,
         newRegionIndex,
         shard,
         rating,
@@ -51,6 +55,7 @@ record Battery(
         batteryId,
         regionIndex,
         regionOffset,
+        moveIndex,
         plannedRegionIndex,
         shard,
         newRating,
@@ -64,6 +69,7 @@ record Battery(
         batteryId,
         regionIndex,
         regionOffset,
+        moveIndex,
         plannedRegionIndex,
         shard,
         rating,

@@ -102,9 +102,13 @@ public final class DispatchReplica implements StateMachine {
     state = new DispatchState(settings);
     delivery = new DeliveryCoordinator(environment, settings, journal, state);
     seals = new SealCoordinator(environment, settings, journal, state);
-    Set<NodeRole> clients = Set.of(NodeRole.API, NodeRole.SETTLER);
-    environment.registerHandler(DispatchCall.class, clients, this::handleCall);
-    environment.registerHandler(AdmissionProbe.class, clients, this::handleProbe);
+
+    environment.registerHandler(
+        DispatchCall.class, Set.of(NodeRole.API, NodeRole.SETTLER), this::handleCall);
+    environment.registerHandler(
+        AdmissionProbe.class,
+        Set.of(NodeRole.API, NodeRole.SETTLER, NodeRole.METERING),
+        this::handleProbe);
   }
 
   public long getLastSealNumber() {
@@ -126,7 +130,7 @@ public final class DispatchReplica implements StateMachine {
     delivery.beginEntry(header);
     // One change for each entry bounds the time of this call.
     if (state.getFleet().hasDueChange(state.getPeriod(header.timeMillis()))) {
-      delivery.invalidateBatteries(state.getFleet().applyDueChange());
+      delivery.invalidateBatteries(state.getFleet().applyDueChange(header.index()));
     }
     DispatchEntry.decode(entry).ifPresent(payload -> applyPayload(header, payload));
     delivery.endEntry();

@@ -103,6 +103,7 @@ final class Fleet {
               battery.batteryId(),
               regionIndex,
               getRegion(regionIndex).getOffsetCount(),
+              0,
               regionIndex,
               battery.shard(),
               battery.rating(),
@@ -145,7 +146,7 @@ final class Fleet {
   }
 
   /** Puts the oldest planned change into effect, and returns its batteries. */
-  int[] applyDueChange() {
+  int[] applyDueChange(long entryIndex) {
     PlannedChange change = plannedChanges.removeFirst();
     for (int i = 0; i < change.batteryIndexes().length; i++) {
       int index = change.batteryIndexes()[i];
@@ -156,7 +157,8 @@ final class Fleet {
       } else if (regionIndex != battery.regionIndex()) {
         getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
         putBattery(
-            index, battery.withPosition(regionIndex, getRegion(regionIndex).getOffsetCount()));
+            index,
+            battery.withPosition(regionIndex, getRegion(regionIndex).getOffsetCount(), entryIndex));
       }
     }
     return change.batteryIndexes();

@@ -3,6 +3,8 @@ package com.rubicell.dispatch;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The columns of one region that a split reads, by region offset. An offset is never reused. */
@@ -15,6 +17,8 @@ final class Region {
   private final String regionId;
   private final BitSet vacatedOffsets = new BitSet();
   private final BitSet excludedOffsets = new BitSet();
+  private final Map<Integer, Long> moveIndexByOffset = new TreeMap<>();
+  private long lastMoveIndex;
   private int offsetCount;
 
   // Both limits are 0 at a vacated or excluded offset.
@@ -66,6 +70,10 @@ final class Region {
     }
     offsetCount = Math.max(offsetCount, offset + 1);
     vacatedOffsets.clear(offset);
+    if (battery.moveIndex() > 0) {
+      moveIndexByOffset.put(offset, battery.moveIndex());
+      lastMoveIndex = Math.max(lastMoveIndex, battery.moveIndex());
+    }
     excludedOffsets.set(offset, battery.excluded());
     exportLimitWatts[offset] = battery.excluded() ? 0 : battery.rating().maxDischargeWatts();
     importLimitWatts[offset] = battery.excluded() ? 0 : battery.rating().maxChargeWatts();
@@ -116,6 +124,25 @@ final class Region {
       totalWatts += watts;
     }
     return new Capacity(direction, batteryWatts, totalWatts);
+  }
+
+  /**
+   * As {@link #computeCapacity}, without the batteries that moved here after the instruction. A
+   * newer one may have been acknowledged for them in their previous region.
+   */
+  Capacity computeResplitCapacity(Direction direction, long durationMillis, long instructionIndex) {
+    Capacity capacity = computeCapacity(direction, durationMillis);
+    if (lastMoveIndex <= instructionIndex) {
+      return capacity;
+    }
+    int[] batteryWatts = capacity.batteryWatts();
+    moveIndexByOffset.forEach(
+        (offset, moveIndex) -> {
+          if (moveIndex > instructionIndex) {
+            batteryWatts[offset] = 0;
+          }
+        });
+    return new Capacity(direction, batteryWatts, Arrays.stream(batteryWatts).asLongStream().sum());
   }
 
   /**

@@ -115,7 +115,9 @@ final class ResplitPlanner {
         continue;
       }
       int[] setpoints = assignment.split().decodeSetpoints(droppedPointCount + peakIndex);
-      Capacity capacity = region.computeCapacity(direction, Splitter.MIN_HORIZON_MILLIS);
+      Capacity capacity =
+          region.computeResplitCapacity(
+              direction, Splitter.MIN_HORIZON_MILLIS, level.instructionIndex());
       long deliverableWatts = 0;
       for (int i = 0; i < setpoints.length; i++) {
         deliverableWatts += Math.min(Math.abs(setpoints[i]), capacity.batteryWatts()[i]);
@@ -136,7 +138,8 @@ final class ResplitPlanner {
   private void appendResplit(Schedule.Level level, long timeMillis) {
     Profile remaining = level.profile().dropSegmentsBefore(timeMillis);
     RegionSplit split =
-        Splitter.splitLevel(state.getFleet(), level.regionIndex(), remaining, timeMillis);
+        Splitter.splitLevel(
+            state.getFleet(), level.regionIndex(), level.instructionIndex(), remaining, timeMillis);
     long[] shortfallWatts = new long[remaining.watts().length];
     Arrays.setAll(shortfallWatts, point -> remaining.watts()[point] - split.levelWatts()[point]);
     log.appendEntry(

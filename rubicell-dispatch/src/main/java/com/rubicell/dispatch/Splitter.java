@@ -80,7 +80,8 @@ final class Splitter {
    * the level to its end, they hold it for as long as they can: capacity may return before they are
    * empty.
    */
-  static RegionSplit splitLevel(Fleet fleet, int regionIndex, Profile level, long timeMillis) {
+  static RegionSplit splitLevel(
+      Fleet fleet, int regionIndex, long instructionIndex, Profile level, long timeMillis) {
     Region region = fleet.getRegion(regionIndex);
     Capacity[] capacities = new Capacity[Direction.values().length];
     long[] levelWatts = level.watts().clone();
@@ -92,10 +93,10 @@ final class Splitter {
       long peakWatts = level.watts()[peakIndex];
       long horizonMillis =
           Math.max(MIN_HORIZON_MILLIS, level.computeFullPowerMillis(direction, timeMillis));
-      Capacity capacity = region.computeCapacity(direction, horizonMillis);
+      Capacity capacity = region.computeResplitCapacity(direction, horizonMillis, instructionIndex);
       while (capacity.totalWatts() < Math.abs(peakWatts) && horizonMillis > MIN_HORIZON_MILLIS) {
         horizonMillis = Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4);
-        capacity = region.computeCapacity(direction, horizonMillis);
+        capacity = region.computeResplitCapacity(direction, horizonMillis, instructionIndex);
       }
       capacities[getCapacityIndex(peakWatts)] = capacity;
       for (int point = 0; point < levelWatts.length; point++) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +94,22 @@ class ResplitTest {
     assertPowerAfter(1_000, 9_000);
     assertEquals(0, fixture.sumPowerWatts("north-4"));
     assertEquals(1, fixture.listRegions().getFirst().excludedCount());
+  }
+
+  @Test
+  void keepsMovedBatteryOutOfOlderInstruction() {
+    fixture.requireAccepted(fixture.createRequest("older", 18_000, "north"));
+    fixture.requireAccepted(fixture.createRequest("newer", 1_000, "south"));
+    fixture.importRows(
+        List.of(new FleetImportPart.Row("south-0", "north", DispatchFixture.RATING)), true);
+    fixture.runForMillis(DispatchFixture.PERIOD_SECONDS * 1000L);
+    fixture.connectBattery("south-0", 8_000);
+    fixture.runForMillis(2_000);
+    fixture.disconnectBattery("north-0");
+    assertPowerAfter(3_000, 18_000);
+    assertEquals(0, fixture.sumPowerWatts("south-0"));
+    fixture.requireAccepted(fixture.createRequest("next", 10_000, "north"));
+    assertPowerAfter(1_000, 9_000);
   }
 
   private InstructionRequest createProfile(

@@ -1,6 +1,7 @@
 package com.rubicell.node;
 
 import com.rubicell.api.AdministrationRoutes;
+import com.rubicell.api.ApiRouter;
 import com.rubicell.api.ApiServer;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.api.FleetRoutes;
@@ -14,13 +15,16 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 
 /** Assembles an api node. */
 public final class ApiNode {
   private ApiNode() {}
 
-  public static void start(NodeContext context) throws IOException, InterruptedException {
+  /** Returns the endpoints that the node serves. */
+  public static List<ApiRouter.Endpoint> start(NodeContext context)
+      throws IOException, InterruptedException {
     Environment environment = context.getEnvironment();
     var client =
         new DispatchClient(
@@ -31,7 +35,8 @@ public final class ApiNode {
     var access = new DispatchAccess(environment, client);
     var instructionRoutes = new InstructionRoutes(context, client, access);
     var statementRoutes = new StatementRoutes(context);
-    ApiServer.start(
+    context.setStatusSource(() -> new NodeStatus(client.hasQuorum(), Map.of()));
+    return ApiServer.start(
         context,
         router -> {
           instructionRoutes.register(router);
@@ -41,6 +46,5 @@ public final class ApiNode {
           new RulesetRoutes(access, context.getSettings().periodSeconds()).register(router);
           new MarketRoutes(context, client, access).register(router);
         });
-    context.setStatusSource(() -> new NodeStatus(client.hasQuorum(), Map.of()));
   }
 }

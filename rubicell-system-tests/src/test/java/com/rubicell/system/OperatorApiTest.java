@@ -1,0 +1,330 @@
+package com.rubicell.system;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.rubicell.api.ApiRouter;
+import com.rubicell.attestation.Receipt;
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.ApiResponse;
+import com.rubicell.node.ApiNode;
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.CertificateAuthority;
+import com.rubicell.transport.Credentials;
+import com.rubicell.transport.Identity;
+import com.rubicell.transport.NodeContext;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Holds a running cluster to docs/operator-api.md and to the OpenAPI document, against which every
+ * JSON answer is checked.
+ */
+class OperatorApiTest {
+  private static final NodeId API = NodeId.parse("api-0");
+  private static final String FLEET_HEADER =
+      "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh\n";
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static NodeContext apiContext;
+  private static List<ApiRouter.Endpoint> endpoints;
+  private static ApiClient operator;
+  private static ApiClient administrator;
+  private static OpenApiDocument document;
+
+  /** Moves the api node into this process, to learn which endpoints it registers. */
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startCluster(directory);
+    cluster.stopNode(API);
+    apiContext =
+        new NodeContext(cluster.getDirectory().getNodeDirectory(API), Throwable::printStackTrace);
+    apiContext.start(context -> endpoints = ApiNode.start(context));
+    operator = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
+    administrator = cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR);
+    waitUntil(() -> operator.get("/v1/regions").status() == 200);
+    document = new OpenApiDocument(operator.get("/v1/openapi.yaml").requireSuccess().body());
+    post(
+        administrator,
+        "/v1/fleet",
+        FLEET_HEADER + "e1,east,5000,5000,10000\ne2,east,5000,5000,10000\n",
+        200);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    for (AutoCloseable resource : Arrays.asList(operator, administrator, apiContext, cluster)) {
+      if (resource != null) {
+        resource.close();
+      }
+    }
+  }
+
+  @Test
+  void dispatchesWithCurlAsDocumented() throws Exception {
+    assumeTrue(
+        CommandResult.runProcess(
+                    new ProcessBuilder("sh", "-c", "command -v curl && command -v mosquitto_pub"))
+                .exitStatus()
+            == 0,
+        "curl or mosquitto_pub is not on PATH");
+    Process battery =
+        DocumentedExamples.createProcess(
+                "battery-protocol.md", cluster, directory.resolve("battery"))
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("battery.log").toFile())
+            .start();
+    try {
+      waitUntil(
+          () ->
+              operator
+                  .get("/v1/batteries/b1")
+                  .parseJson()
+                  .path("availability")
+                  .asText()
+                  .equals("available"));
+      List<String> lines =
+          CommandResult.runProcess(
+                  DocumentedExamples.createProcess(
+                      "operator-api.md", cluster, directory.resolve("operator")))
+              .requireSuccess()
+              .lines()
+              .toList();
+      Receipt receipt = Receipt.fromJson(new ObjectMapper().readTree(lines.get(1)).get("receipt"));
+      assertTrue(
+          receipt.isSignedBy(
+              TrustFile.parse(Files.readString(cluster.getDirectory().getTrustFile()))));
+      assertTrue(lines.get(2).contains("\"peak_power_w\":3000"), lines.get(2));
+      waitUntil(
+          () ->
+              Files.readString(directory.resolve("battery/commands.json"))
+                  .contains("\"power_w\":3000"));
+    } finally {
+      battery.descendants().forEach(ProcessHandle::destroy);
+      battery.destroy();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      'power_w': 0, 'duration_s': 60,,                    | not valid JSON
+      'power_w': 0, 'duration_s': 60, 'priority': 1       | priority
+      'power_mw': 3, 'duration_s': 60                     | power_mw
+      'power': 3, 'duration_s': 60                        | power
+      'power_w': 2.5, 'duration_s': 60                    | power_w
+      'power_w': '3 kW', 'duration_s': 60                 | 3 kW
+      'power_w': 1e999999999, 'duration_s': 60            | power_w
+      'power_w': 0, 'power_w': 1, 'duration_s': 60        | power_w
+      'power_w': 0, 'duration_s': 0                       | duration_s
+      'power_w': 0                                        | duration_s
+      'cease': true, 'start_at': '2027-01-01 12:00'       | start_at
+      'cease': true, 'start_at': '2999-01-01T00:00:00Z'   | start_at
+      'cease': true, 'after': 'a b'                       | after
+      'profile': [{'offset_ms': 5, 'power_w': 0}, {'offset_ms': 9, 'power_w': 0}] | profile offset
+      """)
+  void refusesInvalidInstructionWithoutUsingItsId(String members, String expectedDetail)
+      throws IOException {
+    String instructionId = UUID.randomUUID().toString();
+    JsonNode problem =
+        post(operator, "/v1/instructions", createInstruction(instructionId, members), 400);
+    assertTrue(problem.get("detail").asText().contains(expectedDetail), problem::toString);
+    post(operator, "/v1/instructions", createInstruction(instructionId, "'cease': true"), 200);
+  }
+
+  @Test
+  void refusesOversizedAndDeeplyNestedBodies() throws IOException {
+    assertTrue(
+        post(operator, "/v1/instructions", " ".repeat(70_000), 413)
+            .get("detail")
+            .asText()
+            .contains("65536"));
+    post(operator, "/v1/instructions", "[".repeat(50_000), 400);
+    post(operator, "/v1/instructions", "", 400);
+    post(operator, "/v1/instructions", createInstruction("after-oversized", "'cease': true"), 200);
+  }
+
+  @Test
+  void answersBatchInOrderAndRepeatsItsOutcomes() throws IOException {
+    String batch =
+        Stream.of(
+                createInstruction("batch-1", "'power_w': 0, 'duration_s': 5"),
+                createInstruction("batch-2", "'power_w': 99999, 'duration_s': 5"),
+                createInstruction(
+                    "batch-3",
+                    "'profile': [{'offset_ms': 0, 'power_w': 0}, {'offset_ms': 9, 'power_w': 0}]"))
+            .collect(Collectors.joining(",", "{\"instructions\": [", "]}"));
+    JsonNode outcomes = post(operator, "/v1/instruction-batches", batch, 200);
+    assertEquals(List.of("accepted", "refused", "accepted"), outcomes.findValuesAsText("outcome"));
+    assertEquals(
+        outcomes.findValues("index"),
+        post(operator, "/v1/instruction-batches", batch, 200).findValues("index"));
+    post(operator, "/v1/instructions", createInstruction("batch-1", "'cease': true"), 409);
+    JsonNode page = get("/v1/events?after=" + (outcomes.at("/outcomes/0/index").asLong() - 1), 200);
+    assertEquals(List.of("batch-1", "batch-2", "batch-3"), page.findValuesAsText("instruction_id"));
+    assertEquals(
+        "insufficient_capacity", get("/v1/instructions/batch-2", 200).get("reason").asText());
+    get("/v1/instructions/absent", 404);
+  }
+
+  @Test
+  void feedsStatementsToWaitingReader() throws Exception {
+    JsonNode event =
+        get("/v1/events?wait_s=30&after=" + get("/v1/events", 200).get("next_after"), 200)
+            .at("/events/0");
+    assertEquals("statement", event.path("event").asText());
+    String path = "/v1/statements/" + event.get("period") + "/" + event.get("revision");
+    waitUntil(() -> operator.get(path).status() == 200);
+    assertEquals(event.get("sha256").asText(), Digest.compute(operator.get(path).body()).toHex());
+    assertEquals(event.get("sha256"), get(path + "/bundle", 200).at("/statement/sha256"));
+    assertFalse(get("/v1/statements", 200).get("statements").isEmpty());
+    assertEquals(1, get("/v1/rulesets", 200).get("rulesets").size());
+  }
+
+  @Test
+  void namesLineOfConflictingRowAndImportsNothing() throws IOException {
+    String file = "Fleet in March\n" + FLEET_HEADER + "e3,east,1,1,1\n\ne2,west,1,1,1\n";
+    String detail = post(administrator, "/v1/fleet", file, 422).get("detail").asText();
+    assertTrue(detail.contains("line 5: e2"), detail);
+    get("/v1/batteries/e3", 404);
+    post(administrator, "/v1/fleet?allow_changes=yes", file, 400);
+    assertEquals(
+        1,
+        post(administrator, "/v1/fleet?allow_changes=true", file, 200).get("moved_count").asInt());
+    post(administrator, "/v1/fleet/exclude", "{\"battery_ids\": [\"e3\"]}", 200);
+    assertTrue(get("/v1/batteries/e3", 200).get("excluded").asBoolean());
+    assertEquals(1, get("/v1/regions", 200).at("/regions/0/excluded_count").asInt());
+  }
+
+  @Test
+  void documentsEveryEndpointWithItsRoles() {
+    assertEquals(
+        document.getRolesByOperation(),
+        new TreeMap<>(
+            endpoints.stream()
+                .filter(endpoint -> endpoint.path().startsWith("/v1/"))
+                .collect(
+                    Collectors.toMap(
+                        endpoint ->
+                            endpoint.method() + " " + endpoint.path().replaceAll(":(\\w+)", "{$1}"),
+                        endpoint ->
+                            endpoint.allowedRoles().stream()
+                                .map(AccessRole::getLabel)
+                                .sorted()
+                                .toList()))));
+  }
+
+  @Test
+  void admitsExactlyTheDocumentedRoles() throws IOException {
+    for (AccessRole role : AccessRole.values()) {
+      try (var client =
+          new ApiClient(operator.getEndpoints(), Optional.of(issueCredentials(role)))) {
+        for (var operation : document.getRolesByOperation().entrySet()) {
+          String[] methodAndPath = operation.getKey().replaceAll("\\{\\w+}", "0").split(" ", 2);
+          int status = client.send(methodAndPath[0], methodAndPath[1], "", new byte[0]).status();
+          assertEquals(
+              !operation.getValue().contains(role.getLabel()),
+              status == 403,
+              role + " " + operation.getKey());
+          assertTrue(status < 500, role + " " + operation.getKey() + " answered " + status);
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesRevokedCertificate() throws Exception {
+    Credentials credentials = issueCredentials(AccessRole.VIEWER);
+    try (var viewer = new ApiClient(operator.getEndpoints(), Optional.of(credentials))) {
+      viewer.getJson("/v1/regions");
+      String serialNumber =
+          HexFormat.ofDelimiter(":")
+              .withUpperCase()
+              .formatHex(credentials.certificate().getSerialNumber().toByteArray());
+      post(
+          administrator,
+          "/v1/revocations",
+          "{\"serial_number\": \"00:" + serialNumber + "\"}",
+          200);
+      waitUntil(() -> apiContext.getRevocations().isRevoked(credentials.certificate()));
+      assertThrows(IOException.class, () -> viewer.getJson("/v1/regions"));
+    }
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.call()) {
+      assertTrue(System.nanoTime() - deadlineNanos < 0, "the condition was not met within 60 s");
+      Thread.sleep(50);
+    }
+  }
+
+  private static Credentials issueCredentials(AccessRole role) throws IOException {
+    return CertificateAuthority.load(cluster.getDirectory().getAuthorityDirectory())
+        .issueCredentials(
+            new Identity(role, "gateway-9"),
+            role == AccessRole.NODE ? List.of("127.0.0.1") : List.of());
+  }
+
+  private static String createInstruction(String instructionId, String members) {
+    return "{'instruction_id': '%s', 'issued_at': '%s', 'regions': ['east'], 'price_per_mwh': 1.5, %s}"
+        .formatted(instructionId, Instant.now(), members)
+        .replace('\'', '"');
+  }
+
+  private static JsonNode get(String target, int expectedStatus) throws IOException {
+    return checkResponse("GET", target, operator.get(target), expectedStatus);
+  }
+
+  private static JsonNode post(ApiClient client, String target, String body, int expectedStatus)
+      throws IOException {
+    if (expectedStatus == 200 && body.startsWith("{")) {
+      document.assertValidRequest("POST", target, new ObjectMapper().readTree(body));
+    }
+    return checkResponse(
+        "POST",
+        target,
+        client.send("POST", target, "", body.getBytes(StandardCharsets.UTF_8)),
+        expectedStatus);
+  }
+
+  private static JsonNode checkResponse(
+      String method, String target, ApiResponse response, int expectedStatus) throws IOException {
+    JsonNode body = response.parseJson();
+    assertEquals(expectedStatus, response.status(), body::toString);
+    document.assertValidResponse(method, target, response.status(), body);
+    return body;
+  }
+}

@@ -1,6 +1,8 @@
 package com.rubicell.node;
 
 import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
@@ -13,5 +15,8 @@ public final class MeteringNode {
     JournalReplica replica = Replicas.open(context);
     replica.start(
         new MeteringStateMachine(context.getEnvironment(), context.getSettings(), replica));
+    var leaderTracker = new LeaderTracker(context.getEnvironment(), context.getSettings());
+    new DispatchClient(context.getEnvironment(), context.getSettings(), leaderTracker)
+        .setRevocationListener(context.getRevocations()::revoke);
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 enum Check {
   P1_OUTCOME,
   P1_ORDER,
+  P1_DURABILITY,
   P2_STALE_START,
   P2_LEASE,
   P2_GRANT,

@@ -1,6 +1,7 @@
 package com.rubicell.simulation;
 
 import com.rubicell.consensus.ReplicaMessage;
+import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.CutResponse;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -30,7 +32,7 @@ import java.util.stream.Collectors;
  * that it had made durable, and one has a wrong wall clock.
  */
 final class FaultInjector {
-  private static final long MAX_FAULT_MILLIS = 4000;
+
   private static final long AMPLE_FREE_BYTES = 1L << 40;
 
   private enum Fault {
@@ -58,7 +60,9 @@ final class FaultInjector {
     BATTERY_SLOW_LINK,
     BATTERY_EMPTY_OR_FULL,
     BATTERY_NOT_DELIVERING,
-    READING_REPLAY
+    READING_REPLAY,
+    REPEATED_LEADER_ISOLATION,
+    GATEWAY_LOSS_WITH_SETPOINTS_IN_FLIGHT
   }
 
   private record Partition(Set<NodeId> sources, Set<NodeId> destinations) {}
@@ -71,9 +75,14 @@ final class FaultInjector {
   private final Map<Integer, ReplicaNode> damagedReplicaByJournal = new HashMap<>();
   private final Map<Integer, ReplicaNode> wrongClockByJournal = new HashMap<>();
   private final double targetedFaultProbability;
+  private final Duration normalDiskLatency;
+  private final SimulatedOperator operator;
+  private final long maxFaultMillis;
   private boolean stopped;
 
-  FaultInjector(RunContext context, SimulatedCluster cluster) {
+  FaultInjector(RunContext context, SimulatedCluster cluster, SimulatedOperator operator) {
+    this.operator = operator;
+    this.maxFaultMillis = context.drawElement(List.of(1000, 4000, 16_000));
     this.context = context;
     this.cluster = cluster;
     this.network = context.simulation().getNetwork();
@@ -84,6 +93,8 @@ final class FaultInjector {
           .filter(_ -> context.drawBoolean(enabledFraction))
           .forEach(enabledFaults::add);
     }
+    this.normalDiskLatency = Duration.ofMillis(context.drawElement(List.of(1, 3, 20)));
+    cluster.replicas.forEach(replica -> restoreDisk(replica.getDisk()));
     network.addFilter(this::observeMessage);
   }
 
@@ -140,10 +151,11 @@ final class FaultInjector {
                 + " battery="
                 + battery.batteryId);
     SimulatedDisk disk = replica.getDisk();
+    long durationNanos = context.drawDurationNanos(maxFaultMillis);
     switch (fault) {
       case PAUSE -> {
         node.getEnvironment().pause();
-        context.scheduleWithin(MAX_FAULT_MILLIS, node.getEnvironment()::resume);
+        context.scheduleWithin(maxFaultMillis, node.getEnvironment()::resume);
       }
       case KILL -> node.getEnvironment().crash();
       case POWER_LOSS -> replica.losePower();
@@ -157,29 +169,23 @@ final class FaultInjector {
               .execute(() -> replica.getReplica().retire(replica.getEnvironment()::crash));
       case DISK_ROLLBACK -> replica.restartFromBackupImage();
       case EMPTY_DISK -> replica.restartWithEmptyDisk();
-      case BIT_ROT -> {
-        replica.losePower();
-        disk.corruptRandomBit(context.drawBoolean(0.5) ? "segment" : "");
-        replica.restartProcess();
-      }
+      case BIT_ROT -> replica.restartWithCorruptBit();
       case FAILED_FSYNC -> disk.failNextSync();
       case FULL_DISK -> {
         disk.setFreeBytes(context.drawElement(List.of(0L, 200_000L, 800_000L)));
-        context.scheduleWithin(MAX_FAULT_MILLIS, () -> restoreDisk(disk));
+        context.scheduleWithin(maxFaultMillis, () -> restoreDisk(disk));
       }
       case SLOW_DISK -> {
         disk.setLatency(Duration.ZERO, Duration.ofNanos(context.drawDurationNanos(300)));
-        context.scheduleWithin(4 * MAX_FAULT_MILLIS, () -> restoreDisk(disk));
+        context.scheduleWithin(4 * maxFaultMillis, () -> restoreDisk(disk));
       }
-      case ISOLATION, PARTITION -> {
-        Set<NodeId> side =
-            selectNodes(
-                other ->
-                    other.equals(node.nodeId)
-                        || (fault == Fault.PARTITION && context.drawBoolean(0.4)));
-        Set<NodeId> others = selectNodes(other -> !side.contains(other));
-        addPartitions(List.of(new Partition(side, others), new Partition(others, side)));
-      }
+      case ISOLATION -> isolateNodes(Set.of(node.nodeId), durationNanos);
+      case PARTITION ->
+          isolateNodes(
+              selectNodes(other -> other.equals(node.nodeId) || context.drawBoolean(0.4)),
+              durationNanos);
+      case REPEATED_LEADER_ISOLATION -> isolateSuccessiveLeaders(replica.journalId, 5);
+      case GATEWAY_LOSS_WITH_SETPOINTS_IN_FLIGHT -> loseGatewayWithSetpointsInFlight(durationNanos);
       case ONE_WAY_PARTITION -> {
         Set<NodeId> side = Set.of(node.nodeId);
         Set<NodeId> others = selectNodes(_ -> context.drawBoolean(0.8));
@@ -187,7 +193,8 @@ final class FaultInjector {
             List.of(
                 context.drawBoolean(0.5)
                     ? new Partition(side, others)
-                    : new Partition(others, side)));
+                    : new Partition(others, side)),
+            durationNanos);
       }
       case PARTIAL_PARTITION ->
           addPartitions(
@@ -196,7 +203,8 @@ final class FaultInjector {
                       source ->
                           new Partition(
                               Set.of(source.nodeId), selectNodes(_ -> context.drawBoolean(0.2))))
-                  .toList());
+                  .toList(),
+              durationNanos);
       case UNRELIABLE_NETWORK -> degradeNetwork();
       case CLOCK_JUMP -> {
         if (!(node instanceof ReplicaNode member)
@@ -208,7 +216,7 @@ final class FaultInjector {
       }
       case BATTERY_REBOOT -> battery.reboot();
       case BATTERY_RECONNECT -> battery.reconnect();
-      case BATTERY_OUTAGE -> battery.disconnectFor(context.drawDurationNanos(4 * MAX_FAULT_MILLIS));
+      case BATTERY_OUTAGE -> battery.disconnectFor(context.drawDurationNanos(4 * maxFaultMillis));
       case BATTERY_LINK_STALL -> battery.stallLink(context.drawDurationNanos(1500));
       case BATTERY_SLOW_LINK -> battery.setLinkDelay(context.drawDurationNanos(600));
       case BATTERY_EMPTY_OR_FULL ->
@@ -278,9 +286,49 @@ final class FaultInjector {
         .collect(Collectors.toSet());
   }
 
-  private void addPartitions(List<Partition> added) {
+  private void addPartitions(List<Partition> added, long durationNanos) {
     partitions.addAll(added);
-    context.scheduleWithin(MAX_FAULT_MILLIS, () -> partitions.removeAll(added));
+    context.simulation().schedule(durationNanos, () -> added.forEach(partitions::remove));
+  }
+
+  private void isolateNodes(Set<NodeId> side, long durationNanos) {
+    Set<NodeId> others = selectNodes(other -> !side.contains(other));
+    addPartitions(List.of(new Partition(side, others), new Partition(others, side)), durationNanos);
+  }
+
+  /** Rotates the leadership, so that a process leads again after its tail was discarded. */
+  private void isolateSuccessiveLeaders(int journalId, int remainingCount) {
+    if (remainingCount > 0 && !stopped) {
+      long timeoutNanos =
+          ReplicaOptions.createSmall(context.settings(), journalId).electionTimeoutNanos();
+      long durationNanos = context.getRandom().nextLong(timeoutNanos, 2 * timeoutNanos);
+      cluster.listReplicas(journalId).stream()
+          .filter(ReplicaNode::isLeader)
+          .forEach(leader -> isolateNodes(Set.of(leader.nodeId), durationNanos));
+      context
+          .simulation()
+          .schedule(
+              durationNanos + timeoutNanos / 3,
+              () -> isolateSuccessiveLeaders(journalId, remainingCount - 1));
+    }
+  }
+
+  /**
+   * Makes setpoints arrive near their deadline, while a newer instruction waits for the barrier.
+   */
+  private void loseGatewayWithSetpointsInFlight(long durationNanos) {
+    long windowNanos = TimeUnit.MILLISECONDS.toNanos(context.settings().deliveryWindowMillis());
+    cluster.batteries.forEach(
+        battery -> battery.stallLink(context.getRandom().nextLong(windowNanos / 2, windowNanos)));
+    operator.submitRandomInstruction();
+    context.scheduleWithin(
+        50,
+        () -> {
+          if (!stopped) {
+            isolateNodes(Set.of(context.drawElement(cluster.gateways).nodeId), durationNanos);
+            operator.submitRandomInstruction();
+          }
+        });
   }
 
   private void degradeNetwork() {
@@ -295,8 +343,8 @@ final class FaultInjector {
             Duration.ofNanos(context.drawDurationNanos(3000))));
   }
 
-  private static void restoreDisk(SimulatedDisk disk) {
+  private void restoreDisk(SimulatedDisk disk) {
     disk.setFreeBytes(AMPLE_FREE_BYTES);
-    disk.setLatency(Duration.ZERO, Duration.ofMillis(2));
+    disk.setLatency(Duration.ZERO, normalDiskLatency);
   }
 }

@@ -16,6 +16,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedDisk;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class ReplicaNode extends SimulatedNode {
   private SimulatedDisk disk;
   private SimulatedDisk backupImage;
   private @Nullable JournalReplica replica;
+  private boolean hasLostState;
 
   ReplicaNode(RunContext context, NodeId nodeId, CommittedJournals journals) {
     super(context, nodeId);
@@ -74,10 +76,30 @@ final class ReplicaNode extends SimulatedNode {
 
   void restartFromBackupImage() {
     disk = backupImage.copyImage();
+    hasLostState = true;
     restartProcess();
   }
 
+  void restartWithCorruptBit() {
+    losePower();
+    disk.corruptRandomBit(context.drawBoolean(0.5) ? "segment" : "");
+    hasLostState = true;
+    restartProcess();
+  }
+
+  /** Returns whether an entry would survive a power loss, or a disk fault may have removed it. */
+  boolean mayHaveSyncedEntry(EntryHeader header) {
+    SimulatedDisk image = disk.copyImage();
+    var headerBytes = new String(header.encode(), StandardCharsets.ISO_8859_1);
+    return hasLostState
+        || image.listFiles().stream()
+            .map(name -> image.read(name, 0, (int) image.getSize(name)))
+            .anyMatch(
+                bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains(headerBytes));
+  }
+
   void restartWithEmptyDisk() {
+    hasLostState = true;
     disk = new SimulatedDisk(context.simulation());
     restartProcess();
   }

@@ -40,6 +40,12 @@ final class SetpointChecker {
       this.instructionIndex = instructionIndex;
       this.split = split;
     }
+
+    int[] decodeWatts(Position position) {
+      return IntStream.range(0, split.levelWatts().length)
+          .map(point -> split.decodeSetpoints(point)[position.regionOffset()])
+          .toArray();
+    }
   }
 
   private final RunContext context;
@@ -70,10 +76,7 @@ final class SetpointChecker {
     Position position = getPosition(batteryId, setpoint.setpointIndex());
     var key = new SplitKey(setpoint.setpointIndex(), position.regionIndex());
     CommittedSplit committed = getSplit(key);
-    int[] expectedWatts =
-        IntStream.range(0, committed.split.levelWatts().length)
-            .map(point -> committed.split.decodeSetpoints(point)[position.regionOffset()])
-            .toArray();
+    int[] expectedWatts = committed.decodeWatts(position);
     int[] actualWatts =
         IntStream.range(0, setpoint.pointCount()).map(setpoint::pointWatts).toArray();
     Check.F1_SETPOINT.require(
@@ -131,21 +134,22 @@ final class SetpointChecker {
         .toList();
   }
 
-  /**
-   * A battery that has moved since an acknowledgement follows its new region's instruction, which
-   * may be older.
-   */
+  /** The one exemption is 0 W in a newer entry of another region, which stops a moved battery. */
   private void requireNotSuperseded(
       Check check, String batteryId, long setpointIndex, long graceNanos) {
-    int setpointRegion = getPosition(batteryId, setpointIndex).regionIndex();
-    long instructionIndex = getSplit(new SplitKey(setpointIndex, setpointRegion)).instructionIndex;
+    Position held = getPosition(batteryId, setpointIndex);
+    CommittedSplit committed = getSplit(new SplitKey(setpointIndex, held.regionIndex()));
+    long instructionIndex = committed.instructionIndex;
+    boolean isIdle = Arrays.stream(committed.decodeWatts(held)).allMatch(watts -> watts == 0);
     supersessionsByRegion.forEach(
         (regionIndex, supersessions) -> {
           for (Supersession newer : supersessions) {
             long ageNanos = context.getNowNanos() - newer.fromNanos();
             if (newer.index() > instructionIndex
                 && ageNanos > graceNanos
-                && (regionIndex == setpointRegion || setpointIndex < newer.entryIndex())
+                && !(isIdle
+                    && regionIndex != held.regionIndex()
+                    && setpointIndex > newer.entryIndex())
                 && fleet
                     .findPosition(batteryId, newer.entryIndex())
                     .filter(position -> position.regionIndex() == regionIndex)

@@ -1,5 +1,6 @@
 package com.rubicell.simulation;
 
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
@@ -36,6 +37,7 @@ final class SimulatedCluster {
               return true;
             });
     context.simulation().getNetwork().addFilter(new GrantChecker(journals));
+    journals.addEntryListener(entry -> checkDurability(entry.header()));
     var fleet = new FleetModel(context.settings(), journals);
     setpointChecker = new SetpointChecker(context, journals, fleet);
     readingChecker = new ReadingChecker(context, journals, fleet);
@@ -75,6 +77,24 @@ final class SimulatedCluster {
 
   List<ReplicaNode> listReplicas(int journalId) {
     return replicas.stream().filter(replica -> replica.journalId == journalId).toList();
+  }
+
+  /** Searches the disks for a sample of the entries, at the moment of their commit. */
+  private void checkDurability(EntryHeader header) {
+    if (context.drawBoolean(0.1)) {
+      List<ReplicaNode> members = listReplicas(header.journalId());
+      long syncedCount =
+          members.stream().filter(replica -> replica.mayHaveSyncedEntry(header)).count();
+      Check.P1_DURABILITY.require(
+          2 * syncedCount > members.size(),
+          () ->
+              "only "
+                  + syncedCount
+                  + " of "
+                  + members.size()
+                  + " replicas have synced the committed "
+                  + header);
+    }
   }
 
   private <N extends SimulatedNode> N startNode(N node) {

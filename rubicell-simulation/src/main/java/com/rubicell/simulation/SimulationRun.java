@@ -53,7 +53,7 @@ final class SimulationRun {
     if (context.drawBoolean(0.8)) {
       context.simulation().runFor(Duration.ofMillis(2500));
     }
-    var faults = new FaultInjector(context, cluster);
+    var faults = new FaultInjector(context, cluster, operator);
     double faultProbability = context.drawElement(List.of(0.01, 0.03, 0.06, 0.2));
     double instructionProbability = context.drawElement(List.of(0.02, 0.1, 0.4));
     for (int step = context.getRandom().nextInt(200, 700); step > 0; step--) {

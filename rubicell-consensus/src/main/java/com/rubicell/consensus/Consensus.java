@@ -240,7 +240,10 @@ final class Consensus {
       established = true;
       stateMachine.handleLeadershipGained(state.getTerm());
       announcer.announceLeadership();
-      LOGGER.info("Became the leader of term {}", state.getTerm());
+      LOGGER.info(
+          "Became the leader of term {} after {} ms without a leader",
+          state.getTerm(),
+          state.getMillisSinceLeaderContact());
     }
   }
 

@@ -9,12 +9,15 @@ import com.rubicell.protocol.NodeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state that the parts of one replica share. A peer is named by its index in the replica list.
  */
 final class ReplicaState {
   static final int NO_REPLICA = -1;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaState.class);
 
   /** The election timeouts for which followers tolerate a leader whose node thread is busy. */
   private static final int KEEPALIVE_DURATION_FACTOR = 6;
@@ -50,8 +53,11 @@ final class ReplicaState {
    */
   long getRunningNanos() {
     long monotonicNanos = environment.getMonotonicNanos();
-    runningNanos +=
-        Math.min(monotonicNanos - lastMonotonicNanos, 2 * options.getHeartbeatIntervalNanos());
+    long gapNanos = monotonicNanos - lastMonotonicNanos;
+    if (gapNanos > 2 * options.electionTimeoutNanos() && role == ReplicaRole.LEADER) {
+      LOGGER.warn("The leader's node thread was busy or paused for {} ms", gapNanos / 1_000_000);
+    }
+    runningNanos += Math.min(gapNanos, 2 * options.getHeartbeatIntervalNanos());
     lastMonotonicNanos = monotonicNanos;
     return runningNanos;
   }
@@ -78,6 +84,11 @@ final class ReplicaState {
             || (leader != NO_REPLICA && getRunningNanos() - leaderContactNanos < maxAgeNanos)
         ? Optional.of(replicas.get(leader))
         : Optional.empty();
+  }
+
+  /** Returns the running time since another replica was last heard from as the leader. */
+  long getMillisSinceLeaderContact() {
+    return (getRunningNanos() - leaderContactNanos) / 1_000_000;
   }
 
   int getMajority() {

@@ -7,3 +7,4 @@
 | Commits took up to 497 ms to resume after a leader was killed. | The benchmark's fault runs, on a loaded machine | Followers had never run the leader's code. They now warm it up; see failover.md. |
 | An emptied replica would have reported ready before it had a snapshot. Replacing machines in turn could then destroy the last snapshot. | Defining "has regained its state" for the simulation | Readiness requires that the next entry to apply is in the log. |
 | A restore wrote the whole history to every replica, whose disk holds only what is not archived. | Review of the restore command | It writes a snapshot at the last seal and the entries from there. |
+| A follower's idle payload connection to another follower was reopened only together with the control connection. After a partition it could stay closed until a failover needed it. | Reading the transport for causes of slow failovers; not reproduced | Each control message reopens it. |

@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -100,24 +99,27 @@ final class PeerLinks {
   }
 
   void send(NodeId destination, Message message) {
-    LinkKey key = new LinkKey(destination, message.getLane());
-    Link link = sendingLinks.get(key);
+    Link link = findOrConnectLink(new LinkKey(destination, message.getLane()));
     if (link == null) {
-      if (!configuration.get().getTopology().contains(destination)) {
-        droppedFrames.increment();
-        return;
-      }
-      // CONTROL and BULK connect together, so that the first payload after a failover waits for no
-      // handshake.
-      for (Lane lane :
-          key.lane() == Lane.KEEPALIVE
-              ? List.of(Lane.KEEPALIVE)
-              : List.of(Lane.CONTROL, Lane.BULK)) {
-        sendingLinks.computeIfAbsent(new LinkKey(destination, lane), this::connectLink);
-      }
-      link = Objects.requireNonNull(sendingLinks.get(key));
+      droppedFrames.increment();
+      return;
     }
     link.send(message);
+    if (message.getLane() == Lane.CONTROL) {
+      // An idle BULK link is reopened too, so that the first payload after a failover waits for no
+      // handshake.
+      findOrConnectLink(new LinkKey(destination, Lane.BULK));
+    }
+  }
+
+  /** Returns null if there is no link and the peer has no configured address. */
+  private @Nullable Link findOrConnectLink(LinkKey key) {
+    Link link = sendingLinks.get(key);
+    if (link == null && configuration.get().getTopology().contains(key.peer())) {
+      link = connectLink(key);
+      sendingLinks.put(key, link);
+    }
+    return link;
   }
 
   private Link connectLink(LinkKey key) {

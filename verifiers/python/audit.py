@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from bundle import Bundle
 from encoding import check_range, encode_json, get_member, parse_json_object
-from entries import DISPATCH_JOURNAL, Header, Seal, check_chain_rules, get_cut
-from errors import format_value, prefix_errors, require, require_equal
+from entries import DISPATCH_JOURNAL, EntryType, Seal, check_chain_rules, get_cut
+from errors import prefix_errors, require, require_equal
 from merkle import Checkpoint, Frontier, check_consistency_proof, read_signed_checkpoint
 from receipts import Receipt
 from replay import JournaledDigest, Replay, replay_bundle
@@ -75,11 +75,12 @@ class Audit:
         require_equal("statement.json: cluster_id", document["cluster_id"], self._trust.cluster_id)
         require(
             not self._pinned_rulesets or document["ruleset"]["digest"] in self._pinned_rulesets,
-            f"statement.json: the ruleset {document['ruleset']['digest']} is not pinned by --ruleset",
+            f"statement.json: the ruleset {document['ruleset']['digest']} is not among the pinned ones",
         )
         with prefix_errors("attestation.json"):
             self._check_envelope(envelope, replay)
         self._check_tree(bundle, replay, frontier, checkpoint)
+        self._check_receipts(replay)
         self._record_replay(bundle, replay)
         return replay.revision
 
@@ -105,7 +106,6 @@ class Audit:
             frontier.append_leaf(header.entry_hash)
             if stored and frontier.size == stored.size:
                 roots[frontier.size] = frontier.compute_root()
-            self._check_receipts(header)
         with prefix_errors("checkpoint.txt"):
             checkpoint = read_signed_checkpoint(checkpoint_content, self._trust)
             require_equal("seal", checkpoint.seal_number, replay.seal.number)
@@ -124,11 +124,19 @@ class Audit:
                 check_consistency_proof(proof, stored, checkpoint)
             self._is_checkpoint_connected = True
 
-    def _check_receipts(self, header: Header) -> None:
-        for receipt in self._receipts.get(header.index, []):
-            with prefix_errors(f"the acknowledged instruction {format_value(receipt.instruction_id)} is missing"):
-                require_equal(f"the hash of entry {header.index}", header.entry_hash.hex(), receipt.entry_hash)
-            self.matched_receipts.add(receipt)
+    def _check_receipts(self, replay: Replay) -> None:
+        for header in replay.closing_range.headers + replay.dispatch_headers:
+            for receipt in self._receipts.get(header.index, []):
+                with prefix_errors(
+                    f"acknowledged instruction {receipt.instruction_id} is omitted: entry {header.index}"
+                ):
+                    require_equal("entry hash", header.entry_hash.hex(), receipt.entry_hash)
+                    require_equal("type", header.entry_type, EntryType.INSTRUCTION.value)
+                    # Only the closing range comes with its payloads.
+                    if identity := replay.closing_range.instruction_identities.get(header.index):
+                        require_equal("instruction_id", identity[0], receipt.instruction_id)
+                        require_equal("request_digest", identity[1].hex(), receipt.request_digest)
+                        self.matched_receipts.add(receipt)
 
     def _record_replay(self, bundle: Bundle, replay: Replay) -> None:
         for number, seal in bundle.seals.items():
@@ -160,12 +168,12 @@ class Audit:
                     f"withheld revision: by seal {number}, period {period} has a later revision than those given",
                 )
         for period, revision, _, digest in sorted(self._journaled_digests):
-            if period in self.latest_revisions:
+            if period in self.latest_revisions and revision >= 0:
                 digests = self.latest_revisions[period].revision_digests
                 description = f"the journal has a digest of revision {revision} of period {period}"
-                require(0 <= revision < len(digests), f"withheld revision: {description}")
+                require(revision < len(digests), f"withheld revision: {description}")
                 require(digest == digests[revision], f"replaced revision: {description} that differs: {digest.hex()}")
         require(
             not self._stored_checkpoint or self._is_checkpoint_connected,
-            f"no bundle contains the stored checkpoint or has a {PROOF_FILE}; export again with --checkpoint",
+            f"no bundle covers the stored checkpoint or has a {PROOF_FILE}; export again with --checkpoint",
         )

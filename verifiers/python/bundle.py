@@ -83,7 +83,10 @@ class Bundle:
         """Check the header rules of `seal`, and return the headers of its range in each journal."""
         ranges = [self._read_range(seal, journal) for journal in range(len(seal.cuts))]
         periods = sorted({header.period for headers in ranges for header in headers} - {NO_PERIOD})
-        require_equal(f"seals/{seal.number}/seal.entries: periods", seal.periods, periods)
+        with prefix_errors(f"seals/{seal.number}/seal.entries"):
+            omitted_period = min(set(periods) - set(seal.periods), default=None)
+            require(omitted_period is None, f"periods omits period {omitted_period}, which a sealed entry has")
+            require_equal("periods", seal.periods, periods)
         return ranges
 
     def _read_range(self, seal: Seal, journal: int) -> list[Header]:

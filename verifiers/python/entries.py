@@ -83,8 +83,10 @@ class Entry:
     payload: bytes
 
     def __post_init__(self) -> None:
-        field_name = f"payload hash of entry {self.header.index}"
-        require_equal(field_name, compute_hash(self.payload), self.header.payload_hash)
+        require(
+            compute_hash(self.payload) == self.header.payload_hash,
+            f"the payload of journal {self.header.journal} entry {self.header.index} was altered",
+        )
 
 
 def decode_header(encoded: bytes) -> Header:
@@ -197,6 +199,12 @@ class Instruction:
         return self.start_ms + self.offsets_ms[-1]
 
 
+def read_instruction_identity(reader: RecordReader) -> tuple[str, bytes]:
+    """Read the first three fields of an instruction, and return its id and request digest."""
+    instruction_id, _caller = reader.read_id(), reader.read_text()
+    return instruction_id, reader.read_hash()
+
+
 def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction:
     """Validate an instruction entry. Each region's previous_index comes from `last_instruction`."""
     reader = RecordReader(entry.payload)
@@ -210,7 +218,7 @@ def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction
         previous_index = last_instruction[region_index] if 0 <= region_index < len(last_instruction) else 0
         return RegionProfile(region_index, previous_index, level_w)
 
-    instruction_id, _caller, _request_digest = reader.read_id(), reader.read_text(), reader.read_hash()
+    instruction_id, _request_digest = read_instruction_identity(reader)
     _issued_at_ms, price, start_ms = reader.read_i64(), reader.read_i64(), reader.read_i64()
     offsets_ms, total_w = reader.read_list(reader.read_i32), reader.read_list(reader.read_i64)
     regions = reader.read_list(read_region)

@@ -138,11 +138,11 @@ class PeriodInputs:
         precedes_period = entry.header.time_ms < 1000 * self.start_s
 
         def read_segment() -> tuple[int, BaselineSegment]:
-            region = self.registry.read_region_index(reader)
+            region = reader.read_i32()
             return region, BaselineSegment(reader.read_i32(), reader.read_i32(), reader.read_i64(), reader.read_i64())
 
         def read_prices() -> tuple[int, int, int]:
-            return self.registry.read_region_index(reader), reader.read_i64(), reader.read_i64()
+            return reader.read_i32(), reader.read_i64(), reader.read_i64()
 
         if entry.header.entry_type == EntryType.BASELINE:
             segments = reader.read_list(read_segment)

@@ -96,6 +96,8 @@ class Registry:
     def __init__(self, genesis_entry: Entry, period: int) -> None:
         self.genesis = decode_genesis(genesis_entry)
         self.period = period
+        self.closed_period: int | None = None
+        """No entry that is applied from now on may change a period up to this one."""
         self.digest = extend_registry_digest(ZERO_HASH, genesis_entry.header)
         self.region_ids: list[str] = []
         self.batteries: list[Battery] = []
@@ -137,7 +139,7 @@ class Registry:
 
         def read_battery() -> Battery:
             battery_id = self._read_new_id(reader, "battery")
-            battery = Battery(battery_id, self.read_region_index(reader), reader.read_i32(), expected_count)
+            battery = Battery(battery_id, self._read_region_index(reader), reader.read_i32(), expected_count)
             check_range("max_charge_w", reader.read_i32(), 0, 10**9)
             check_range("max_discharge_w", reader.read_i32(), 0, 10**9)
             check_range("capacity_wh", reader.read_i32(), 1, 10**9)
@@ -149,7 +151,7 @@ class Registry:
     def _apply_move(self, reader: RecordReader, effective_period: int) -> None:
         self._add_regions(reader)
         batteries = self._read_batteries(reader)
-        region_indexes = reader.read_list(lambda: self.read_region_index(reader))
+        region_indexes = reader.read_list(lambda: self._read_region_index(reader))
         require_equal("count of region_indexes", len(region_indexes), len(batteries))
         for battery, region_index in zip(batteries, region_indexes):
             if battery.move_period <= effective_period <= self.period:
@@ -164,7 +166,7 @@ class Registry:
         self._used_ids[kind].add(new_id)
         return new_id
 
-    def read_region_index(self, reader: RecordReader) -> int:
+    def _read_region_index(self, reader: RecordReader) -> int:
         return check_range("region_index", reader.read_i32(), 0, len(self.region_ids) - 1)
 
     def get_battery(self, battery_index: int) -> Battery:
@@ -175,4 +177,9 @@ class Registry:
 
     def _read_future_period(self, reader: RecordReader, header: Header) -> int:
         current_period = header.time_ms // (1000 * self.genesis.period_seconds)
-        return check_range("effective_period", reader.read_i64(), current_period + 1, 2**63 - 1)
+        effective_period = reader.read_i64()
+        require(
+            self.closed_period is None or effective_period > self.closed_period,
+            f"effective_period is {effective_period}, but period {self.closed_period} is already closed",
+        )
+        return check_range("effective_period", effective_period, current_period + 1, 2**63 - 1)

@@ -20,6 +20,7 @@ from entries import (
     decode_instruction,
     decode_seal,
     get_cut,
+    read_instruction_identity,
 )
 from errors import VerificationError, format_value, prefix_errors, require, require_equal
 from period_inputs import PeriodInputs
@@ -40,7 +41,10 @@ class ClosingRange:
 
     seal: Seal
     state: CarriedState
+    headers: list[Header]
     journaled_digests: list[JournaledDigest] = field(default_factory=list)
+    instruction_identities: dict[int, tuple[str, bytes]] = field(default_factory=dict)
+    """The id and request digest of each instruction, by entry index."""
 
     def apply_entry(self, entry: Entry) -> None:
         state, entry_type = self.state, entry.header.entry_type
@@ -58,6 +62,7 @@ class ClosingRange:
                 first_open_ms = self.seal.first_closed_period * state.period_seconds * 1000
                 check_range("start_ms", instruction.start_ms, first_open_ms, MAX_MS)
             state.add_instruction(entry.header.index, instruction)
+            self.instruction_identities[entry.header.index] = read_instruction_identity(RecordReader(entry.payload))
         elif entry_type == EntryType.SEAL:
             state.add_early_ranges(decode_seal(entry))
         elif entry_type == EntryType.STATEMENT_DIGEST:
@@ -82,8 +87,8 @@ class Replay:
 
 def _replay_closing_range(bundle: Bundle, seal: Seal) -> ClosingRange:
     previous = bundle.read_predecessor(seal)
-    closing = ClosingRange(seal, bundle.read_carried_state(previous) if previous else CarriedState())
     headers = bundle.read_ranges(seal)[DISPATCH_JOURNAL]
+    closing = ClosingRange(seal, bundle.read_carried_state(previous) if previous else CarriedState(), headers)
     require(
         [header for header in headers if header.entry_type == EntryType.SEAL]
         == ([previous.header] if previous else []),
@@ -95,7 +100,7 @@ def _replay_closing_range(bundle: Bundle, seal: Seal) -> ClosingRange:
         end_ms = (seal.last_closed_period + 1) * closing.state.period_seconds * 1000
         check_range("time_ms", seal.header.time_ms, end_ms, 2**63 - 1)
         state_digest = closing.state.close_periods(seal.last_closed_period).compute_digest()
-        require_equal("carried state digest", seal.carried_state_digest, state_digest)
+        require_equal("false carried state: its digest", seal.carried_state_digest, state_digest)
     return closing
 
 
@@ -132,8 +137,7 @@ def _check_members(path: str, published: object, computed: object) -> None:
     if published == computed:
         return
     if isinstance(published, dict) and isinstance(computed, dict):
-        # A digest differs whenever the figures that it covers do, and those are more informative.
-        for name in sorted(published.keys() | computed.keys(), key=lambda key: (key.endswith("_digest"), key)):
+        for name in sorted(published.keys() | computed.keys()):
             _check_members(f"{path}/{format_value(name)[1:-1]}", published.get(name), computed.get(name))
     if isinstance(published, list) and isinstance(computed, list):
         for index, values in enumerate(zip_longest(published, computed)):
@@ -159,18 +163,22 @@ def replay_bundle(bundle: Bundle) -> Replay:
         seals.appendleft(bundle.read_seal(seals[0].number - 1))
 
     closing = _replay_closing_range(bundle, seals[0])
-    input_numbers = {closing.seal.number, *(seal.number for seal in seals if period in seal.periods)}
-    for item in closing.state.inputs:
-        if isinstance(item.content, EarlyRange) and item.last_period == period:
-            field_name = f"seals/{closing.seal.number - 1}/carried.state: seal_number"
-            input_numbers.add(check_range(field_name, item.content.seal_number, 1, closing.seal.number - 1))
-    for number in range(closing.seal.number - 1, min(input_numbers) - 1, -1):
+    early_numbers = [
+        item.content.seal_number
+        for item in closing.state.inputs
+        if isinstance(item.content, EarlyRange) and item.last_period == period
+    ]
+    for number in reversed(range(max(1, min(early_numbers, default=closing.seal.number)), closing.seal.number)):
         seals.appendleft(bundle.read_seal(number))
 
     loader = _RegistryLoader(bundle, period, last_seal)
     loader.check_state(closing.seal, closing.state)
     loader.check_state(last_seal, bundle.read_carried_state(last_seal))
+    if previous := bundle.read_predecessor(closing.seal):
+        loader.advance_registry(previous)
+        loader.registry.closed_period = previous.last_closed_period
     loader.advance_registry(closing.seal)
+    loader.registry.closed_period = period
     with prefix_errors(f"seals/{closing.seal.number}/seal.entries: closing state"):
         inputs = PeriodInputs(loader.registry, closing.state)
 
@@ -179,7 +187,7 @@ def replay_bundle(bundle: Bundle) -> Replay:
     revision: Revision | None = None
     revision_digests = []
     for seal in seals:
-        if seal.number in input_numbers:
+        if seal is closing.seal or period in seal.periods:
             unapplied_seals.append(seal)
         is_correcting = seal.number > closing.seal.number and seal.can_revise(period, inputs.period_seconds)
         if not (seal is closing.seal or (unapplied_seals and is_correcting)):
@@ -196,14 +204,12 @@ def replay_bundle(bundle: Bundle) -> Replay:
             revision = build_revision(inputs, seal, ranges, revision)
         revision_digests.append(revision.digest)
     assert revision is not None  # The closing seal always yields one.
-    for name, entry in loader.pending:
-        raise VerificationError(f"{name}: entry {entry.header.index} is beyond the cut of seal {last_seal.number}")
 
-    with prefix_errors("statement.json"):
-        _check_members("", published, revision.document)
-        require(published_json == revision.statement_json, "the JSON is not in canonical form")
     rows = zip_longest(bundle.read_file("batteries.csv").split(b"\n"), revision.batteries_csv.split(b"\n"))
     for line_number, pair in enumerate(rows, 1):
         require_equal(f"batteries.csv: line {line_number}", *(row and row.decode("latin-1") for row in pair))
+    with prefix_errors("statement.json"):
+        _check_members("", published, revision.document)
+        require(published_json == revision.statement_json, "the JSON is not in canonical form")
     dispatch_headers = bundle.read_ranges(last_seal)[DISPATCH_JOURNAL]
     return Replay(period, revision, revision_digests, last_seal, dispatch_headers, closing)

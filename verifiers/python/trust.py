@@ -6,7 +6,6 @@ import subprocess
 import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import lru_cache
 from pathlib import Path
 
 from encoding import MEBIBYTE, check_range, compute_hash, decode_text, parse_decimal
@@ -20,7 +19,7 @@ KEY_PREFIX = bytes.fromhex("302a300506032b6570032100")
 def decode_base64(field_name: str, text: str, expected_length: int | None = None) -> bytes:
     """Decode base64 in either alphabet, with or without padding."""
     try:
-        content = base64.b64decode(text + "=" * (-len(text) % 4), altchars=b"-_", validate=True)
+        content = base64.b64decode(text.replace("-", "+").replace("_", "/") + "=" * (-len(text) % 4), validate=True)
     except ValueError:
         raise VerificationError(f"{field_name} is {format_value(text)}, expected base64") from None
     if expected_length is not None:
@@ -40,7 +39,6 @@ class TrustedKey:
         return compute_hash(self.signer.encode() + b"\x0a\x01" + self.public_key)[:4]
 
 
-@lru_cache(maxsize=64)
 def is_valid_signature(public_key: bytes, message: bytes, signature: bytes) -> bool:
     if len(signature) != 64:
         return False
@@ -90,8 +88,8 @@ class TrustFile:
         }
         require(
             len(signers) >= self.threshold,
-            f"no quorum for seal {seal_number}: threshold is {self.threshold}, "
-            f"but the distinct settlers with valid signatures are {sorted(signers)}",
+            f"expected valid signatures of {self.threshold} distinct settlers for seal {seal_number}, "
+            f"but found {len(signers)} {sorted(signers)}",
         )
 
 

@@ -30,7 +30,7 @@ def parse_digest(text: str) -> str:
     return text.lower()
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bundles", metavar="BUNDLE", type=Path, nargs="+", help="a bundle, or a directory of bundles")
     parser.add_argument("--trust", metavar="KEY_FILE", type=Path, required=True, help="trusted-keys.pem")
@@ -39,18 +39,24 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--checkpoint", metavar="FILE", type=Path, help="a checkpoint.txt stored earlier")
     parser.add_argument("--receipts", metavar="FILE", type=Path, help="the operator's receipts or outcomes, as JSON")
-    return parser.parse_args()
+    return parser.parse_args(arguments)
+
+
+def is_bundle(directory: Path) -> bool:
+    """An incomplete bundle counts, so that it fails and is not skipped."""
+    return (directory / "statement.json").exists() or (directory / "seals").exists()
 
 
 def find_bundles(directory: Path) -> list[Path]:
-    """Return `directory` if it is a bundle, complete or not, and otherwise its subdirectories."""
+    """Return `directory` if it is a bundle, and otherwise the bundles in it."""
     if not directory.is_dir():
         raise UsageError(f"BUNDLE {directory} is not a directory")
     with prefix_errors(directory):
-        children = [path for path in directory.iterdir() if not path.name.startswith(".")]
-    if any(path.name in ("statement.json", "attestation.json", "seals") for path in children):
-        return [directory]
-    subdirectories = [path for path in children if path.is_dir()]
+        if is_bundle(directory):
+            return [directory]
+        subdirectories = [
+            path for path in directory.iterdir() if re.fullmatch(r"[0-9]+-r[0-9]+", path.name) or is_bundle(path)
+        ]
     subdirectories.sort(key=lambda path: [int(number) for number in re.findall(r"[0-9]+", path.name)])
     return subdirectories or [directory]
 
@@ -64,10 +70,7 @@ def load_file(path: Path, size_limit: int, parse_content: Callable[[bytes], T]) 
 
 def run_audit(arguments: argparse.Namespace) -> None:
     directories = [directory for path in arguments.bundles for directory in find_bundles(path)]
-    try:
-        trust = load_file(arguments.trust, MAX_TRUST_FILE_BYTES, parse_trust_file)
-    except VerificationError as error:
-        raise UsageError(error) from None
+    trust = load_file(arguments.trust, MAX_TRUST_FILE_BYTES, parse_trust_file)
     checkpoint = None
     if arguments.checkpoint:
         checkpoint = load_file(arguments.checkpoint, MAX_TRUST_FILE_BYTES, partial(read_signed_checkpoint, trust=trust))
@@ -92,12 +95,12 @@ def run_audit(arguments: argparse.Namespace) -> None:
         print(f"Receipts: {matched_count} found, {len(receipts) - matched_count} outside these bundles and unchecked.")
     latest = audit.latest_revisions.values()
     net_pence = sum(revision.net_pence for revision in latest)
-    print(f"Identical: {len(directories)} statements of {len(latest)} periods; latest revisions net {net_pence} pence.")
+    print(f"OK: {len(directories)} statements of {len(latest)} periods. Latest revisions: net {net_pence} pence.")
 
 
-def main() -> int:
+def main(arguments: list[str]) -> int:
     try:
-        run_audit(parse_arguments())
+        run_audit(parse_arguments(arguments))
     except VerificationError as error:
         print(f"FAILED: {error}", file=sys.stderr)
         return 1
@@ -108,4 +111,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(sys.argv[1:]))

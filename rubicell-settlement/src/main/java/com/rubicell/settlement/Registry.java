@@ -193,6 +193,28 @@ public final class Registry {
     }
   }
 
+  /**
+   * Rejects a {@code payload} that changes a period up to {@code lastClosedPeriod}. The entry's own
+   * time cannot show this, because a dishonest journal may backdate the first entries of a range.
+   */
+  public static void requireOpenPeriod(DispatchEntry payload, long lastClosedPeriod) {
+    long effectivePeriod =
+        switch (payload) {
+          case BatteryMove move -> move.effectivePeriod();
+          case BatteryRetirement retirement -> retirement.effectivePeriod();
+          case RulesetEntry ruleset -> ruleset.effectivePeriod();
+          default -> Long.MAX_VALUE;
+        };
+    if (effectivePeriod <= lastClosedPeriod) {
+      throw new IllegalArgumentException(
+          "effectivePeriod is "
+              + effectivePeriod
+              + ", but period "
+              + lastClosedPeriod
+              + " is already closed");
+    }
+  }
+
   private synchronized int[] sortBatteries() {
     if (indexesSortedById.length != batteryIds.size()) {
       int[] indexes = IntStream.range(0, batteryIds.size()).toArray();

@@ -1,5 +1,6 @@
 package com.rubicell.system;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.testkit.PythonVerifier;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -165,13 +167,29 @@ final class SettlingCluster implements AutoCloseable {
     return output;
   }
 
+  /**
+   * Returns the Java verifier's result, and asserts that the Python verifier, if it can run,
+   * agrees.
+   */
   CommandResult verifyBundles(Path bundles, Object... options)
       throws IOException, InterruptedException {
-    return CommandResult.runRubicell(
+    Object[] arguments =
         Stream.concat(
-                Stream.of("verify", bundles, "--trust", cluster.getDirectory().getTrustFile()),
+                Stream.of(bundles, "--trust", cluster.getDirectory().getTrustFile()),
                 Stream.of(options))
-            .toArray());
+            .toArray();
+    CommandResult result =
+        CommandResult.runRubicell(
+            Stream.concat(Stream.of("verify"), Stream.of(arguments)).toArray());
+    if (PythonVerifier.isAvailable()) {
+      CommandResult pythonResult =
+          CommandResult.runProcess(PythonVerifier.createProcess(arguments));
+      assertEquals(result.exitStatus(), pythonResult.exitStatus(), result + "\n" + pythonResult);
+      assertEquals(
+          PythonVerifier.parseDigests(result.standardOutput()),
+          PythonVerifier.parseDigests(pythonResult.standardOutput()));
+    }
+    return result;
   }
 
   @Override

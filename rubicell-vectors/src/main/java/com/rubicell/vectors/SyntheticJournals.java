@@ -97,6 +97,14 @@ public final class SyntheticJournals {
     return entry.header().index();
   }
 
+  /** Appends a dispatch entry with an earlier time than its predecessor's, as no leader does. */
+  void appendBackdatedEntry(DispatchEntry payload, long entryTimeMillis) {
+    long currentTimeMillis = timeMillis;
+    timeMillis = entryTimeMillis;
+    appendEntry(payload);
+    timeMillis = currentTimeMillis;
+  }
+
   public void appendConsensusEntry(int journalId) {
     appendPayload(journalId, 0, EntryHeader.NO_PERIOD, new byte[0]);
   }

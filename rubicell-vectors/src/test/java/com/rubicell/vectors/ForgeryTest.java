@@ -1,22 +1,17 @@
 package com.rubicell.vectors;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.SigningKey;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.verifier.bundle.SealFiles;
-import com.rubicell.verifier.command.VerifyBundlesCommand;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -27,11 +22,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Each test forges a bundle with the settlers' real keys, so only the named check can reject it.
  */
+@ParameterizedClass
+@EnumSource(Verifier.class)
 class ForgeryTest {
   private static final int PERIOD_SECONDS = 60;
   private static final long PERIOD = 30_000_000;
@@ -56,6 +55,7 @@ class ForgeryTest {
     }
   }
 
+  @Parameter private Verifier verifier;
   @TempDir private Path directory;
   private Path trustFile;
   private History honest;
@@ -166,6 +166,27 @@ class ForgeryTest {
   }
 
   @Test
+  void rejectsAReceiptThatNamesAnotherEntry() throws IOException {
+    Path bundle = publishHistory(Variation.OMITTED_INSTRUCTION).firstPeriod();
+    byte[] headers = Files.readAllBytes(bundle.resolve(SealFiles.getHeadersPath(1, 0)));
+    EntryHeader consensusEntry = EntryHeader.decode(headers, 0);
+    EntryHeader instruction = EntryHeader.decode(headers, headers.length - EntryHeader.BYTES);
+    assertResult(
+        0,
+        "Receipts: 1 found",
+        bundle,
+        "--receipts",
+        writeReceipt("delivered", instruction, Digest.ZERO));
+    for (Path receiptFile :
+        List.of(
+            writeReceipt("undelivered", consensusEntry, Digest.ZERO),
+            writeReceipt("undelivered", instruction, Digest.ZERO),
+            writeReceipt("delivered", instruction, Digest.compute(new byte[1])))) {
+      assertResult(1, "delivered is omitted", bundle, "--receipts", receiptFile);
+    }
+  }
+
+  @Test
   void rejectsTwoKeysOfOneSettler() throws IOException {
     Files.writeString(trustFile, Files.readString(trustFile).replace("settler-1", "settler-0"));
     assertResult(
@@ -225,6 +246,20 @@ class ForgeryTest {
         Files.write(root.resolve("receipts.jsonl"), receipts));
   }
 
+  private Path writeReceipt(String instructionId, EntryHeader header, Digest requestDigest)
+      throws IOException {
+    Receipt receipt =
+        Receipt.sign(
+            BundleSigner.CLUSTER_ID,
+            instructionId,
+            header.index(),
+            header.computeHash(),
+            requestDigest,
+            API_KEY);
+    return Files.writeString(
+        Files.createTempFile(directory, "receipt", ".json"), receipt.toJson().toString());
+  }
+
   private static byte[] encodeReading(int secondOffset, int joules, long instructionIndex) {
     var batch = new ReadingBatchBuilder();
     batch.addReading(0, secondOffset, joules, instructionIndex);
@@ -232,16 +267,9 @@ class ForgeryTest {
   }
 
   private void assertResult(int expectedStatus, String expectedText, Object... arguments) {
-    var output = new StringWriter();
-    int status =
-        new CommandLine(new VerifyBundlesCommand())
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(output))
-            .execute(
-                Stream.concat(Stream.of(arguments), Stream.of("--trust", trustFile))
-                    .map(Object::toString)
-                    .toArray(String[]::new));
-    assertEquals(expectedStatus, status, output.toString());
-    assertTrue(output.toString().contains(expectedText), output.toString());
+    verifier
+        .verifyBundles(
+            Stream.concat(Stream.of(arguments), Stream.of("--trust", trustFile)).toArray())
+        .assertResult(expectedStatus, expectedText);
   }
 }

@@ -5,31 +5,43 @@ import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Journals whose hashes are all correct, but whose entries break a rule. No settler signs them. */
+/**
+ * Journals whose hashes are all correct, but whose entries break a rule. Settlers and both
+ * verifiers reject them.
+ */
 class InvalidJournalTest {
   private static final int[] ONE_MINUTE = {0, 60_000};
 
-  private SyntheticSettler settler;
+  private final List<Entry> entries = new ArrayList<>();
+  @TempDir private Path directory;
   private SyntheticJournals journals;
 
   @BeforeEach
-  void startJournals(@TempDir Path directory) throws IOException {
-    settler = new SyntheticSettler(directory, 1);
-    journals = WorkedExamples.startJournals(Ruleset.createDefault(60), settler::appendEntry);
+  void startJournals() {
+    journals = WorkedExamples.startJournals(Ruleset.createDefault(60), entries::add);
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD));
   }
 
@@ -43,7 +55,9 @@ class InvalidJournalTest {
         ONE_MINUTE,
         List.of(
             new RegionSplit(0, new long[] {3000, 3001}, split.columnIndexes(), split.columns())));
-    assertRejected("journal 0 entry 5: the setpoints of a region sum to [3000, 3000] W");
+    assertRejected(
+        "journal 0 entry 5: the setpoints of a region sum to [3000, 3000] W",
+        "entry 5: level_w of region 0 is");
   }
 
   @Test
@@ -54,19 +68,20 @@ class InvalidJournalTest {
         journals.getTimeMillis() - 1,
         ONE_MINUTE,
         List.of(SyntheticJournals.splitLevels(0, 1, 1)));
-    assertRejected("journal 0 entry 5: startMillis must be");
+    assertRejected("journal 0 entry 5: startMillis must be", "entry 5: start_ms is");
   }
 
   @Test
   void rejectsAnInstructionForAnUnknownRegion() {
     journals.appendConstantInstruction("elsewhere", 1, 3000, 60, 0);
-    assertRejected("regionIndex must be");
+    assertRejected("regionIndex must be", "count of last_instruction is 2");
   }
 
   @Test
   void rejectsARulesetForAPeriodThatHasBegun() {
     journals.appendRuleset(PERIOD, Ruleset.createDefault(1800));
-    assertRejected("journal 0 entry 5: effectivePeriod must be after");
+    assertRejected(
+        "journal 0 entry 5: effectivePeriod must be after", "entry 5: effective_period is");
   }
 
   @Test
@@ -74,14 +89,15 @@ class InvalidJournalTest {
     String json = "{\"algorithm\":\"pay-as-instructed/2\",\"parameters\":{}}";
     journals.appendEntry(
         new RulesetEntry(CALLER, PERIOD + 1, json.getBytes(StandardCharsets.UTF_8)));
-    assertRejected("but was \"pay-as-instructed/2\"");
+    assertRejected("but was \"pay-as-instructed/2\"", "'pay-as-instructed/2' is unknown");
   }
 
   @Test
   void rejectsAMoveInAPeriodThatHasBegun() {
     journals.appendEntry(
         new BatteryMove(CALLER, PERIOD, List.of("south"), new int[] {0}, new int[] {1}));
-    assertRejected("journal 0 entry 5: effectivePeriod must be after");
+    assertRejected(
+        "journal 0 entry 5: effectivePeriod must be after", "entry 5: effective_period is");
   }
 
   @Test
@@ -93,25 +109,57 @@ class InvalidJournalTest {
     journals.appendReadings(0, PERIOD, payload);
     journals.appendReadings(1, PERIOD, payload);
     assertRejected(
-        "journal 2 entry 1: reading 0 names battery index 0, which is not enrolled in shard 1");
+        "journal 2 entry 1: reading 0 names battery index 0, which is not enrolled in shard 1",
+        "shard of battery battery-0 is 0, expected 1");
   }
 
   @Test
   void rejectsAMalformedReadingBatch() {
     journals.appendReadings(0, PERIOD, new byte[0]);
-    assertRejected("journal-1-period-911698.payloads: journal 1 entry 1");
+    assertRejected(
+        "journal-1-period-911698.payloads: journal 1 entry 1", "payloads: entry 1: truncated");
   }
 
   @Test
   void rejectsAnAmountThatOverflows() {
     journals.appendConstantInstruction("overflow", 0, 10_000_000_000L, 1800, Long.MAX_VALUE);
-    assertRejected("period 911698 cannot be settled");
+    assertRejected("period 911698 cannot be settled", "amount_pence is");
   }
 
-  private void assertRejected(String expectedMessagePart) {
-    journals.sealPeriods(PERIOD);
-    String message =
-        assertThrows(VerificationException.class, settler::settleNewSeals).getMessage();
-    assertTrue(message.contains(expectedMessagePart), message);
+  static List<DispatchEntry> listChanges() {
+    return List.of(
+        new RulesetEntry(CALLER, PERIOD, Ruleset.createDefault(1800).toCanonicalJson()),
+        new BatteryMove(CALLER, PERIOD, List.of("south"), new int[] {0}, new int[] {1}),
+        new BatteryRetirement(CALLER, PERIOD, new int[] {0}));
+  }
+
+  /** A range's first time is compared with no earlier one, so the change seems to be in time. */
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void rejectsABackdatedChangeToAClosedPeriod(DispatchEntry change) {
+    Seal seal = journals.cutJournals(PERIOD, false);
+    journals.appendBackdatedEntry(change, journals.getPeriodStartMillis(PERIOD - 1));
+    journals.appendEntry(seal);
+    journals.appendEntry(new SystemPrice(CALLER, PERIOD, 0));
+    assertRejected("period 911698 is already closed", "period 911698 is already closed");
+  }
+
+  private void assertRejected(String expectedJavaMessage, String expectedPythonMessage) {
+    journals.sealPeriods(journals.getNextOpenPeriod());
+    try {
+      var settler = new SyntheticSettler(directory.resolve("store"), 1);
+      entries.forEach(settler::appendEntry);
+      String message =
+          assertThrows(VerificationException.class, settler::settleNewSeals).getMessage();
+      assertTrue(message.contains(expectedJavaMessage), message);
+
+      Path bundle = directory.resolve("bundle");
+      UnsettledBundle.writeBundle(entries, PERIOD, bundle);
+      Object[] arguments = {bundle, "--trust", BundleSigner.writeTrustFile(directory)};
+      Verifier.JAVA.verifyBundles(arguments).assertResult(1, expectedJavaMessage);
+      Verifier.PYTHON.verifyBundles(arguments).assertResult(1, expectedPythonMessage);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -120,6 +120,16 @@ class VerifierCommandsTest {
   }
 
   @Test
+  void rejectsAnEmptyBundleInASpan() throws IOException {
+    Files.createDirectory(correction.resolveSibling("911700-r0"));
+    for (Verifier verifier : Verifier.values()) {
+      verifier
+          .verifyBundles(correction.getParent(), "--trust", trustFile)
+          .assertResult(1, "911700-r0");
+    }
+  }
+
+  @Test
   void reportsTheFirstDifferenceAndAnUnknownFormat() throws IOException {
     Path file = correction.resolve("statement.json");
     String original = Files.readString(file);

@@ -63,9 +63,13 @@ public final class BundleVerifier {
   }
 
   public ReplayedBundle verifyBundle(Path directory) {
-    ReplayedBundle bundle = new BundleReplay(directory, threadCount).replayStatement();
+    var replay = new BundleReplay(directory, threadCount);
+    ReplayedBundle bundle = replay.replayStatement();
     Statement statement = bundle.statement();
     trustVerifier.verifyBundle(directory, bundle.claims().getLast(), bundle.dispatchHeaders());
+    if (trustVerifier.hasUncoveredReceipts()) {
+      replay.readDispatchEntries(bundle, trustVerifier::verifyReceiptsOfEntry);
+    }
     Digest rulesetDigest = statement.ruleset().digest();
     if (!pinnedRulesets.isEmpty() && !pinnedRulesets.contains(rulesetDigest)) {
       throw new VerificationException(

@@ -36,6 +36,8 @@ public record PeriodInputs(
    */
   public static PeriodInputs create(long period, Registry registry, CarriedInputs closingInputs) {
     var interval = new PeriodInterval(period, registry.getGenesis().periodSeconds());
+    Fields.requireEqual(
+        "the carried periodSeconds", closingInputs.periodSeconds(), interval.seconds());
     Ruleset ruleset = registry.findRuleset(period);
     PeriodFleet fleet = registry.createFleet(interval);
     List<List<RegionInstruction>> schedules =

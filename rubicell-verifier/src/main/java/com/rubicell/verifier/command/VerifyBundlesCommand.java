@@ -158,7 +158,8 @@ public class VerifyBundlesCommand implements Callable<Integer> {
 
   /** An incomplete bundle counts, so that it fails and is not skipped. */
   private static boolean isBundle(Path directory) {
-    return Files.exists(directory.resolve(Statement.FILE_NAME))
+    return String.valueOf(directory.getFileName()).matches("[0-9]+-r[0-9]+")
+        || Files.exists(directory.resolve(Statement.FILE_NAME))
         || Files.exists(directory.resolve(SealFiles.DIRECTORY));
   }
 

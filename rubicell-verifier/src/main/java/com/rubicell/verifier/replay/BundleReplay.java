@@ -186,6 +186,7 @@ public final class BundleReplay {
               sealedRanges.ranges().get(JournalIds.DISPATCH).lastIndex());
       if (isClosing) {
         registryEntries.checkDigest(closingInputs.registryDigest());
+        registryEntries.closePeriod(period);
       }
       if (number == lastSealNumber) {
         registryEntries.checkDigest(lastRegistryDigest);

@@ -168,6 +168,9 @@ final class DispatchReplay {
       default -> {}
     }
     if (Registry.includesType(header.type())) {
+      sealedRanges
+          .previousSeal()
+          .ifPresent(seal -> Registry.requireOpenPeriod(payload, seal.lastClosedPeriod()));
       registryEntries.add(entry);
     }
     inputs.addAll(state.applyPayload(header, payload));

@@ -11,6 +11,7 @@ import com.rubicell.verifier.bundle.VerificationException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Queue;
 
 /**
@@ -21,6 +22,7 @@ final class RegistryEntries {
   private final Registry registry = new Registry();
   private final Queue<StoredEntry> remainingEntries = new ArrayDeque<>();
   private Digest digest = Digest.ZERO;
+  private OptionalLong closedPeriod = OptionalLong.empty();
 
   private record StoredEntry(String path, Entry entry) {}
 
@@ -40,10 +42,11 @@ final class RegistryEntries {
       Entry entry = stored.entry();
       digest = Registry.extendDigest(digest, entry.header());
       try {
-        registry.applyPayload(
-            entry.header(),
+        DispatchEntry payload =
             DispatchEntry.decode(entry)
-                .orElseThrow(() -> new FormatException("it is not a registry entry")));
+                .orElseThrow(() -> new FormatException("it is not a registry entry"));
+        closedPeriod.ifPresent(period -> Registry.requireOpenPeriod(payload, period));
+        registry.applyPayload(entry.header(), payload);
       } catch (FormatException | IllegalArgumentException e) {
         throw new VerificationException(
             stored.path(),
@@ -52,6 +55,11 @@ final class RegistryEntries {
       }
     }
     return registry;
+  }
+
+  /** Rejects each entry that is applied from now on and would change {@code period}. */
+  void closePeriod(long period) {
+    closedPeriod = OptionalLong.of(period);
   }
 
   /** Checks the applied entries against the registry digest of a carried state. */

@@ -9,7 +9,11 @@ import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.protocol.Digest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -97,7 +101,27 @@ public final class TrustVerifier {
     storedCheckpoint.ifPresent(
         stored ->
             verifyStoredCheckpoint(stored, bundleDirectory, checkpoint, frontier, entryHashes));
-    verifyReceipts(precedingEntryCount, entryHashes);
+    dispatchHeaders.forEach(this::compareReceiptsWithHeader);
+  }
+
+  public synchronized boolean hasUncoveredReceipts() {
+    return !uncoveredReceipts.isEmpty();
+  }
+
+  /**
+   * Counts the receipts that name a chain-checked dispatch entry as found. The entry hash does not
+   * suffice: the operator cannot tell if a receipt carries the hash of an unrelated entry.
+   */
+  public synchronized void verifyReceiptsOfEntry(Entry entry) {
+    compareReceiptsWithHeader(entry.header());
+    for (Receipt receipt : uncoveredReceipts.getOrDefault(entry.header().index(), List.of())) {
+      var instruction = (Instruction) DispatchEntry.decode(entry).orElseThrow();
+      compareReceiptField(
+          receipt, "instruction_id", receipt.instructionId(), instruction.instructionId());
+      compareReceiptField(
+          receipt, "request_digest", receipt.requestDigest(), instruction.requestDigest());
+    }
+    uncoveredReceipts.remove(entry.header().index());
   }
 
   /** Throws if no verified bundle was shown to share its history with the stored checkpoint. */
@@ -185,26 +209,20 @@ public final class TrustVerifier {
     isStoredCheckpointVerified = true;
   }
 
-  private void verifyReceipts(long precedingEntryCount, List<Digest> entryHashes) {
-    NavigableMap<Long, List<Receipt>> coveredReceipts =
-        uncoveredReceipts.subMap(
-            precedingEntryCount, false, precedingEntryCount + entryHashes.size(), true);
-    for (List<Receipt> receipts : coveredReceipts.values()) {
-      for (Receipt receipt : receipts) {
-        Digest entryHash = entryHashes.get((int) (receipt.index() - precedingEntryCount - 1));
-        if (!entryHash.equals(receipt.entryHash())) {
-          throw new AttestationException(
-              "acknowledged instruction "
-                  + receipt.instructionId()
-                  + " is omitted: its receipt has entry hash "
-                  + receipt.entryHash()
-                  + " at index "
-                  + receipt.index()
-                  + ", but the journal has "
-                  + entryHash);
-        }
-      }
+  private void compareReceiptsWithHeader(EntryHeader header) {
+    for (Receipt receipt : uncoveredReceipts.getOrDefault(header.index(), List.of())) {
+      compareReceiptField(receipt, "entry hash", receipt.entryHash(), header.computeHash());
+      compareReceiptField(
+          receipt, "type", DispatchEntryType.INSTRUCTION.getNumber(), header.type());
     }
-    coveredReceipts.clear();
+  }
+
+  private static <T> void compareReceiptField(
+      Receipt receipt, String fieldName, T expected, T actual) {
+    if (!expected.equals(actual)) {
+      throw new AttestationException(
+          "acknowledged instruction %s is omitted: its receipt requires %s %s at index %s, but the journal has %s"
+              .formatted(receipt.instructionId(), fieldName, expected, receipt.index(), actual));
+    }
   }
 }

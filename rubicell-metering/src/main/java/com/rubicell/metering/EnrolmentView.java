@@ -14,7 +14,9 @@ public interface EnrolmentView {
   long getEnrolledSecond(int batteryIndex);
 
   /** Returns the first Unix second for which it may no longer report, or {@code Long.MAX_VALUE}. */
-  long getRetiredSecond(int batteryIndex);
+  default long getRetiredSecond(int batteryIndex) {
+    return Long.MAX_VALUE;
+  }
 
   /** Returns the largest import power, as a magnitude. */
   int getMaxChargeWatts(int batteryIndex);

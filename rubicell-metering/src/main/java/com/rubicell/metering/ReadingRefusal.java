@@ -8,8 +8,7 @@ public enum ReadingRefusal {
   IN_FUTURE,
   /** Its second precedes the battery's enrolment or the start of settlement. */
   BEFORE_ENROLMENT,
-  /** The battery was retired by that second. */
-  AFTER_RETIREMENT,
+
   /** Its second is more than 28 months old. */
   PAST_CORRECTION_HORIZON,
   /** Its energy exceeds the battery's rated power by more than 10%. */

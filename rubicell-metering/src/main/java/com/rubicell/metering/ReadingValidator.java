@@ -31,9 +31,7 @@ final class ReadingValidator {
     if (second < settlementStartSecond || second < enrolment.getEnrolledSecond(batteryIndex)) {
       return ReadingRefusal.BEFORE_ENROLMENT;
     }
-    if (second >= enrolment.getRetiredSecond(batteryIndex)) {
-      return ReadingRefusal.AFTER_RETIREMENT;
-    }
+
     if (second < journalSecond - CORRECTION_HORIZON_SECONDS) {
       return ReadingRefusal.PAST_CORRECTION_HORIZON;
     }

@@ -23,7 +23,7 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   static final int PERIOD_SECONDS = 1800;
   static final long START_SECOND = Simulation.START_TIME_MILLIS / 1000;
   static final long ENROLLED_SECOND = START_SECOND - Duration.ofDays(1000).toSeconds();
-  static final int RETIRED_BATTERY = 100;
+
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private static final ClusterSettings SETTINGS =
@@ -138,11 +138,6 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   @Override
   public long getEnrolledSecond(int batteryIndex) {
     return ENROLLED_SECOND;
-  }
-
-  @Override
-  public long getRetiredSecond(int batteryIndex) {
-    return batteryIndex == RETIRED_BATTERY ? START_SECOND : Long.MAX_VALUE;
   }
 
   @Override

@@ -50,7 +50,6 @@ class MeteringTest {
             List.of(
                 new Reading(2, START_SECOND + 6, 0),
                 new Reading(0, MeteringFixture.ENROLLED_SECOND - 1, 0),
-                new Reading(MeteringFixture.RETIRED_BATTERY, START_SECOND, 0),
                 new Reading(0, MeteringFixture.ENROLLED_SECOND, 0),
                 new Reading(0, START_SECOND, -3301),
                 new Reading(0, START_SECOND, Integer.MIN_VALUE)));
@@ -61,7 +60,6 @@ class MeteringTest {
         List.of(
             "in_future",
             "before_enrolment",
-            "after_retirement",
             "past_correction_horizon",
             "exceeds_rating",
             "exceeds_rating"),

@@ -17,6 +17,7 @@ enum Check {
   P4_STATEMENT,
   P5_AGREEMENT,
   JOURNAL_TIME,
+  LATENCY,
   PROGRESS;
 
   /** A failed check. It is an error, so that no handler in production code can catch it. */

@@ -74,7 +74,7 @@ final class FaultInjector {
   private final List<Partition> partitions = new ArrayList<>();
   private final Map<Integer, ReplicaNode> damagedReplicaByJournal = new HashMap<>();
   private final Map<Integer, ReplicaNode> wrongClockByJournal = new HashMap<>();
-  private final double targetedFaultProbability;
+  private double targetedFaultProbability;
   private final Duration normalDiskLatency;
   private final SimulatedOperator operator;
   private final long maxFaultMillis;
@@ -86,7 +86,7 @@ final class FaultInjector {
     this.context = context;
     this.cluster = cluster;
     this.network = context.simulation().getNetwork();
-    this.targetedFaultProbability = context.drawElement(List.of(0.0, 0.0, 0.01, 0.05));
+
     double enabledFraction = context.drawElement(List.of(0.1, 0.3, 0.6));
     while (enabledFaults.isEmpty()) {
       Arrays.stream(Fault.values())
@@ -94,11 +94,34 @@ final class FaultInjector {
           .forEach(enabledFaults::add);
     }
     this.normalDiskLatency = Duration.ofMillis(context.drawElement(List.of(1, 3, 20)));
-    cluster.replicas.forEach(replica -> restoreDisk(replica.getDisk()));
+
     network.addFilter(this::observeMessage);
   }
 
+  /** Applies the seed's disk latency, and enables the faults that messages trigger. */
+  void startRandomFaults() {
+    targetedFaultProbability = context.drawElement(List.of(0.0, 0.0, 0.01, 0.05));
+    cluster.replicas.forEach(replica -> restoreDisk(replica.getDisk()));
+  }
+
   void injectRandomFault() {
+    injectAtRandomTarget(context.drawElement(enabledFaults));
+  }
+
+  void injectSingleNodeFault() {
+    injectAtRandomTarget(
+        context.drawElement(
+            List.of(
+                Fault.PAUSE,
+                Fault.KILL,
+                Fault.ISOLATION,
+                Fault.ORDERLY_RESTART,
+                Fault.EMPTY_DISK,
+                Fault.FAILED_FSYNC,
+                Fault.FULL_DISK)));
+  }
+
+  private void injectAtRandomTarget(Fault fault) {
     context.drawElement(cluster.replicas).saveBackupImage();
     ReplicaNode replica = drawReplica();
     SimulatedNode node =
@@ -107,7 +130,7 @@ final class FaultInjector {
           case 1 -> context.drawElement(cluster.nodes);
           default -> replica;
         };
-    injectFault(context.drawElement(enabledFaults), node, replica);
+    injectFault(fault, node, replica);
   }
 
   /** Ends every fault. A pending fsync failure may still stop a node once. */

@@ -3,18 +3,22 @@ package com.rubicell.simulation;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.protocol.ClusterSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The fleet as the dispatch journal defines it, computed independently of the state machine. */
@@ -28,6 +32,7 @@ final class FleetModel {
   private final List<String> batteryIds = new ArrayList<>();
   private final Map<String, Battery> batteryById = new HashMap<>();
   private final Map<Integer, Integer> sizeByRegion = new HashMap<>();
+  private final Set<String> retiredIds = new HashSet<>();
   private final Queue<BatteryMove> pendingMoves = new ArrayDeque<>();
 
   FleetModel(ClusterSettings settings, CommittedJournals journals) {
@@ -38,6 +43,14 @@ final class FleetModel {
 
   String getBatteryId(int batteryIndex) {
     return batteryIds.get(batteryIndex);
+  }
+
+  boolean hasRetirement(String batteryId) {
+    return retiredIds.contains(batteryId);
+  }
+
+  List<BatteryMove> listPendingMoves() {
+    return List.copyOf(pendingMoves);
   }
 
   int getShard(String batteryId) {
@@ -54,7 +67,9 @@ final class FleetModel {
     return Objects.requireNonNull(batteryById.get(batteryId), batteryId);
   }
 
-  /** Each dispatch entry makes at most one move take effect. */
+  /**
+   * Each dispatch entry makes at most one move take effect. A retirement counts as an empty move.
+   */
   private void applyDueMove(EntryHeader header) {
     if (header.journalId() == JournalIds.DISPATCH
         && !pendingMoves.isEmpty()
@@ -70,6 +85,17 @@ final class FleetModel {
   private void applyEntry(EntryHeader header, DispatchEntry payload) {
     if (payload instanceof BatteryMove move) {
       pendingMoves.add(move);
+    } else if (payload instanceof BatteryRetirement retirement) {
+      Arrays.stream(retirement.batteryIndexes())
+          .mapToObj(this::getBatteryId)
+          .forEach(retiredIds::add);
+      pendingMoves.add(
+          new BatteryMove(
+              retirement.caller(),
+              retirement.effectivePeriod(),
+              List.of(),
+              new int[0],
+              new int[0]));
     } else if (payload instanceof Enrolment enrolment) {
       for (Enrolment.Battery battery : enrolment.batteries()) {
         batteryIds.add(battery.batteryId());

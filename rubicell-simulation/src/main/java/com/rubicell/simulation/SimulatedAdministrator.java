@@ -11,6 +11,7 @@ import com.rubicell.model.dispatch.FleetImportPart.Row;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.settlement.Ruleset;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -54,9 +55,12 @@ final class SimulatedAdministrator {
     SimulatedBattery battery =
         context.drawElement(cluster.batteries.subList(1, cluster.batteries.size()));
     String regionId = context.drawElement(cluster.regionIds);
-    switch (context.getRandom().nextInt(7)) {
+    Ruleset ruleset =
+        context.drawElement(
+            List.of(Ruleset.createDefault(1), new Ruleset.GbBalancing(5_000_000, 2)));
+    switch (context.getRandom().nextInt(10)) {
       case 0 -> importRows(List.of(createRow(cluster.addBattery(), regionId)));
-      case 1 -> importRows(List.of(createRow(battery, regionId)));
+      case 1, 8 -> importRows(List.of(createRow(battery, regionId)));
       case 2 ->
           enqueueCommand(
               new ChangeBatteries(CALLER, BatteryAction.EXCLUDE, List.of(battery.batteryId)));
@@ -65,10 +69,17 @@ final class SimulatedAdministrator {
               new ChangeBatteries(CALLER, BatteryAction.INCLUDE, List.of(battery.batteryId)));
       case 4 ->
           enqueueCommand(
-              new Append(
-                  new RulesetEntry(
-                      CALLER, Append.NEXT_PERIOD, Ruleset.createDefault(1).toCanonicalJson())));
+              new Append(new RulesetEntry(CALLER, Append.NEXT_PERIOD, ruleset.toCanonicalJson())));
       case 5 -> enqueueCommand(new Append(new RevisionRequest(CALLER)));
+      case 6 ->
+          enqueueCommand(
+              new ChangeBatteries(CALLER, BatteryAction.RETIRE, List.of(battery.batteryId)));
+      case 7 -> {
+        long period =
+            context.settings().settlementStartSecond() / context.settings().periodSeconds()
+                + context.getRandom().nextInt(8);
+        enqueueCommand(new Append(new SystemPrice(CALLER, period, context.getRandom().nextInt())));
+      }
       default -> {
         if (cluster.getJournalCount() < MAX_JOURNAL_COUNT) {
           enqueueCommand(new Append(new ShardAddition(CALLER, cluster.getJournalCount() - 1)));

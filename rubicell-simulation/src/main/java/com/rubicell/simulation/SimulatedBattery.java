@@ -33,6 +33,7 @@ final class SimulatedBattery {
   private final SetpointChecker setpointChecker;
   private final ReadingChecker readingChecker;
   private final int driftPpm;
+  private final int skewSeconds;
   private final NavigableMap<Long, Reading> bufferedReadings = new TreeMap<>();
   private final List<Reading> acknowledgedReadings = new ArrayList<>();
   private BatteryState state;
@@ -57,6 +58,7 @@ final class SimulatedBattery {
     this.setpointChecker = setpointChecker;
     this.readingChecker = readingChecker;
     this.driftPpm = context.drawDriftPpm();
+    this.skewSeconds = context.drawBoolean(0.1) ? context.getRandom().nextInt(-2, 4) : 0;
     this.state = new BatteryState(context.getRandom().nextLong());
     this.bootNanos = -context.drawDurationNanos(100_000);
     this.nextSecond = context.settings().settlementStartSecond();
@@ -199,18 +201,23 @@ final class SimulatedBattery {
     context.statistics().incrementCount("readings refused: " + reason.getLabel());
     Reading reading = bufferedReadings.remove(second);
     Check.P3_READING.require(
-        reading == null || reading.energyJoules() == INVALID_JOULES,
+        reading == null
+            || reading.energyJoules() == INVALID_JOULES
+            || (reason == ReadingRefusal.IN_FUTURE && skewSeconds > 0),
         () -> "the valid " + reading + " was refused as " + reason);
   }
 
   private void handleTick() {
     context.simulation().schedule(SECOND_NANOS, this::handleTick);
-    long instructionIndex = state.getInstructionIndex(getUptimeMillis());
+    long instructionIndex =
+        context.drawBoolean(0.02)
+            ? Long.MAX_VALUE >> context.getRandom().nextInt(63)
+            : state.getInstructionIndex(getUptimeMillis());
     if (getPowerWatts() != 0) {
       setpointChecker.checkHeldSetpoint(batteryId, state.getSetpointIndex());
     }
     sendStatus();
-    for (; nextSecond < context.simulation().getTimeMillis() / 1000; nextSecond++) {
+    for (; nextSecond < context.simulation().getTimeMillis() / 1000 + skewSeconds; nextSecond++) {
       int joules = (deliversPower ? getPowerWatts() : 0) + context.getRandom().nextInt(-5, 6);
       boolean isValid = context.drawBoolean(0.99);
       var reading =

@@ -6,10 +6,12 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Every node and battery of one run, with the checkers that observe them. */
 final class SimulatedCluster {
   final CommittedJournals journals;
+  final FleetModel fleet;
   final SetpointChecker setpointChecker;
   final ReadingChecker readingChecker;
   final SealChecker sealChecker;
@@ -21,6 +23,7 @@ final class SimulatedCluster {
   final List<String> regionIds;
   final SettlerNode settler;
   private final RunContext context;
+
   private int journalCount;
 
   SimulatedCluster(RunContext context) {
@@ -38,7 +41,7 @@ final class SimulatedCluster {
             });
     context.simulation().getNetwork().addFilter(new GrantChecker(journals));
     journals.addEntryListener(entry -> checkDurability(entry.header()));
-    var fleet = new FleetModel(context.settings(), journals);
+    fleet = new FleetModel(context.settings(), journals);
     setpointChecker = new SetpointChecker(context, journals, fleet);
     readingChecker = new ReadingChecker(context, journals, fleet);
     sealChecker = new SealChecker(context, journals);
@@ -73,6 +76,15 @@ final class SimulatedCluster {
         new SimulatedBattery(
             context, "b" + batteries.size(), gateways, setpointChecker, readingChecker));
     return batteries.getLast();
+  }
+
+  /** Returns the ids of the matching batteries that have no journaled retirement. */
+  List<String> listBatteriesInService(Predicate<SimulatedBattery> predicate) {
+    return batteries.stream()
+        .filter(predicate)
+        .map(battery -> battery.batteryId)
+        .filter(batteryId -> !fleet.hasRetirement(batteryId))
+        .toList();
   }
 
   List<ReplicaNode> listReplicas(int journalId) {

@@ -20,12 +20,15 @@ import java.util.random.RandomGenerator;
 final class SimulatedOperator {
   private static final long RESUBMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  private static final long MAX_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final OutcomeChecker checker;
   private final Set<Submission> unresolvedSubmissions = new LinkedHashSet<>();
   private final List<InstructionRequest> decidedRequests = new ArrayList<>();
   private int instructionCount;
+  private boolean checksLatency;
 
   SimulatedOperator(RunContext context, SimulatedCluster cluster) {
     this.context = context;
@@ -58,6 +61,11 @@ final class SimulatedOperator {
             watts,
             300);
     new Submission(request, acceptanceListener).start();
+  }
+
+  /** While set, each new instruction goes to both api nodes and must be decided within 500 ms. */
+  void setChecksLatency(boolean checksLatency) {
+    this.checksLatency = checksLatency;
   }
 
   List<String> listUnresolvedIds() {
@@ -103,6 +111,8 @@ final class SimulatedOperator {
     /** The attempts that may have entered a log. */
     private int attemptCount;
 
+    private boolean decided;
+
     Submission(InstructionRequest request, Consumer<Accepted> acceptanceListener) {
       this.request = request;
       this.acceptanceListener = acceptanceListener;
@@ -113,6 +123,17 @@ final class SimulatedOperator {
     void start() {
       checker.recordRequest(request);
       unresolvedSubmissions.add(this);
+      if (checksLatency) {
+        context.statistics().incrementCount("instructions timed through a single fault");
+        context
+            .simulation()
+            .schedule(
+                MAX_LATENCY_NANOS,
+                () ->
+                    Check.LATENCY.require(
+                        decided,
+                        () -> request.instructionId() + " has no final outcome after 500 ms"));
+      }
       sendAttempts();
     }
 
@@ -122,7 +143,9 @@ final class SimulatedOperator {
       }
       var message = new DispatchRequest.Submit("operator:simulation", request, afterId);
       for (ClientNode api :
-          context.drawBoolean(0.5) ? cluster.apis : List.of(context.drawElement(cluster.apis))) {
+          checksLatency || context.drawBoolean(0.5)
+              ? cluster.apis
+              : List.of(context.drawElement(cluster.apis))) {
         attemptCount++;
         api.executeRequest(client -> client.submitInstruction(message, this::handleOutcome));
       }
@@ -158,6 +181,7 @@ final class SimulatedOperator {
     }
 
     private void markDecided() {
+      decided = true;
       if (unresolvedSubmissions.remove(this)) {
         decidedRequests.add(request);
       }

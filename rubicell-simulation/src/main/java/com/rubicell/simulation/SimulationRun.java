@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 final class SimulationRun {
   private static final Duration STEP = Duration.ofMillis(20);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+  private static final int DEFAULT_ELECTION_TIMEOUT_MILLIS = 60;
   private static final long FINAL_WATTS = 1234;
 
   private final RunContext context;
@@ -37,7 +38,9 @@ final class SimulationRun {
             Simulation.START_TIME_MILLIS / 1000 - periodSeconds * random.nextLong(4),
             /* deliveryWindowMillis= */ random.nextBoolean() ? 250 : 150,
             /* holdTimeoutSeconds= */ random.nextBoolean() ? 15 : 5,
-            /* electionTimeoutMillis= */ random.nextBoolean() ? 60 : 120);
+            /* electionTimeoutMillis= */ random.nextBoolean()
+                ? DEFAULT_ELECTION_TIMEOUT_MILLIS
+                : 120);
     context = new RunContext(simulation, settings, new Statistics(), printsTrace);
   }
 
@@ -50,10 +53,15 @@ final class SimulationRun {
     var cluster = new SimulatedCluster(context);
     var administrator = new SimulatedAdministrator(context, cluster);
     var operator = new SimulatedOperator(context, cluster);
+    var faults = new FaultInjector(context, cluster, operator);
     if (context.drawBoolean(0.8)) {
       context.simulation().runFor(Duration.ofMillis(2500));
+      if (context.settings().electionTimeoutMillis() == DEFAULT_ELECTION_TIMEOUT_MILLIS
+          && context.drawBoolean(0.5)) {
+        checkLatencyThroughSingleFault(operator, faults);
+      }
     }
-    var faults = new FaultInjector(context, cluster, operator);
+    faults.startRandomFaults();
     double faultProbability = context.drawElement(List.of(0.01, 0.03, 0.06, 0.2));
     double instructionProbability = context.drawElement(List.of(0.02, 0.1, 0.4));
     for (int step = context.getRandom().nextInt(200, 700); step > 0; step--) {
@@ -65,8 +73,21 @@ final class SimulationRun {
     faults.stopFaults();
     waitUntilEmpty(faults, "unanswered commands", administrator::listUnansweredCommands);
     waitUntilEmpty(faults, "unresolved instructions", operator::listUnresolvedIds);
+    waitUntilEmpty(
+        faults, "fleet changes that have not taken effect", cluster.fleet::listPendingMoves);
     checkProgress(cluster, operator, faults);
     new StatementChecker(context, cluster).checkStatements();
+  }
+
+  private void checkLatencyThroughSingleFault(SimulatedOperator operator, FaultInjector faults) {
+    operator.setChecksLatency(true);
+    context.scheduleWithin(1000, faults::injectSingleNodeFault);
+    for (int step = 0; step < 100; step++) {
+      scheduleInStep(0.4, operator::submitRandomInstruction);
+      runStep(faults);
+    }
+    context.simulation().runFor(Duration.ofMillis(500));
+    operator.setChecksLatency(false);
   }
 
   private void checkProgress(
@@ -88,10 +109,7 @@ final class SimulationRun {
         faults,
         "batteries with unacknowledged readings",
         () ->
-            cluster.batteries.stream()
-                .filter(battery -> battery.hasBufferedReadingBefore(endSecond))
-                .map(battery -> battery.batteryId)
-                .toList());
+            cluster.listBatteriesInService(battery -> battery.hasBufferedReadingBefore(endSecond)));
     int[] lastIndexes =
         IntStream.range(0, cluster.getJournalCount())
             .map(journalId -> cluster.journals.getEntries(journalId).size())
@@ -100,12 +118,17 @@ final class SimulationRun {
         faults,
         "batteries that do not follow their newest setpoint",
         () ->
-            cluster.batteries.stream()
-                .filter(
-                    battery ->
-                        battery.getPowerWatts()
-                            != cluster.setpointChecker.getNewestWatts(battery.batteryId))
-                .map(battery -> battery.batteryId)
+            cluster.listBatteriesInService(
+                battery ->
+                    battery.getPowerWatts()
+                        != cluster.setpointChecker.getNewestWatts(battery.batteryId)));
+    waitUntilEmpty(
+        faults,
+        "fleet power other than " + FINAL_WATTS + " W",
+        () ->
+            IntStream.of(cluster.batteries.stream().mapToInt(SimulatedBattery::getPowerWatts).sum())
+                .filter(watts -> watts != FINAL_WATTS)
+                .boxed()
                 .toList());
     waitUntilEmpty(
         faults,

@@ -1,0 +1,298 @@
+package com.rubicell.system;
+
+import static com.rubicell.system.TestCluster.runCommand;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.csv.FleetCsv;
+import com.rubicell.model.csv.FleetRow;
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.ExternalPrograms;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Credentials;
+import com.rubicell.transport.Identity;
+import com.rubicell.transport.PrivateFiles;
+import com.rubicell.transport.Topology;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the operations, security and monitoring guides on a running cluster. */
+class OperationsTest {
+  private static final Path ROOT = Path.of(System.getProperty("rubicell.root"));
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.startCluster(
+            directory, document -> document.withArray("/hosts/127.0.0.1").add("gateway-1"));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void changesTheTopologyUnderLoad() throws Exception {
+    Path workloadDirectory = directory.resolve("workload");
+    String workload = "--workload=" + workloadDirectory;
+    String history = "--history=" + directory.resolve("history");
+    String clusterOption = "--cluster=" + cluster.getDirectory().root();
+    CommandResult.runRubicell(
+            "simulate",
+            "workload",
+            "--workload=stress",
+            "--scale=0.001",
+            "--instructions-per-minute=200",
+            "--duration-s=40",
+            "--seed=1",
+            "--output=" + workloadDirectory)
+        .requireSuccess();
+    List<FleetRow> fleet = FleetCsv.read(workloadDirectory.resolve("fleet.csv"));
+    TestCluster.enrolFleet(cluster, fleet.subList(0, fleet.size() / 2));
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var firstHalf =
+          executor.submit(
+              () ->
+                  CommandResult.runRubicell(
+                      "simulate",
+                      "fleet",
+                      clusterOption,
+                      workload,
+                      history,
+                      "--parts=2",
+                      "--part=0"));
+      var operator =
+          executor.submit(
+              () ->
+                  CommandResult.runRubicell(
+                      "simulate", "operator", clusterOption, workload, history));
+      waitForAcceptedInstruction();
+
+      NodeId movedNode = NodeId.parse("dispatch-4");
+      runCommand(cluster, "cluster", "status", "--safe-to-stop", movedNode).requireSuccess();
+      cluster.stopNode(movedNode);
+      editHosts(
+          text ->
+              text.replace("'dispatch-4', ", "")
+                  .replace(
+                      "[hosts]\n",
+                      "[hosts]\nlocalhost = ['dispatch-4', 'api-1', 'gateway-2', 'metering-1-0', 'metering-1-1', 'metering-1-2']\n"));
+      assertFalse(
+          Files.exists(cluster.getDirectory().getDataDirectory(movedNode)),
+          "a moved replica must start on an empty disk");
+      cluster.start();
+      cluster.waitUntilReady(TIMEOUT);
+      runCommand(cluster, "cluster", "add-shard", 1).requireSuccess();
+      cluster.stopNode(NodeId.parse("gateway-0"));
+      editHosts(text -> text.replace("'gateway-0', ", ""));
+      TestCluster.enrolFleet(cluster, fleet);
+
+      runCommand(cluster, "simulate", "fleet", workload, history, "--parts=2", "--part=1")
+          .requireSuccess();
+      firstHalf.get().requireSuccess();
+      operator.get().requireSuccess();
+    }
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                        cluster,
+                        "simulate",
+                        "check",
+                        workload,
+                        history,
+                        "--bundles=" + directory.resolve("bundles"))
+                    .requireSuccess());
+    assertEquals(0, report.get("violations").asInt());
+    assertTrue(report.at("/readings/counted").asInt() > 30 * fleet.size(), report.toString());
+    NodeId newLeader = cluster.findLeader(JournalIds.forShard(1));
+    assertTrue(
+        cluster.fetchStatus(List.of(newLeader)).getReport(newLeader).get("commit_index").asLong()
+            > 20,
+        "the added shard must hold readings");
+  }
+
+  @Test
+  void issuesFromARequestThenRenewsAndRevokes() throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("openssl"), "openssl is not installed");
+    Path holder = Files.createDirectories(directory.resolve("holder"));
+    String requestCommand =
+        Files.readAllLines(ROOT.resolve("docs/security.md")).stream()
+            .filter(line -> line.startsWith("openssl req"))
+            .findFirst()
+            .orElseThrow();
+    CommandResult.runProcess(
+            new ProcessBuilder("sh", "-c", requestCommand).directory(holder.toFile()))
+        .requireSuccess();
+    runCommand(
+            cluster,
+            "certificate",
+            "issue",
+            "--role=viewer",
+            "--name=wall-display",
+            "--request",
+            holder.resolve("request.pem"),
+            "--output",
+            holder)
+        .requireSuccess();
+    Credentials credentials = Credentials.load(holder);
+    Topology topology = cluster.getDirectory().getTopology();
+    NodeId api = NodeId.parse("api-0");
+
+    runCommand(cluster, "certificate", "renew", cluster.getDirectory().getNodeDirectory(api))
+        .requireSuccess();
+    X509Certificate renewed =
+        Credentials.load(cluster.getDirectory().getNodeDirectory(api)).certificate();
+    waitUntil(
+        "the api node presents its renewed certificate",
+        () -> {
+          try (var socket = connect(credentials, topology.getServiceAddress(api))) {
+            return Identity.getPeerCertificate(socket.getSession()).equals(renewed);
+          }
+        });
+
+    try (Socket idleConnection = connect(credentials, topology.getServiceAddress(api));
+        var client =
+            new ApiClient(cluster.getDirectory().getApiEndpoints(), Optional.of(credentials))) {
+      assertEquals(200, client.get("/v1/regions").status());
+      runCommand(cluster, "certificate", "revoke", holder.resolve("certificate.pem"))
+          .requireSuccess();
+      assertEquals(-1, idleConnection.getInputStream().read());
+      for (NodeId node : cluster.getNodes()) {
+        waitUntil(
+            node + " refuses the revoked certificate",
+            () ->
+                client.get(cluster.getDirectory().getAdminEndpoint(node) + "/status").status()
+                    == 403);
+      }
+      assertEquals(403, client.get("/v1/regions").status());
+    }
+  }
+
+  @Test
+  void exportsEveryMetricThatAlertsAndTheDashboardUse() throws Exception {
+    runCommand(cluster, "dispatch", "send", "--regions=absent", "--cease");
+    var metrics = new StringBuilder();
+    try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.VIEWER)) {
+      for (NodeId node : cluster.getNodes()) {
+        metrics.append(
+            new String(
+                client.get(cluster.getDirectory().getAdminEndpoint(node) + "/metrics").body(),
+                StandardCharsets.UTF_8));
+      }
+    }
+    Set<String> missingNames =
+        findMetricNames(
+            Files.readString(ROOT.resolve("monitoring/alerts.yml"))
+                + Files.readString(ROOT.resolve("monitoring/dashboard.json")));
+    assertTrue(missingNames.removeAll(findMetricNames(metrics)));
+    assertEquals(Set.of(), missingNames);
+  }
+
+  @Test
+  void alertRulesPassPromtool() throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("promtool"), "promtool is not installed");
+    CommandResult.runProcess(
+            new ProcessBuilder(
+                "promtool", "check", "rules", ROOT.resolve("monitoring/alerts.yml").toString()))
+        .requireSuccess();
+  }
+
+  @Test
+  void writesHostDirectoriesFromTheExampleTopology() throws Exception {
+    Path root = directory.resolve("production");
+    Object[] arguments = {
+      "cluster", "init", "--topology", ROOT.resolve("examples/topology.toml"), "--cluster", root
+    };
+    CommandResult.runRubicell(arguments).requireSuccess();
+    try (Stream<Path> files = Files.list(root.resolve("hosts/core-4.example"))) {
+      assertEquals(
+          List.of("cluster.toml", "dispatch-3", "metering-1-1", "rubicell@.service"),
+          files.map(file -> file.getFileName().toString()).sorted().toList());
+    }
+    assertTrue(
+        CommandResult.runRubicell(arguments).standardError().contains("already holds a cluster"));
+  }
+
+  private static Set<String> findMetricNames(CharSequence text) {
+    return Pattern.compile("\\b(rubicell|disk|process|jvm)_\\w+")
+        .matcher(text)
+        .results()
+        .map(match -> match.group())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static void editHosts(UnaryOperator<String> editor) throws Exception {
+    Path file = cluster.getDirectory().root().resolve("cluster.toml");
+    PrivateFiles.write(file, editor.apply(Files.readString(file)));
+    runCommand(cluster, "cluster", "update").requireSuccess();
+    cluster.reloadConfiguration();
+  }
+
+  private static SSLSocket connect(Credentials credentials, InetSocketAddress address)
+      throws IOException {
+    var socket =
+        (SSLSocket)
+            credentials
+                .createJdkContext()
+                .getSocketFactory()
+                .createSocket(address.getAddress(), address.getPort());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.startHandshake();
+    return socket;
+  }
+
+  private static void waitForAcceptedInstruction() throws Exception {
+    try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.VIEWER)) {
+      waitUntil(
+          "an instruction is accepted",
+          () ->
+              client
+                  .get("/v1/events")
+                  .parseJson()
+                  .findValuesAsText("outcome")
+                  .contains("accepted"));
+    }
+  }
+
+  private static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      assertTrue(System.nanoTime() - deadlineNanos < 0, "timed out waiting until " + description);
+      Thread.sleep(100);
+    }
+  }
+}

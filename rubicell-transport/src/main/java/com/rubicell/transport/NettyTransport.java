@@ -27,7 +27,9 @@ public final class NettyTransport {
   private NettyTransport() {}
 
   public static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    IoHandlerFactory factory =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return executor -> new CoalescingIoHandler(factory.newHandler(executor));
   }
 
   /** Creates a group of daemon threads. */

@@ -41,3 +41,12 @@ deregisters only after two windows of silence. The barrier now has a direct test
 With a gateway partitioned for 22 s, most batteries left after 6 s of silence, but readings still had
 a p99 of 21.5 s. The gateway kept probing slow links every second, which hid its silence from those
 batteries. It now probes only under a grant.
+
+## A delayed grant set a gateway's clock back, and valid readings were refused
+
+Found by the history checker in the full reconnect storm on an overloaded machine: three gateways
+refused 327 valid readings, which the batteries then deleted. The refusal reason was not logged, and
+the cause came from reading the code. A gateway took journal time from every grant as of its
+*receipt*. A grant that waited several seconds in a busy gateway's socket set the clock back by that
+much, so live readings looked like readings from the future. Grants with a round trip over half the
+delivery window are now ignored, which bounds the error at 125 ms.

@@ -30,12 +30,16 @@ final class GatewayClock {
     return Math.max(0, timeMillis * 1_000_000 - (environment.getMonotonicNanos() - originNanos));
   }
 
-  /** Takes a grant whose index the gateway has applied. */
+  /**
+   * Takes a grant whose index the gateway has applied. One that is already too old to send under is
+   * ignored, because its round trip is the error of its journal time.
+   */
   void acceptGrant(GatewayUpdate.Grant grant) {
-    if (grant.requestMillis() >= requestMillis) {
+    long nowMillis = getNowMillis();
+    if (grant.requestMillis() >= Math.max(requestMillis, nowMillis - windowMillis / 2)) {
       hasReceivedGrant = true;
       requestMillis = grant.requestMillis();
-      receiveMillis = getNowMillis();
+      receiveMillis = nowMillis;
       journalTimeMillis = grant.journalTimeMillis();
     }
   }

@@ -176,6 +176,32 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void grantThatWaitedThroughPauseDoesNotSetJournalTimeBack() {
+    TestGateway gateway = cluster.gateways.get(0);
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, destination, message) -> {
+              if (destination.equals(gateway.environment.getNodeId())
+                  && message instanceof GatewayUpdate update
+                  && update.grant().isPresent()) {
+                gateway.environment.pause();
+              }
+              return true;
+            });
+    cluster.runForMillis(8000);
+    cluster.simulation.getNetwork().isolateNodes(List.of(gateway.environment.getNodeId()));
+    gateway.environment.resume();
+    cluster.runForMillis(10);
+
+    assertEquals(
+        (double) cluster.simulation.getTimeMillis(),
+        (double) gateway.delivery.getJournalTimeMillis(),
+        5);
+  }
+
+  @Test
   void reportsMeteredPowerByRegion() {
     cluster.submitInstruction(1, 1000);
     cluster.runForMillis(2500);

@@ -12,6 +12,11 @@ public record GeneratorOptions(
     checkRange("duration in seconds", durationSeconds, 5, 86_400);
   }
 
+  /** Returns 40, or fewer at rates at which bursts of 40 would be more than 1.2 s apart. */
+  public int getBurstSize() {
+    return Math.clamp(instructionsPerMinute / 50, 1, 40);
+  }
+
   private static void checkRange(String name, int value, int minimum, int maximum) {
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(

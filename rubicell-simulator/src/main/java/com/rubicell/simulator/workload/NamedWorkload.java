@@ -49,7 +49,7 @@ public enum NamedWorkload {
           case LEADER_PAUSE ->
               List.of(
                   new Fault(
-                      findBurstMiddle(workload, durationMillis / 2),
+                      findBurstMiddle(workload, options, durationMillis / 2),
                       FaultKind.PAUSE,
                       FaultTarget.DISPATCH_LEADER,
                       FAULT_DURATION_MILLIS,
@@ -65,13 +65,13 @@ public enum NamedWorkload {
                       10,
                       true));
           case RULESET_CHANGE -> List.of(new RulesetChange(durationMillis / 6, Map.of()));
-          case RANDOM_FAULTS -> generateFaults(workload, durationMillis, options.seed());
+          case RANDOM_FAULTS -> generateFaults(workload, durationMillis, options);
         });
   }
 
   private static List<WorkloadEvent> generateFaults(
-      Workload workload, long durationMillis, long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
+      Workload workload, long durationMillis, GeneratorOptions options) {
+    SplittableRandom random = new SplittableRandom(options.seed());
     List<Map.Entry<FaultKind, FaultTarget>> combinations = new ArrayList<>();
     for (FaultKind kind : FaultKind.values()) {
       for (FaultTarget target : FaultTarget.values()) {
@@ -91,7 +91,7 @@ public enum NamedWorkload {
           next.getKey() == FaultKind.CLOCK_OFFSET ? random.nextLong(-3_600_000, 3_600_000) : 0;
       faults.add(
           new Fault(
-              findBurstMiddle(workload, offset),
+              findBurstMiddle(workload, options, offset),
               next.getKey(),
               next.getValue(),
               FAULT_DURATION_MILLIS,
@@ -103,11 +103,12 @@ public enum NamedWorkload {
   /**
    * Returns the offset of the first burst's middle instruction that is at least {@code fromMillis}.
    */
-  private static long findBurstMiddle(Workload workload, long fromMillis) {
+  private static long findBurstMiddle(
+      Workload workload, GeneratorOptions options, long fromMillis) {
     List<ScheduledInstruction> instructions = workload.instructions();
-    for (int index = StressGenerator.BURST_SIZE / 2;
+    for (int index = options.getBurstSize() / 2;
         index < instructions.size();
-        index += StressGenerator.BURST_SIZE) {
+        index += options.getBurstSize()) {
       if (instructions.get(index).offsetMillis() >= fromMillis) {
         return instructions.get(index).offsetMillis();
       }

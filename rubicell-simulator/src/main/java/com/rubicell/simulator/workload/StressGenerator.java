@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
  * instructions a minute, the skew constants give about 250,000 setpoints a second.
  */
 final class StressGenerator {
-  static final int BURST_SIZE = 40;
 
   private static final int BURST_MILLIS = 100;
   private static final int MAX_REGION_COUNT = 40;
@@ -91,14 +90,17 @@ final class StressGenerator {
 
   private List<ScheduledInstruction> generateInstructions() {
     double[] weights = computeCumulativeWeights(REGION_TARGET_EXPONENT);
-    long intervalMillis = 60_000L * BURST_SIZE / options.instructionsPerMinute();
+    long intervalMillis = 60_000L * options.getBurstSize() / options.instructionsPerMinute();
     long maxJitterMillis = Math.min(1_000, intervalMillis - BURST_MILLIS);
     List<ScheduledInstruction> instructions = new ArrayList<>();
     int fleetWideIndex = 0;
     for (long start = 0; start < options.durationSeconds() * 1_000L; start += intervalMillis) {
       long burstStart = start + random.nextLong(maxJitterMillis);
       for (long offset :
-          random.longs(BURST_SIZE, burstStart, burstStart + BURST_MILLIS).sorted().toArray()) {
+          random
+              .longs(options.getBurstSize(), burstStart, burstStart + BURST_MILLIS)
+              .sorted()
+              .toArray()) {
         int index = instructions.size();
         if (index % FLEET_WIDE_INTERVAL == 0) {
           fleetWideIndex = index + random.nextInt(FLEET_WIDE_INTERVAL);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.rubicell.node.cluster.ClusterDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,7 +85,9 @@ final class FaultsUnderLoadTest {
             "--batteries-per-unit=8",
             "--output=" + workload)
         .requireSuccess();
-    runBenchmark(List.of("--workload=" + workload));
+    runBenchmark(List.of("--workload=" + workload, "--plaintext"));
+    assertTrue(
+        ClusterDirectory.open(directory.resolve("run/cluster")).configuration().isPlaintext());
   }
 
   private JsonNode runWithEvents(String workload, String... events) throws Exception {

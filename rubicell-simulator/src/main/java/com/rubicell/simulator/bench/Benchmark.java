@@ -232,6 +232,7 @@ public final class Benchmark implements AutoCloseable {
     ObjectNode settings =
         document
             .withObjectProperty("cluster")
+            .put("plaintext", options.isPlaintext())
             .put("period_s", periodSeconds)
             .put("close_grace_s", Math.clamp(periodSeconds / 30, 3, 60))
             .put("assessment_window_s", windowSeconds)

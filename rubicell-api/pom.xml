@@ -26,6 +26,13 @@
       <artifactId>vertx-web</artifactId>
     </dependency>
     <dependency>
+      <!-- ConsoleAssets and package.json name the same version. -->
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>com.rubicell</groupId>
       <artifactId>rubicell-testkit</artifactId>
       <scope>test</scope>

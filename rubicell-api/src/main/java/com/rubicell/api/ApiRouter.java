@@ -2,14 +2,12 @@ package com.rubicell.api;
 
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
-import com.rubicell.transport.NodeContext;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
 import io.vertx.ext.web.handler.PlatformHandler;
-import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -43,15 +41,19 @@ public final class ApiRouter {
    */
   public record Endpoint(HttpMethod method, String path, Set<AccessRole> allowedRoles) {}
 
+  /** Identifies the sender of a request, or throws {@link ApiException}. */
+  @FunctionalInterface
+  interface Authenticator {
+    Identity authenticateCaller(RoutingContext routing, Endpoint endpoint);
+  }
+
   private final Router router;
-  private final NodeContext node;
-  private final CallerLimits limits;
+  private final Authenticator authenticator;
   private final List<Endpoint> endpoints = new ArrayList<>();
 
-  ApiRouter(Vertx vertx, NodeContext node, CallerLimits limits) {
+  ApiRouter(Vertx vertx, Authenticator authenticator) {
     this.router = Router.router(vertx);
-    this.node = node;
-    this.limits = limits;
+    this.authenticator = authenticator;
     router.errorHandler(
         400,
         routing ->
@@ -87,6 +89,14 @@ public final class ApiRouter {
     addEndpoint(new Endpoint(HttpMethod.POST, path, allowedRoles), maxBodyBytes, handler);
   }
 
+  /** Adds a route that needs no identity. Its body is never read. */
+  void addAnonymous(HttpMethod method, String path, Consumer<RoutingContext> handler) {
+    router
+        .route(method, path)
+        .handler(handler::accept)
+        .failureHandler(routing -> sendProblem(routing, describeFailure(routing, 0)));
+  }
+
   public List<Endpoint> getEndpoints() {
     return List.copyOf(endpoints);
   }
@@ -114,15 +124,7 @@ public final class ApiRouter {
   }
 
   private Identity authorizeCaller(RoutingContext routing, Endpoint endpoint) {
-    if (node.getTlsProvider().isEmpty()) {
-      return new Identity(Collections.min(endpoint.allowedRoles()), "plaintext");
-    }
-    X509Certificate certificate = Identity.getPeerCertificate(routing.request().sslSession());
-    Identity caller = Identity.fromCertificate(certificate);
-    limits.checkRequestRate(caller);
-    if (node.getRevocations().isRevoked(certificate)) {
-      throw new ApiException(403, "forbidden", "the certificate of " + caller + " is revoked");
-    }
+    Identity caller = authenticator.authenticateCaller(routing, endpoint);
     if (!endpoint.allowedRoles().contains(caller.role())) {
       throw new ApiException(
           403,

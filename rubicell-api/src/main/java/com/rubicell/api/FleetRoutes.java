@@ -192,7 +192,7 @@ public final class FleetRoutes {
         });
   }
 
-  private static JsonNode formatFleet(DispatchReply.FleetStatus fleet) {
+  static JsonNode formatFleet(DispatchReply.FleetStatus fleet) {
     ObjectNode body =
         JsonNodeFactory.instance
             .objectNode()

@@ -74,7 +74,11 @@ public final class InstructionRoutes {
     router.addGet("/v1/events", ApiRouter.READERS, this::handleEvents);
   }
 
-  private void handleSubmission(ApiRequest request) {
+  Timer getAcknowledgementTimer() {
+    return acknowledgementTimer;
+  }
+
+  void handleSubmission(ApiRequest request) {
     parseOrRefuse(
             request,
             json -> InstructionParser.parseSubmission(json, request.getCaller().toString()))

@@ -31,7 +31,7 @@ public final class StatementRoutes {
   private static final String TEXT = "text/plain; charset=utf-8";
 
   @FunctionalInterface
-  private interface BlockingHandler {
+  interface BlockingHandler {
     void handleRequest(ApiRequest request, BlockingResponseStream output) throws IOException;
   }
 
@@ -66,7 +66,8 @@ public final class StatementRoutes {
     addRoute(router, "/v1/consistency-proof", (request, _) -> sendConsistencyProof(request));
   }
 
-  private void addRoute(ApiRouter router, String path, BlockingHandler handler) {
+  /** Adds a GET endpoint whose handler runs on a virtual thread. */
+  void addRoute(ApiRouter router, String path, BlockingHandler handler) {
     router.addGet(
         path,
         ApiRouter.READERS,
@@ -183,7 +184,7 @@ public final class StatementRoutes {
     request.sendBytes(200, TEXT, proof.getBytes(StandardCharsets.UTF_8));
   }
 
-  private BundleListing findBundle(ApiRequest request) throws IOException {
+  BundleListing findBundle(ApiRequest request) throws IOException {
     long period = request.getLongParameter("period", 0, 0, Long.MAX_VALUE);
     int revision;
     if (request.getPathParameter("revision").equals("latest")) {
@@ -200,7 +201,7 @@ public final class StatementRoutes {
                     "revision " + revision + " of period " + period + " is not published"));
   }
 
-  private RemoteFileStream openFile(String source, long offset) throws IOException {
+  RemoteFileStream openFile(String source, long offset) throws IOException {
     return settlers
         .openFile(source, offset)
         .orElseThrow(() -> createNotFound("source " + source + " is not a published file"));

@@ -177,6 +177,24 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/console-links:
+    post:
+      operationId: createConsoleLink
+      summary: Create a single-use link that logs a browser in to this node's console as the caller
+      x-roles: [operator, administrator, viewer, auditor]
+      responses:
+        "200":
+          description: The link.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [url, login_url, expires_in_s]
+                properties:
+                  url: {type: string, format: uri}
+                  login_url: {type: string, format: uri, description: A secret until it is used or expires.}
+                  expires_in_s: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/revocations:
     post:
       operationId: revokeCertificate

@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.simulator.bench.Benchmark;
 import com.rubicell.simulator.bench.BenchmarkOptions;
@@ -10,6 +11,8 @@ import com.rubicell.simulator.workload.GeneratorOptions;
 import com.rubicell.simulator.workload.NamedWorkload;
 import com.rubicell.simulator.workload.Workload;
 import com.rubicell.simulator.workload.WorkloadEvent.Outage;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Credentials;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -66,8 +69,11 @@ public final class DemoCommand implements Callable<Integer> {
       JsonNode report = benchmark.runWorkload();
       printSummary(report, directory);
       int exitStatus = ReportOption.reportFailures(report);
+      ClusterDirectory cluster = benchmark.getCluster().getDirectory();
+      if (exitStatus == 0) {
+        printConsoleAddress(cluster);
+      }
       if (keepsRunning && exitStatus == 0) {
-        ClusterDirectory cluster = benchmark.getCluster().getDirectory();
         IO.println(
             "Running until Ctrl-C at "
                 + cluster.getApiEndpoints().getFirst()
@@ -76,6 +82,30 @@ public final class DemoCommand implements Callable<Integer> {
         ContinuousLoad.runLoad(cluster, workload);
       }
       return exitStatus;
+    }
+  }
+
+  private void printConsoleAddress(ClusterDirectory cluster) throws IOException {
+    try (ApiClient client = cluster.createApiClient(AccessRole.OPERATOR)) {
+      JsonNode link = ConsoleCommand.requestLink(client);
+      if (!keepsRunning) {
+        IO.println(
+            "Console: "
+                + link.path("url").asText()
+                + " stops now; --keep-running keeps it up and prints a login link");
+        return;
+      }
+      System.out.printf(
+          """
+
+          Console       %s (a browser warns until it trusts %s)
+          Login link    %s
+          Another link  bin/rubicell console --role operator --cluster %s
+          """,
+          link.path("url").asText(),
+          cluster.getCredentialsDirectory(AccessRole.OPERATOR).resolve(Credentials.AUTHORITY_FILE),
+          link.path("login_url").asText(),
+          cluster.root());
     }
   }
 

@@ -29,6 +29,7 @@ public final class Main {
           "cluster",
           "node",
           "certificate",
+          "console",
           "dispatch",
           "fleet",
           "ruleset",

@@ -3,6 +3,7 @@ package com.rubicell.node;
 import com.rubicell.api.AdministrationRoutes;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.ApiServer;
+import com.rubicell.api.ConsoleServer;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.api.FleetRoutes;
 import com.rubicell.api.InstructionRoutes;
@@ -11,15 +12,22 @@ import com.rubicell.api.RulesetRoutes;
 import com.rubicell.api.StatementRoutes;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.protocol.Environment;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
+import com.rubicell.verifier.VerifierMain;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Assembles an api node. */
 public final class ApiNode {
+  private static final long QUORUM_POLL_NANOS = 10_000_000;
+  private static final List<String> REPLAY_JVM_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-Xmx2g");
+
   private ApiNode() {}
 
   /** Returns the endpoints that the node serves. */
@@ -35,10 +43,22 @@ public final class ApiNode {
     var access = new DispatchAccess(environment, client);
     var instructionRoutes = new InstructionRoutes(context, client, access);
     var statementRoutes = new StatementRoutes(context);
-    context.setStatusSource(() -> new NodeStatus(client.hasQuorum(), Map.of()));
+    // The leader's first report brings the revocations.
+    var hasLoadedRevocations = new AtomicBoolean();
+    waitForQuorum(environment, client, () -> hasLoadedRevocations.set(true));
+    context.setStatusSource(
+        () -> new NodeStatus(hasLoadedRevocations.get() && client.hasQuorum(), Map.of()));
+    var console = new ConsoleServer(context);
+    console.start(
+        client,
+        instructionRoutes,
+        statementRoutes,
+        NodeProcesses.createJavaCommand(REPLAY_JVM_OPTIONS, VerifierMain.class.getName()));
     return ApiServer.start(
         context,
+        hasLoadedRevocations::get,
         router -> {
+          console.registerLinkRoute(router);
           instructionRoutes.register(router);
           new FleetRoutes(access).register(router);
           AdministrationRoutes.register(router, access, context);
@@ -46,5 +66,13 @@ public final class ApiNode {
           new RulesetRoutes(access, context.getSettings().periodSeconds()).register(router);
           new MarketRoutes(context, client, access).register(router);
         });
+  }
+
+  private static void waitForQuorum(Environment environment, DispatchClient client, Runnable task) {
+    if (client.hasQuorum()) {
+      task.run();
+    } else {
+      environment.schedule(QUORUM_POLL_NANOS, () -> waitForQuorum(environment, client, task));
+    }
   }
 }

@@ -121,6 +121,7 @@ public final class NodeContext implements AutoCloseable {
     getEventLoop()
         .submit(
             () -> {
+              StatusMessages.registerResponder(environment, () -> statusSource.get());
               starter.start(this);
               return this;
             })
@@ -181,6 +182,11 @@ public final class NodeContext implements AutoCloseable {
   /** Returns the address on which to listen for MQTT or HTTP clients. */
   public InetSocketAddress getServiceAddress() {
     return getListenAddress(configuration.getTopology().getServiceAddress(nodeId));
+  }
+
+  /** Returns the address on which an api node serves the web console. */
+  public InetSocketAddress getConsoleAddress() {
+    return getListenAddress(configuration.getTopology().getConsoleAddress(nodeId));
   }
 
   /** Returns the node's TLS material, which only a plaintext loopback cluster lacks. */

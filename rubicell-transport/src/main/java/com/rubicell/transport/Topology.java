@@ -29,6 +29,9 @@ public final class Topology {
       List.of(
           NodeRole.API, NodeRole.DISPATCH, NodeRole.SETTLER, NodeRole.METERING, NodeRole.GATEWAY);
 
+  /** The console ports occupy the api slots above this count. */
+  private static final int MAX_API_NODE_COUNT = 7;
+
   private final NavigableMap<NodeId, String> hostsByNode = new TreeMap<>();
   private final int basePort;
 
@@ -82,6 +85,12 @@ public final class Topology {
     return new InetSocketAddress(getHost(node), computePort(node) + 2);
   }
 
+  /** Returns the address of an api node's web console. */
+  public InetSocketAddress getConsoleAddress(NodeId node) {
+    return new InetSocketAddress(
+        getHost(node), basePort + PORTS_PER_NODE * MAX_API_NODE_COUNT + node.index());
+  }
+
   public boolean isLoopbackOnly() {
     return hostsByNode.values().stream().allMatch(Topology::isLoopback);
   }
@@ -98,11 +107,12 @@ public final class Topology {
         && node.index() >= ClusterSettings.METERING_REPLICA_COUNT) {
       throw new IllegalArgumentException("a metering shard has replicas 0 to 2, but got " + node);
     }
-    if (computeSlot(node) >= FIRST_SLOTS[roleIndex + 1]) {
+    int endSlot = node.role() == NodeRole.API ? MAX_API_NODE_COUNT : FIRST_SLOTS[roleIndex + 1];
+    if (computeSlot(node) >= endSlot) {
       throw new IllegalArgumentException(
           node
               + " exceeds the limit of "
-              + (FIRST_SLOTS[roleIndex + 1] - FIRST_SLOTS[roleIndex])
+              + (endSlot - FIRST_SLOTS[roleIndex])
               + " "
               + node.role().getLabel()
               + " nodes");

@@ -1,0 +1,122 @@
+package com.rubicell.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.api.ConsoleMonitor.LatencyReport;
+import com.rubicell.api.ConsoleMonitor.Sample;
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchReply.FleetStatus;
+import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** Writes the control room's data as JSON, whose size does not depend on the battery count. */
+final class ConsoleOverview {
+  private static final int LATENCY_WINDOW_SAMPLES = 60;
+
+  private ConsoleOverview() {}
+
+  /** The history is that of {@code regionId} or, without one, of the fleet. */
+  static ObjectNode formatOverview(List<Sample> samples, Optional<String> regionId, Instant now) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode().put("now_ms", now.toEpochMilli());
+    if (samples.isEmpty()) {
+      return json;
+    }
+    Sample latest = samples.getLast();
+    ObjectNode status = json.putObject("status");
+    status.put("time_ms", latest.timeMillis()).put("has_quorum", latest.hasQuorum());
+    latest.fleet().ifPresent(fleet -> status.set("fleet", FleetRoutes.formatFleet(fleet)));
+    ArrayNode outcomes = status.putArray("outcomes");
+    latest
+        .events()
+        .ifPresent(
+            reply ->
+                reply.events().reversed().stream()
+                    .filter(event -> event.event() instanceof DispatchEvent.Decision)
+                    .map(event -> OutcomeFormatter.formatEvent(event, reply.regionIds()))
+                    .forEach(outcomes::add));
+    ArrayNode nodes = status.putArray("nodes");
+    latest
+        .nodes()
+        .forEach(
+            (nodeId, optionalReport) -> {
+              ObjectNode node = nodes.addObject().put("node", nodeId.toString());
+              optionalReport.ifPresent(
+                  report ->
+                      node.put("ready", report.ready())
+                          .put("role", report.replicaRole())
+                          .put("term", report.term()));
+            });
+    status.set("history", formatHistory(samples, regionId));
+    ArrayNode latency = status.putArray("latency");
+    countAcknowledgements(samples)
+        .forEach(
+            (boundMillis, count) ->
+                latency
+                    .addObject()
+                    .put("bound_ms", boundMillis == Long.MAX_VALUE ? null : boundMillis)
+                    .put("cumulative_count", count));
+    return json;
+  }
+
+  /** Returns the columns Unix seconds, instructed watts and metered watts. Null marks a gap. */
+  private static ArrayNode formatHistory(List<Sample> samples, Optional<String> regionId) {
+    ArrayNode columns = JsonNodeFactory.instance.arrayNode();
+    ArrayNode seconds = columns.addArray();
+    samples.forEach(sample -> seconds.add(sample.timeMillis() / 1000.0));
+    for (var field :
+        List.<ToLongFunction<RegionStatus>>of(
+            RegionStatus::instructedWatts, RegionStatus::meteredWatts)) {
+      ArrayNode column = columns.addArray();
+      for (Sample sample : samples) {
+        sample
+            .fleet()
+            .ifPresentOrElse(
+                fleet -> column.add(sumWatts(fleet, regionId, field)), column::addNull);
+      }
+    }
+    return columns;
+  }
+
+  private static long sumWatts(
+      FleetStatus fleet, Optional<String> regionId, ToLongFunction<RegionStatus> field) {
+    return fleet.regions().stream()
+        .filter(region -> regionId.isEmpty() || regionId.get().equals(region.regionId()))
+        .mapToLong(field)
+        .sum();
+  }
+
+  /** Counts all api nodes' acknowledgements in the window, by upper bound in milliseconds. */
+  private static Map<Long, Long> countAcknowledgements(List<Sample> samples) {
+    Map<Long, Long> counts = new TreeMap<>();
+    for (int i = Math.max(1, samples.size() - LATENCY_WINDOW_SAMPLES); i < samples.size(); i++) {
+      Sample previous = samples.get(i - 1);
+      samples
+          .get(i)
+          .latencies()
+          .forEach(
+              (node, report) ->
+                  addIncrease(counts, previous.latencies().getOrDefault(node, report), report));
+    }
+    return counts;
+  }
+
+  private static void addIncrease(
+      Map<Long, Long> counts, LatencyReport previous, LatencyReport current) {
+    int boundCount = current.boundsMillis().length;
+    boolean hasRestarted =
+        previous.boundsMillis().length != boundCount
+            || current.cumulativeCounts()[boundCount] < previous.cumulativeCounts()[boundCount];
+    for (int i = 0; i <= boundCount; i++) {
+      counts.merge(
+          i < boundCount ? current.boundsMillis()[i] : Long.MAX_VALUE,
+          current.cumulativeCounts()[i] - (hasRestarted ? 0 : previous.cumulativeCounts()[i]),
+          Long::sum);
+    }
+  }
+}

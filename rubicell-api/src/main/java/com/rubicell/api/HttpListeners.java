@@ -1,0 +1,114 @@
+package com.rubicell.api;
+
+import com.rubicell.transport.Credentials;
+import com.rubicell.transport.NodeContext;
+import com.rubicell.transport.Pem;
+import com.rubicell.transport.TlsProvider;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.ClientAuth;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** Creates the HTTP/1.1 and HTTP/2 listeners of an api node. */
+final class HttpListeners {
+  private HttpListeners() {}
+
+  /** Returns a Vert.x instance with one HTTP thread. */
+  static Vertx createVertx() {
+    return Vertx.vertx(
+        new VertxOptions()
+            .setEventLoopPoolSize(1)
+            .setWorkerPoolSize(2)
+            .setPreferNativeTransport(true)
+            .setUseDaemonThread(true)
+            .setFileSystemOptions(
+                new FileSystemOptions()
+                    .setClassPathResolvingEnabled(false)
+                    .setFileCachingEnabled(false)));
+  }
+
+  /** Returns once the port is open. The node's shutdown closes it, and {@code vertx} too. */
+  static void startListener(
+      NodeContext node,
+      Vertx vertx,
+      InetSocketAddress address,
+      ClientAuth clientAuth,
+      Handler<HttpConnection> connectionHandler,
+      Handler<HttpServerRequest> requestHandler)
+      throws IOException, InterruptedException {
+    HttpServer server =
+        vertx
+            .createHttpServer(
+                createOptions(node.getTlsProvider().map(TlsProvider::getCredentials), clientAuth))
+            .connectionHandler(connectionHandler)
+            .requestHandler(requestHandler);
+    node.getTlsProvider()
+        .ifPresent(
+            tls ->
+                tls.addRenewalListener(
+                    credentials ->
+                        server.updateSSLOptions(
+                            createOptions(Optional.of(credentials), clientAuth).getSslOptions())));
+    try {
+      server
+          .listen(address.getPort(), address.getHostString())
+          .toCompletionStage()
+          .toCompletableFuture()
+          .get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot listen on " + address + ": " + e.getCause(), e);
+    }
+    // Requests in progress get a second to finish.
+    node.addShutdownTask(
+        () ->
+            server
+                .shutdown(1, TimeUnit.SECONDS)
+                .eventually(vertx::close)
+                .toCompletionStage()
+                .toCompletableFuture()
+                .completeOnTimeout(null, 2, TimeUnit.SECONDS)
+                .join());
+  }
+
+  private static HttpServerOptions createOptions(
+      Optional<Credentials> optionalCredentials, ClientAuth clientAuth) {
+    var options =
+        new HttpServerOptions()
+            .setIdleTimeout(300)
+            .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(4096));
+    optionalCredentials.ifPresent(
+        credentials ->
+            options
+                .setSsl(true)
+                .setUseAlpn(true)
+                .setSslEngineOptions(new OpenSSLEngineOptions().setUseWorkerThread(true))
+                .setClientAuth(clientAuth)
+                .setTrustOptions(
+                    new PemTrustOptions()
+                        .addCertValue(
+                            Buffer.buffer(
+                                Pem.formatCertificate(credentials.authorityCertificate()))))
+                .setKeyCertOptions(
+                    new PemKeyCertOptions()
+                        .setCertValue(
+                            Buffer.buffer(Pem.formatCertificate(credentials.certificate())))
+                        .setKeyValue(
+                            Buffer.buffer(Pem.formatPrivateKey(credentials.privateKey())))));
+    return options;
+  }
+}

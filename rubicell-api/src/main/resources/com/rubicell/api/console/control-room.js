@@ -1,0 +1,308 @@
+import { Poller, fetchJson } from "./api.js";
+import { openCeaseDialog } from "./cease.js";
+import {
+  createBar,
+  createElement,
+  createLinkButton,
+  createMetric,
+  createSpan,
+  getElement,
+  getTypedElement,
+  updateChildren,
+} from "./dom.js";
+import { formatCount, formatPower, formatTime, sumValues } from "./format.js";
+import { createPowerChart } from "./power-chart.js";
+import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
+
+const MAX_SAMPLE_AGE_MILLIS = 5000;
+const MAX_LISTED_REGIONS = 3;
+
+const scopeSelect = getTypedElement("scope", HTMLSelectElement);
+const refusalsCheckbox = getTypedElement("refusals-only", HTMLInputElement);
+const chart = createPowerChart(getElement("power-chart"));
+
+/** @type {PagedTable<RegionStatus>} */
+const regionTable = new PagedTable(
+  [
+    createTextColumn(
+      "Region",
+      (region) => region.region_id,
+      (region) => createLinkButton(region.region_id, () => selectScope(region.region_id)),
+    ),
+    createNumberColumn("Instructed", (region) => region.instructed_w, formatPower),
+    createNumberColumn("Metered", (region) => region.metered_w, formatPower),
+    createNumberColumn(
+      "Shortfall",
+      (region) => region.shortfall_w,
+      (watts) => renderWarning(watts, formatPower),
+    ),
+    createNumberColumn("Export headroom", computeExportHeadroom, formatPower),
+    createNumberColumn("Import headroom", computeImportHeadroom, formatPower),
+    createNumberColumn("Available", (region) => region.available_count),
+    createNumberColumn("Silent", (region) => region.offline_count, renderWarning),
+    createNumberColumn("Slow", (region) => region.slow_link_count, renderWarning),
+    createNumberColumn("Not delivering", (region) => region.not_delivering_count, renderWarning),
+  ],
+  14,
+);
+
+/** @type {PagedTable<Outcome>} */
+const outcomeTable = new PagedTable(
+  [
+    createTextColumn(
+      "Time",
+      (outcome) => outcome.time,
+      (outcome) => formatTime(outcome.time),
+    ),
+    createTextColumn("Instruction", (outcome) => outcome.instruction_id),
+    createTextColumn("Regions", ({ regions = [] }) =>
+      regions.length > MAX_LISTED_REGIONS ? `${regions.length} regions` : regions.join(", "),
+    ),
+    createNumberColumn("Peak power", (outcome) => outcome.peak_power_w, formatPower),
+    createNumberColumn(
+      "Shortfall",
+      (outcome) => outcome.max_shortfall_w,
+      (watts) => renderWarning(watts, formatPower),
+    ),
+    createTextColumn(
+      "Outcome",
+      (outcome) => outcome.outcome,
+      ({ reason }) =>
+        createSpan(
+          `badge ${reason ? "error" : "success"}`,
+          reason?.replaceAll("_", " ") ?? "accepted",
+        ),
+    ),
+    createTextColumn("Delivery or cause", (outcome) => outcome.detail ?? "", renderDelivery),
+  ],
+  8,
+);
+
+/** The server's clock minus this browser's. A cease is dated by the server's. */
+let clockOffsetMillis = 0;
+
+export const controlRoomPoller = new Poller(1000, refreshOverview, (message) =>
+  showAlert(`The api node does not answer (${message}). These figures are out of date.`, true),
+);
+
+getElement("regions").append(regionTable.element);
+getElement("instructions").append(outcomeTable.element);
+getElement("cease").onclick = () =>
+  openCeaseDialog(scopeSelect.value, () => new Date(Date.now() + clockOffsetMillis));
+scopeSelect.add(new Option("Whole fleet", ""));
+scopeSelect.onchange = refusalsCheckbox.onchange = () => controlRoomPoller.restartPolling();
+
+/** @param {string} regionId */
+function selectScope(regionId) {
+  scopeSelect.value = regionId;
+  controlRoomPoller.restartPolling();
+}
+
+/** @param {AbortSignal} signal */
+async function refreshOverview(signal) {
+  const regionId = scopeSelect.value;
+  getElement("cease").textContent = `Cease ${regionId || "fleet"}…`;
+  /** @type {Overview} */
+  const { now_ms: nowMillis, status } = await fetchJson(
+    regionId ? `/overview?region=${encodeURIComponent(regionId)}` : "/overview",
+    signal,
+  );
+  clockOffsetMillis = nowMillis - Date.now();
+  getElement("sample-time").textContent = status
+    ? `Updated ${formatTime(status.time_ms)}`
+    : "Waiting for the first sample…";
+  if (status === undefined) {
+    showAlert("", true);
+    return;
+  }
+  if (nowMillis - status.time_ms > MAX_SAMPLE_AGE_MILLIS) {
+    showAlert("The api node has stopped sampling. These figures are out of date.", true);
+  } else {
+    showAlert(
+      status.has_quorum
+        ? ""
+        : "No quorum: this api node reaches no dispatch leader, and refuses instructions.",
+      false,
+    );
+  }
+  const regions = status.fleet?.regions ?? [];
+  // Regions are never removed and keep their order, so the selection survives a loss of quorum.
+  regions
+    .slice(scopeSelect.length - 1)
+    .forEach((region) => scopeSelect.add(new Option(region.region_id)));
+  regionTable.setRows(regions);
+  outcomeTable.setRows(
+    status.outcomes.filter(
+      (outcome) =>
+        outcome.regions === undefined ||
+        (!refusalsCheckbox.checked && (!regionId || outcome.regions.includes(regionId))),
+    ),
+  );
+  chart.setData(status.history);
+  renderMetrics(
+    regions.filter((region) => !regionId || region.region_id === regionId),
+    status.latency,
+  );
+  renderNodes(status);
+  renderLatency(status.latency);
+}
+
+/** @param {string} text @param {boolean} isStale */
+function showAlert(text, isStale) {
+  getElement("control-room-alert").textContent = text;
+  getElement("live-data").classList.toggle("stale", isStale);
+}
+
+/** @param {RegionStatus} region */
+function computeExportHeadroom(region) {
+  return Math.max(0, region.export_capacity_w - region.instructed_w);
+}
+
+/** @param {RegionStatus} region */
+function computeImportHeadroom(region) {
+  return Math.max(0, region.import_capacity_w + region.instructed_w);
+}
+
+/** @param {import("./format.js").Integer} value */
+function renderWarning(value, formatValue = formatCount) {
+  return createSpan(value === 0 ? "muted" : "badge warning", formatValue(value));
+}
+
+/** @param {RegionStatus[]} regions @param {LatencyBucket[]} latency */
+function renderMetrics(regions, latency) {
+  /** @param {(region: RegionStatus) => number} getValue */
+  const formatSum = (getValue, formatValue = formatCount) =>
+    regions.length > 0 ? formatValue(sumValues(regions, getValue)) : "–";
+  updateChildren(getElement("metrics"), [
+    createMetric(
+      "Instructed",
+      formatSum((region) => region.instructed_w, formatPower),
+      `${formatSum((region) => Math.abs(region.shortfall_w), formatPower)} shortfall`,
+    ),
+    createMetric(
+      "Metered",
+      formatSum((region) => region.metered_w, formatPower),
+      `${formatSum((region) => region.metered_w - region.instructed_w, formatPower)} from instructed`,
+      "accent",
+    ),
+    createMetric(
+      "Export headroom",
+      formatSum(computeExportHeadroom, formatPower),
+      `${formatSum(computeImportHeadroom, formatPower)} import headroom`,
+    ),
+    createMetric(
+      "Available batteries",
+      formatSum((region) => region.available_count),
+      `of ${formatSum((region) => region.battery_count)} · ${formatSum((region) => region.excluded_count)} excluded`,
+    ),
+    createMetric(
+      "Silent batteries",
+      formatSum((region) => region.offline_count),
+      `${formatSum((region) => region.slow_link_count)} slow · ${formatSum((region) => region.not_delivering_count)} not delivering`,
+      regions.some((region) => region.offline_count > 0) ? "warning" : "",
+    ),
+    createMetric(
+      "Acknowledgement p99",
+      formatQuantile(latency, 0.99),
+      `p50 ${formatQuantile(latency, 0.5)} · ${formatCount(countAcknowledgements(latency))} in the last 60 s`,
+    ),
+  ]);
+}
+
+/** @param {Outcome} outcome */
+function renderDelivery({ delivery, detail = "" }) {
+  if (delivery === undefined) {
+    return detail;
+  }
+  const counts = Object.entries(delivery).filter(([, count]) => count > 0);
+  const bar = createBar(
+    [
+      ["success", delivery.applied],
+      ["muted", delivery.superseded],
+      ["warning", delivery.unconfirmed],
+      ["error", delivery.undelivered],
+    ],
+    sumValues(counts, ([, count]) => count),
+  );
+  return createSpan(
+    "",
+    bar,
+    counts.map(([name, count]) => `${formatCount(count)} ${name}`).join(", ") || "no setpoints",
+  );
+}
+
+/** @param {ClusterStatus} status */
+function renderNodes(status) {
+  const groups = Map.groupBy(status.nodes, (report) => report.node.replace(/-\d+$/, ""));
+  const term = Math.max(0, ...(groups.get("dispatch") ?? []).map((report) => report.term ?? 0));
+  updateChildren(getElement("quorum"), [
+    status.has_quorum
+      ? createSpan("badge success", `Leader elected · term ${term}`)
+      : createSpan("badge error", "No quorum"),
+  ]);
+  updateChildren(
+    getElement("nodes"),
+    [...groups].flatMap(([name, reports]) => [
+      createSpan("", name),
+      createSpan("toolbar", ...reports.map(renderNode)),
+      createSpan("muted", `${reports.filter((report) => report.ready).length}/${reports.length}`),
+    ]),
+  );
+}
+
+/** @param {NodeReport} report */
+function renderNode({ node, ready, role }) {
+  const index = node.slice(node.lastIndexOf("-") + 1);
+  let [className, state] = ["success", ""];
+  if (!ready) {
+    [className, state] = ready === undefined ? ["error", "unreachable"] : ["warning", "not ready"];
+  } else if (role === "leader") {
+    [className, state] = ["leader", "leader"];
+  }
+  return createElement(
+    "span",
+    { className: `badge ${className}`, title: node },
+    `${index} ${state}`,
+  );
+}
+
+/** @param {LatencyBucket[]} buckets */
+function countAcknowledgements(buckets) {
+  return buckets.at(-1)?.cumulative_count ?? 0;
+}
+
+/** @param {LatencyBucket[]} buckets @param {number} index */
+function formatBucket(buckets, index) {
+  return buckets[index].bound_ms === null
+    ? `> ${buckets[index - 1].bound_ms} ms`
+    : `≤ ${buckets[index].bound_ms} ms`;
+}
+
+/** @param {LatencyBucket[]} buckets @param {number} quantile */
+function formatQuantile(buckets, quantile) {
+  const rank = quantile * countAcknowledgements(buckets);
+  return rank === 0
+    ? "–"
+    : formatBucket(
+        buckets,
+        buckets.findIndex((bucket) => bucket.cumulative_count >= rank),
+      );
+}
+
+/** @param {LatencyBucket[]} buckets */
+function renderLatency(buckets) {
+  updateChildren(
+    getElement("latency"),
+    buckets.flatMap((bucket, index) => {
+      const count = Math.max(
+        0,
+        bucket.cumulative_count - (buckets[index - 1]?.cumulative_count ?? 0),
+      );
+      return [
+        createSpan("muted", formatBucket(buckets, index)),
+        createBar([["accent", count]], countAcknowledgements(buckets)),
+        createSpan("", formatCount(count)),
+      ];
+    }),
+  );
+}

@@ -1,0 +1,90 @@
+/** Element constructors. Strings become text nodes, so no data is ever parsed as HTML. */
+
+/** @typedef {Node | string} Content */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {Content[]} children
+ */
+export function createElement(tag, properties, ...children) {
+  const element = document.createElement(tag);
+  Object.assign(element, properties).append(...children);
+  return element;
+}
+
+/**
+ * @template {HTMLElement} T
+ * @param {string} id
+ * @param {new () => T} type
+ */
+export function getTypedElement(id, type) {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) {
+    throw new TypeError(`#${id} is not an ${type.name}`);
+  }
+  return element;
+}
+
+/** @param {string} id */
+export function getElement(id) {
+  return getTypedElement(id, HTMLElement);
+}
+
+/** @param {string} className @param {Content[]} children */
+export function createSpan(className, ...children) {
+  return createElement("span", { className }, ...children);
+}
+
+/** @param {string} text @param {() => void} onclick */
+export function createLinkButton(text, onclick) {
+  return createElement("button", { className: "link", onclick }, text);
+}
+
+/** @param {string} text @param {string} href @param {string} fileName */
+export function createDownloadLink(text, href, fileName) {
+  return createElement("a", { className: "button", href, download: fileName }, text);
+}
+
+/** @param {string} label @param {string} value @param {string} note */
+export function createMetric(label, value, note, className = "") {
+  return createElement(
+    "div",
+    { className: "metric" },
+    createSpan("muted", label),
+    createElement("strong", { className }, value),
+    createSpan("muted", note),
+  );
+}
+
+/** @param {[className: string, count: number][]} segments @param {number} totalCount */
+export function createBar(segments, totalCount) {
+  const parts = segments.map(([className, count]) => {
+    const part = createSpan(className);
+    part.style.width = `${(100 * count) / Math.max(1, totalCount)}%`;
+    return part;
+  });
+  return createSpan("bar", ...parts);
+}
+
+/**
+ * Replaces only the children that differ, so that a refresh interrupts no click, focus or
+ * selection. Equal nodes must have equivalent event handlers.
+ * @param {Element} parent
+ * @param {Element[]} children
+ */
+export function updateChildren(parent, children) {
+  const previousChildren = [...parent.children];
+  previousChildren.slice(children.length).forEach((child) => child.remove());
+  children.forEach((child, index) => {
+    const previous = previousChildren.at(index);
+    if (previous === undefined) {
+      parent.append(child);
+    } else if (child instanceof HTMLTableRowElement) {
+      updateChildren(previous, [...child.children]);
+    } else if (!previous.isEqualNode(child)) {
+      previous.replaceWith(child);
+    }
+  });
+}

@@ -1,0 +1,125 @@
+// The JSON that the console reads. Statements write 64-bit integers as strings.
+
+interface Overview {
+  now_ms: number;
+  /** Absent until the first sample. */
+  status?: ClusterStatus;
+}
+
+interface ClusterStatus {
+  time_ms: number;
+  has_quorum: boolean;
+  fleet?: { regions: RegionStatus[] };
+  outcomes: Outcome[];
+  nodes: NodeReport[];
+  history: [seconds: number[], instructedWatts: (number | null)[], meteredWatts: (number | null)[]];
+  latency: LatencyBucket[];
+}
+
+interface RegionStatus {
+  region_id: string;
+  battery_count: number;
+  available_count: number;
+  offline_count: number;
+  slow_link_count: number;
+  not_delivering_count: number;
+  excluded_count: number;
+  export_capacity_w: number;
+  import_capacity_w: number;
+  instructed_w: number;
+  shortfall_w: number;
+  metered_w: number;
+}
+
+interface Outcome {
+  time: string;
+  instruction_id: string;
+  outcome: "accepted" | "refused";
+  regions?: string[];
+  peak_power_w?: number;
+  max_shortfall_w?: number;
+  delivery?: Record<"applied" | "superseded" | "undelivered" | "unconfirmed" | "pending", number>;
+  reason?: string;
+  detail?: string;
+}
+
+/** A node that did not answer has only its name. */
+interface NodeReport {
+  node: string;
+  ready?: boolean;
+  role?: string;
+  term?: number;
+}
+
+interface LatencyBucket {
+  /** Null in the last bucket, which has no upper bound. */
+  bound_ms: number | null;
+  cumulative_count: number;
+}
+
+interface SettlementDay {
+  date: string;
+  period_s: number;
+  first_period: number;
+  last_period: number;
+  current_period: number;
+}
+
+interface StatementSummary {
+  period: number;
+  revision: number;
+  seal: number;
+  sha256: string;
+  period_start: string;
+  settlement_date: string;
+  settlement_period: number;
+  net_pence: string;
+  readings_counted: number;
+  readings_expected: number;
+  signers: string[];
+}
+
+interface Statement {
+  period: string;
+  revision: number;
+  ruleset: { version: string };
+  readings: { counted: string; expected: string };
+  energy: Energy;
+  net_pence: string;
+  regions: SettledRegion[];
+  system_price?: { provisional: boolean };
+  correction?: Difference & { regions: RegionDifference[] };
+}
+
+type Energy = Record<
+  "metered_j" | "attributed_j" | "uninstructed_j" | "invalid_reference_j",
+  string
+>;
+type Difference = Record<"readings_counted" | "metered_j" | "net_pence", string>;
+type RegionDifference = Difference & { region_id: string };
+
+type SettledRegion = {
+  region_id: string;
+  readings_counted: string;
+  readings_expected: string;
+  energy: Energy;
+  net_pence: string;
+} & ({ pay_as_instructed: PayAsInstructedResult } | { gb_balancing: GbBalancingResult });
+
+interface PayAsInstructedResult {
+  lines: Record<
+    "instruction_id" | "price" | "instructed_j" | "delivered_j" | "amount_pence",
+    string
+  >[];
+  shortfall_j: string;
+  non_delivery_charge_pence: string;
+}
+
+type GbBalancingResult = Record<
+  | `${"offer" | "bid"}_${"price" | "j" | "pence"}`
+  | `non_delivered_${"offer" | "bid"}_j`
+  | "non_delivery_pence"
+  | "imbalance_j"
+  | "imbalance_pence",
+  string
+>;

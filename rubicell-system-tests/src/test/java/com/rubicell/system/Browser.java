@@ -1,0 +1,135 @@
+package com.rubicell.system;
+
+import static org.junit.jupiter.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import org.openqa.selenium.By;
+import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** A headless Chromium that can reach only the loopback address. */
+final class Browser implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  final ChromeDriver driver;
+
+  /** Skips the calling test if Chromium or its driver is not on the PATH. */
+  Browser(Path downloadDirectory) {
+    var options = new ChromeOptions();
+    options
+        .setBinary(requireProgram("chromium"))
+        .addArguments(
+            "--headless",
+            "--no-sandbox",
+            "--disable-dev-shm-usage",
+            "--no-proxy-server",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            "--window-size=1440,1500")
+        .setExperimentalOption(
+            "prefs", Map.of("download.default_directory", downloadDirectory.toString()))
+        .setAcceptInsecureCerts(true);
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(requireProgram("chromedriver"))
+                .build(),
+            options);
+  }
+
+  WebElement findElement(String selector) {
+    return driver.findElement(By.cssSelector(selector));
+  }
+
+  void waitForText(String selector, String expectedPattern) throws InterruptedException {
+    waitUntil(
+        selector + " matches " + expectedPattern,
+        () -> Pattern.compile(expectedPattern).matcher(findElement(selector).getText()).find());
+  }
+
+  /** Clicks the first button or link within the element {@code id} that contains {@code text}. */
+  void clickText(String id, String text) throws InterruptedException {
+    clickElement(
+        By.xpath(
+            "//*[@id='%s']//*[self::button or self::a][contains(., '%s')]".formatted(id, text)));
+  }
+
+  void clickElement(By locator) throws InterruptedException {
+    waitUntil(
+        locator + " is clickable",
+        () -> {
+          WebElement element = driver.findElement(locator);
+          boolean isEnabled = element.isEnabled();
+          if (isEnabled) {
+            element.click();
+          }
+          return isEnabled;
+        });
+  }
+
+  /** Returns the script errors, policy violations and failed requests since the last call. */
+  List<String> drainErrors() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .toList();
+  }
+
+  void saveScreenshot(String name) throws IOException {
+    Files.write(
+        Files.createDirectories(Path.of("target", "screenshots")).resolve(name + ".png"),
+        driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      try {
+        if (condition.getAsBoolean()) {
+          return;
+        }
+      } catch (NoSuchElementException
+          | StaleElementReferenceException
+          | ElementNotInteractableException _) {
+        // The page has not rendered the element yet, or has just replaced it.
+      }
+      Thread.sleep(200);
+    }
+    fail(
+        "timed out waiting until "
+            + description
+            + "; errors: "
+            + drainErrors()
+            + "; page:\n"
+            + findElement("body").getText());
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+
+  private static File requireProgram(String name) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseGet(() -> abort(name + " is not on the PATH"));
+  }
+}

@@ -85,7 +85,7 @@ class Battery:
             return False
         if get_position(renewal) != get_position(setpoint):
             return False
-        setpoint["hold_until_ms"] = max(setpoint["hold_until_ms"], renewal["hold_until_ms"])
+        setpoint["hold_until_ms"] = renewal["hold_until_ms"]
         return True
 
     def get_power_watts(self, uptime_ms: int) -> float:

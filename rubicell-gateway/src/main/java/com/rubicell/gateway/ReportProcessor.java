@@ -150,6 +150,7 @@ final class ReportProcessor implements ReportHandler, UploadListener {
   @Override
   public void handleReadingRefused(
       long token, int batteryIndex, long second, ReadingRefusal reason) {
+    gateway.counters.countRefusal(reason);
     DeviceConnection connection = findConnection(token);
     if (connection != null) {
       connection.refuseReading(

@@ -5,6 +5,7 @@ import com.rubicell.gateway.Gateway;
 import com.rubicell.gateway.GatewayCounter;
 import com.rubicell.gateway.GatewayOptions;
 import com.rubicell.gateway.MqttListener;
+import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadStatistics;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
@@ -78,6 +79,11 @@ final class GatewayNode {
     registerCounter("setpoints_sent", () -> deliveryStatistics.sentCount());
     registerCounter("setpoints_applied", () -> deliveryStatistics.appliedCount());
     registerCounter("setpoints_expired", () -> deliveryStatistics.expiredCount());
+    for (ReadingRefusal reason : ReadingRefusal.values()) {
+      registerCounter(
+          "readings_refused_" + reason.getLabel(),
+          () -> gateway.getCounters().getRefusalCount(reason));
+    }
     for (GatewayCounter counter : GatewayCounter.values()) {
       registerCounter(counter.getLabel(), () -> gateway.getCounters().getCount(counter));
     }

@@ -7,13 +7,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.transport.ClusterConfiguration;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,25 +25,11 @@ class MosquittoTest {
                 .exitStatus()
             == 0,
         "mosquitto_pub is not on PATH");
-    Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("rubicell");
-    Files.writeString(
-        launcher,
-        "#!/bin/sh\nexec '"
-            + String.join("' '", CommandResult.createRubicellProcess().command())
-            + "' \"$@\"\n");
-    assertTrue(launcher.toFile().setExecutable(true));
     Path output = directory.resolve("output.txt");
 
     try (LocalCluster cluster = TestCluster.startCluster(directory)) {
-      Path root = cluster.getDirectory().root();
-      int port =
-          ClusterConfiguration.read(root.resolve(ClusterConfiguration.FILE_NAME))
-              .getTopology()
-              .getServiceAddress(GATEWAY)
-              .getPort();
-      var builder = new ProcessBuilder("bash", "-ec", readExamples()).directory(directory.toFile());
-      builder.environment().put("RUBICELL_CLUSTER", root.toString());
-      builder.environment().put("GATEWAY_PORT", Integer.toString(port));
+      ProcessBuilder builder =
+          DocumentedExamples.createProcess("battery-protocol.md", cluster, directory);
       Process battery = builder.redirectErrorStream(true).redirectOutput(output.toFile()).start();
       try {
         // The instruction is refused until the battery has reported.
@@ -82,16 +65,5 @@ class MosquittoTest {
       String commands = Files.readString(directory.resolve("commands.json"));
       assertTrue(commands.contains("{\"offset_ms\":60000,\"power_w\":3000}"), commands);
     }
-  }
-
-  private static String readExamples() throws Exception {
-    String page =
-        Files.readString(
-            Path.of(System.getProperty("rubicell.root"), "docs", "battery-protocol.md"));
-    return Pattern.compile("(?s)```sh\n(.*?)```")
-        .matcher(page)
-        .results()
-        .map(match -> match.group(1))
-        .collect(Collectors.joining());
   }
 }

@@ -19,6 +19,10 @@ public final class BatteryClient {
   /** The unacknowledged readings held for each battery: 31 days. */
   public static final int MAX_BACKLOG_READING_COUNT = 31 * 86_400;
 
+  /** Covers a minute's drift, and keeps the lengthened second within the gateway's rating check. */
+  private static final int MAX_BACKWARD_STEP_MILLIS = 75;
+
+  private static final int MIN_RESPONSE_TIMEOUT_SECONDS = 6;
   private static final int MIN_BACKOFF_MILLIS = 1000;
   private static final int MAX_BACKOFF_MILLIS = 30_000;
 
@@ -104,7 +108,7 @@ public final class BatteryClient {
 
   /**
    * Converts a value of {@link System#nanoTime()} to journal time. It is valid once a device has
-   * been attached, and may step in either direction when the gateway sends the time again.
+   * been attached, and may step forward, or slightly back, when the gateway sends the time again.
    */
   public long toJournalTimeMillis(long timeNanos) {
     return journalOffsetMillis + Math.floorDiv(timeNanos, 1_000_000);
@@ -132,12 +136,20 @@ public final class BatteryClient {
     return hasRoom;
   }
 
+  /** Delay only ever makes a time record too early, so a large step back is never applied. */
   void setJournalTime(long unixMillis) {
-    journalOffsetMillis += unixMillis - toJournalTimeMillis(System.nanoTime());
+    long stepMillis = unixMillis - toJournalTimeMillis(System.nanoTime());
+    journalOffsetMillis +=
+        hasJournalTime ? Math.max(stepMillis, -MAX_BACKWARD_STEP_MILLIS) : stepMillis;
     if (!hasJournalTime) {
       hasJournalTime = true;
       scheduleTick();
     }
+  }
+
+  /** Grows after failures, so that an overloaded cluster is not kept so by repeated handshakes. */
+  int computeResponseTimeoutSeconds() {
+    return MIN_RESPONSE_TIMEOUT_SECONDS << Math.min(failureCount, 2);
   }
 
   /**
@@ -188,6 +200,11 @@ public final class BatteryClient {
                 handleConnectionClosed(result.cause().toString(), false);
               } else if (connection != null && isEnabled) {
                 connection.startSession();
+                var _ =
+                    eventLoop.schedule(
+                        connection::closeUnlessEstablished,
+                        GatewayConnector.TIMEOUT_MILLIS,
+                        TimeUnit.MILLISECONDS);
               } else if (connection != null) {
                 connection.closeConnection();
               }
@@ -221,7 +238,7 @@ public final class BatteryClient {
 
   private void sendReportIfDue() {
     long second = toJournalTimeMillis(System.nanoTime()) / 1000;
-    if (second == reportedSecond) {
+    if (second <= reportedSecond) {
       return;
     }
     reportedSecond = second;

@@ -32,8 +32,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private static final TopicTable TOPICS = new TopicTable(Topic.NAMES);
   private static final int KEEP_ALIVE_SECONDS = 20;
 
-  /** A gateway that leaves readings unacknowledged and sends nothing for this long is abandoned. */
-  private static final int RESPONSE_TIMEOUT_SECONDS = 6;
+  /** A connection that lasted this long resets the client's backoff. */
+  private static final int STABLE_AGE_SECONDS = 30;
 
   private static final int ATTACH_RETRY_SECONDS = 30;
 
@@ -108,14 +108,22 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     return isEstablished;
   }
 
+  void closeUnlessEstablished() {
+    if (!isEstablished) {
+      closeWithReason("the gateway did not complete the session");
+    }
+  }
+
   /** Runs the timers. Call it once a second. */
   void advanceTimers() {
-    boolean expectsResponse = !isEstablished || store.getUnacknowledgedMessageCount() > 0;
-    if (expectsResponse && ++silentSeconds > RESPONSE_TIMEOUT_SECONDS) {
-      closeWithReason("the gateway sent nothing for " + RESPONSE_TIMEOUT_SECONDS + " s");
+    boolean expectsResponse = store.getUnacknowledgedMessageCount() > 0;
+    int timeoutSeconds = client.computeResponseTimeoutSeconds();
+    if (expectsResponse && ++silentSeconds > timeoutSeconds) {
+      closeWithReason("the gateway did not respond for " + timeoutSeconds + " s");
     } else if (++ageSeconds % ATTACH_RETRY_SECONDS == 0) {
       refusedSlots.stream().forEach(this::requestAttachment);
       refusedSlots.clear();
+      trimBuffers();
     }
   }
 
@@ -137,6 +145,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   @Override
   public void handleSetpoint(int slot, SetpointView setpoint) {
+    silentSeconds = 0;
     ConfirmationResult result = devices.get(slot).applySetpoint(setpoint);
     prepareRecord()
         .writeConfirmation(
@@ -149,7 +158,10 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   @Override
   public void handleRenewal(int slot, LeaseRenewal renewal) {
-    if (!devices.get(slot).renewLease(renewal)) {
+    if (devices.get(slot).renewLease(renewal)) {
+      // A probe or a time record is no response: a gateway that is cut off still sends those.
+      silentSeconds = 0;
+    } else {
       prepareRecord()
           .writeConfirmation(
               slot,
@@ -167,6 +179,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       return;
     }
     isEstablished = true;
+    silentSeconds = 0;
     if (identity.role() == AccessRole.HUB) {
       for (int slot = 0; slot < devices.size(); slot++) {
         requestAttachment(slot);
@@ -208,6 +221,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   @Override
   public void handleReadingRefused(int slot, long second, String reason) {
     store.recordRefusal(slot, second, reason);
+    client.reportFailure(
+        "the reading of slot " + slot + " for second " + second + " was refused: " + reason);
   }
 
   @Override
@@ -231,11 +246,6 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   }
 
   @Override
-  protected void recordPacket(int byteCount) {
-    silentSeconds = 0;
-  }
-
-  @Override
   protected void handlePublish(int topicIndex, int packetId, byte[] bytes, int offset, int length) {
     PayloadDecoder.decodeCommands(format, bytes, offset, length, SETPOINTS.get(), this);
   }
@@ -247,6 +257,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   @Override
   protected void handleAcknowledgement(int packetId, byte reasonCode) {
+    silentSeconds = 0;
     store.completeMessage(packetId, reasonCode);
   }
 
@@ -266,8 +277,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   protected void handleClosed() {
     store.requeueMessages();
     attachedSlots.stream().forEach(slot -> devices.get(slot).handleDetached());
-    client.handleConnectionClosed(
-        closeReason, isEstablished && ageSeconds > RESPONSE_TIMEOUT_SECONDS);
+    client.handleConnectionClosed(closeReason, isEstablished && ageSeconds > STABLE_AGE_SECONDS);
   }
 
   private void closeWithReason(String reason) {

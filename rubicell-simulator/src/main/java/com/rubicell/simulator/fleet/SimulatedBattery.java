@@ -111,7 +111,9 @@ final class SimulatedBattery implements BatteryDevice {
 
   @Override
   public void collectReadings() {
-    advanceMeter(System.nanoTime());
+    if (openSecond != NO_SECOND) {
+      advanceMeter(System.nanoTime());
+    }
   }
 
   @Override

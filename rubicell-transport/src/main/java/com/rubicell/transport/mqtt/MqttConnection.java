@@ -55,7 +55,7 @@ public abstract class MqttConnection implements ByteStream.Receiver {
   }
 
   /** Called before each packet is handled. */
-  protected abstract void recordPacket(int byteCount);
+  protected void recordPacket(int byteCount) {}
 
   /** {@code bytes} is valid only during the call. */
   protected abstract void handlePublish(

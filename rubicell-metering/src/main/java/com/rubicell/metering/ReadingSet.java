@@ -1,5 +1,7 @@
 package com.rubicell.metering;
 
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.RecordCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -106,13 +108,33 @@ final class ReadingSet {
     var set = new ReadingSet();
     int position = 0;
     while (position < words.length) {
-      int batteryIndex = (int) words[position++];
-      int end = position + (int) words[position + SIZE];
+      int batteryIndex =
+          requireRange("batteryIndex", words[position++], 0, ReadingBatch.MAX_BATTERY_COUNT - 1);
+      long size = position < words.length ? words[position + SIZE] : 0;
+      int end = position + requireRange("array size", size, FIRST_BOUND, words.length - position);
+      if (size % 2 != 0) {
+        throw new FormatException("snapshot array size must be even, but was " + size);
+      }
       set.ensureCapacity(batteryIndex);
       set.arrayByBattery[batteryIndex] = Arrays.copyOfRange(words, position, end);
       position = end;
     }
     return set;
+  }
+
+  private static int requireRange(String fieldName, long value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new FormatException(
+          "snapshot "
+              + fieldName
+              + " must be in ["
+              + minimum
+              + ", "
+              + maximum
+              + "], but was "
+              + value);
+    }
+    return (int) value;
   }
 
   private long[] getWritableArray(int batteryIndex) {

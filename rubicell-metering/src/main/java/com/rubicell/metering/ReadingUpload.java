@@ -1,5 +1,6 @@
 package com.rubicell.metering;
 
+import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 
@@ -42,6 +43,7 @@ public record ReadingUpload(
     }
     for (int row = 0; row < readingCount; row++) {
       if ((batteryIndexes[row] | seconds[row] | instructionIndexes[row]) < 0
+          || batteryIndexes[row] >= ReadingBatch.MAX_BATTERY_COUNT
           || seconds[row] > MAX_SECOND) {
         throw new IllegalArgumentException(
             "row "

@@ -2,8 +2,11 @@ package com.rubicell.metering;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.rubicell.metering.ReadingSet.Result;
+import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.RecordCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -38,6 +41,16 @@ class ReadingSetTest {
             actual.addReading(reading.batteryIndex(), reading.second()),
             "seed=" + seed);
       }
+    }
+  }
+
+  @Test
+  void rejectsMalformedSnapshots() {
+    for (long[] words :
+        new long[][] {{1L << 30, 2, 0}, {-1, 2, 0}, {0}, {0, 4, 0, 1}, {0, 3, 0, 1}}) {
+      byte[] bytes =
+          RecordCodec.of(ReadingSet.Snapshot.class).encode(new ReadingSet.Snapshot(1, words));
+      assertThrows(FormatException.class, () -> ReadingSet.decode(bytes));
     }
   }
 

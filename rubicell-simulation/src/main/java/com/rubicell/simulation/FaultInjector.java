@@ -37,6 +37,7 @@ final class FaultInjector {
 
   private enum Fault {
     PAUSE,
+    LONG_PAUSE,
     KILL,
     POWER_LOSS,
     CLUSTER_POWER_LOSS,
@@ -133,13 +134,16 @@ final class FaultInjector {
     injectFault(fault, node, replica);
   }
 
-  /** Ends every fault. A pending fsync failure may still stop a node once. */
+  /**
+   * Ends every fault. A pause runs to its end, and a pending fsync failure may still stop a node
+   * once.
+   */
   void stopFaults() {
     stopped = true;
     partitions.clear();
     network.setConditions(NetworkConditions.RELIABLE);
     cluster.replicas.forEach(replica -> restoreDisk(replica.getDisk()));
-    cluster.nodes.forEach(node -> node.getEnvironment().resume());
+
     cluster.batteries.forEach(SimulatedBattery::clearFaults);
   }
 
@@ -176,9 +180,13 @@ final class FaultInjector {
     SimulatedDisk disk = replica.getDisk();
     long durationNanos = context.drawDurationNanos(maxFaultMillis);
     switch (fault) {
-      case PAUSE -> {
-        node.getEnvironment().pause();
-        context.scheduleWithin(maxFaultMillis, node.getEnvironment()::resume);
+      case PAUSE -> pauseNode(node, durationNanos);
+      case LONG_PAUSE -> {
+        // Longer than every timeout and tolerance, for one node or, as on an overloaded host, for
+        // all.
+        long pauseNanos = TimeUnit.SECONDS.toNanos(7) + durationNanos;
+        (context.drawBoolean(0.3) ? cluster.nodes : List.of(node))
+            .forEach(target -> pauseNode(target, pauseNanos + context.drawDurationNanos(300)));
       }
       case KILL -> node.getEnvironment().crash();
       case POWER_LOSS -> replica.losePower();
@@ -312,6 +320,11 @@ final class FaultInjector {
   private void addPartitions(List<Partition> added, long durationNanos) {
     partitions.addAll(added);
     context.simulation().schedule(durationNanos, () -> added.forEach(partitions::remove));
+  }
+
+  private void pauseNode(SimulatedNode node, long durationNanos) {
+    node.getEnvironment().pause();
+    context.simulation().schedule(durationNanos, node.getEnvironment()::resume);
   }
 
   private void isolateNodes(Set<NodeId> side, long durationNanos) {

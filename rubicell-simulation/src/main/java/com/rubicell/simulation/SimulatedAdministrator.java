@@ -144,6 +144,11 @@ final class SimulatedAdministrator {
               answer instanceof DispatchReply.Rejected
                   ? "commands rejected"
                   : "commands committed");
+      Check.PROGRESS.require(
+          !(command instanceof Append(FleetImportPart _)
+              && answer instanceof DispatchReply.Rejected rejected
+              && rejected.batteryErrors().isEmpty()),
+          () -> "an import with no invalid row got " + answer);
       unansweredCommands.remove();
       if (!unansweredCommands.isEmpty()) {
         sendUntilAnswered(unansweredCommands.element());

@@ -16,6 +16,9 @@ public final class ReadingBatch {
   public static final int ENTRY_TYPE = 64;
   public static final int MAX_READING_COUNT = 1 << 18;
 
+  /** The most batteries that a cluster enrols, which bounds every array indexed by battery. */
+  public static final int MAX_BATTERY_COUNT = 10_000_000;
+
   /** The instruction index of a reading that follows no instruction. */
   public static final long NO_INSTRUCTION = 0;
 

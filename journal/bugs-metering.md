@@ -1,0 +1,9 @@
+# Bugs in metering, and bugs found by the whole-system simulation
+
+| Bug | How it was found | Fix |
+|---|---|---|
+| A battery that moved to another region got a share of that region's running instruction, although a newer one had been acknowledged for it in its old region. This breaks P2. | Simulation, `P2_STALE_START`, 3 of 2,100 seeds. It was first taken for a fault of the check, which was relaxed to apply by region. A separate review against the promise's wording rejected that, and the strict check was restored. | A re-split gives 0 W to a battery that moved in after the instruction. Only that 0 W is exempt from the check. |
+| A gateway refused valid readings as `in_future`, and the batteries deleted them. A grant that had waited over 5 s in a busy gateway set its estimate of journal time back. | The check of client histories, in a full reconnect storm on an overloaded machine. The simulation reproduced it once it had pauses of 7 s. | A gateway ignores a grant that is already too old to send under. |
+| Metering replicas never learned of revoked certificates, so a revoked gateway could still upload readings. | Reading the code. | They follow the dispatch leader's list of revocations. |
+| A deposed dispatch leader answered commands from its stale state. It rejected the second part of a valid fleet import, whose first part its successor had committed. | Simulation, `PROGRESS`, 1 of 10,000 seeds. | A leader confirms its leadership with a majority before it evaluates a command. |
+| A malformed metering snapshot with a valid checksum could exhaust memory, or be padded with zeros. | Fuzzing. | Range checks on the battery index and the array size. |

@@ -11,7 +11,7 @@ final class BatteryLink {
   private static final int SLOW_DURATION_MILLIS = 3000;
 
   /** The part of a setpoint's window that covers scheduling delay in gateway and battery. */
-  private static final int WINDOW_MARGIN_MILLIS = 15;
+  private static final int WINDOW_MARGIN_MILLIS = 50;
 
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
@@ -23,6 +23,7 @@ final class BatteryLink {
   private long referenceMillis = -1;
   private int scaledRoundTrip = -1;
   private int scaledDeviation;
+  private int minRoundTripMillis = Integer.MAX_VALUE;
   private int failureCount;
   private int slowSampleCount;
   private long slowSinceMillis;
@@ -63,6 +64,7 @@ final class BatteryLink {
   /** Updates the estimate as TCP does (RFC 6298), and decides whether the link is slow. */
   void recordRoundTrip(long roundTripMillis, long nowMillis, int windowMillis) {
     int sample = SCALE * (int) Math.min(roundTripMillis, windowMillis);
+    minRoundTripMillis = Math.min(minRoundTripMillis, sample / SCALE);
     if (scaledRoundTrip < 0) {
       scaledRoundTrip = sample;
       scaledDeviation = sample / 2;
@@ -89,16 +91,22 @@ final class BatteryLink {
    * mapping lags by the upstream delay. The barrier waits at most this long for an unanswered
    * setpoint, so it starts short and doubles with each setpoint that expires.
    */
-  long computeWindowMillis() {
+  long computeWindowMillis(int windowMillis) {
+    // A link that needs more is a slow link. The rest of the window is left for the commit.
+    int maxMillis = windowMillis - Math.min(windowMillis / 4, GRANT_AGE_ALLOWANCE_MILLIS * 3 / 4);
     if (scaledRoundTrip < 0) {
-      return Integer.MAX_VALUE;
+      return maxMillis;
     }
-    return (WINDOW_MARGIN_MILLIS + (scaledRoundTrip + 2L * scaledDeviation) / SCALE)
-        << failureCount;
+    long baseMillis = WINDOW_MARGIN_MILLIS + (scaledRoundTrip + 2L * scaledDeviation) / SCALE;
+    return Math.min(maxMillis, baseMillis << failureCount);
   }
 
   int getRoundTripMillis() {
     return Math.max(0, scaledRoundTrip) / SCALE;
+  }
+
+  int getMinRoundTripMillis() {
+    return minRoundTripMillis;
   }
 
   void recordOutcome(boolean isInTime) {

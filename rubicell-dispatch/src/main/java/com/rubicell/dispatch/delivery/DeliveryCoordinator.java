@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
@@ -25,6 +26,7 @@ public final class DeliveryCoordinator {
   private final ClusterSettings settings;
   private final ReplicatedJournal journal;
   private final DeliveryHost host;
+  private final ParallelLoop parallelLoop;
   private final FeedState feedState = new FeedState();
   private final DeliveryLedger ledger;
   private final AcknowledgementBarrier barrier;
@@ -35,11 +37,13 @@ public final class DeliveryCoordinator {
       Environment environment,
       ClusterSettings settings,
       ReplicatedJournal journal,
-      DeliveryHost host) {
+      DeliveryHost host,
+      ParallelLoop parallelLoop) {
     this.environment = environment;
     this.settings = settings;
     this.journal = journal;
     this.host = host;
+    this.parallelLoop = parallelLoop;
     this.ledger = new DeliveryLedger(host);
     this.barrier = new AcknowledgementBarrier(environment, settings);
     Set<NodeRole> sources = Set.of(NodeRole.GATEWAY);
@@ -101,7 +105,8 @@ public final class DeliveryCoordinator {
   }
 
   public void onLeadershipGained() {
-    leader = new DeliveryLeader(environment, settings, journal, host, feedState, ledger);
+    leader =
+        new DeliveryLeader(environment, settings, journal, host, feedState, ledger, parallelLoop);
     for (GatewayKey key : barrier.getRegisteredGateways()) {
       leader.handleRegistrationApplied(key, true);
     }

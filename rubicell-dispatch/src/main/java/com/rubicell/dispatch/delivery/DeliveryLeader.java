@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.protocol.Cancellable;
@@ -42,6 +43,7 @@ final class DeliveryLeader {
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final DeliveryHost host;
+  private final ParallelLoop parallelLoop;
   private final FeedState state;
   private final DeliveryLedger ledger;
   private final DeliveryCollector deliveryCollector;
@@ -61,10 +63,12 @@ final class DeliveryLeader {
       ReplicatedJournal journal,
       DeliveryHost host,
       FeedState state,
-      DeliveryLedger ledger) {
+      DeliveryLedger ledger,
+      ParallelLoop parallelLoop) {
     this.environment = environment;
     this.journal = journal;
     this.host = host;
+    this.parallelLoop = parallelLoop;
     this.state = state;
     this.ledger = ledger;
     this.deliveryCollector = new DeliveryCollector(host, ledger);
@@ -156,7 +160,7 @@ final class DeliveryLeader {
   }
 
   private GatewayFeed getFeed(GatewayKey key) {
-    return feeds.computeIfAbsent(key, _ -> new GatewayFeed(key, state, host));
+    return feeds.computeIfAbsent(key, _ -> new GatewayFeed(key, state, host, parallelLoop));
   }
 
   private void sendUpdates() {

@@ -120,12 +120,6 @@ public final class GatewayDelivery implements EnrolmentView {
     return getEnrolment(batteryIndex).maxDischargeWatts();
   }
 
-  /** A retired battery has no session, so every battery that is asked about is in service. */
-  @Override
-  public long getRetiredSecond(int batteryIndex) {
-    return Long.MAX_VALUE;
-  }
-
   public long getAppliedIndex() {
     return appliedIndex;
   }

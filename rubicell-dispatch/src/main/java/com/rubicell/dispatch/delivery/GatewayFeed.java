@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.model.column.IntColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,9 @@ final class GatewayFeed {
   private static final RegionRoster EMPTY_ROSTER =
       new RegionRoster(PackedOffsets.encode(new BitSet()), new int[0], new byte[0]);
 
+  /** Below this, waking other threads costs more than it saves. */
+  private static final int MIN_PARALLEL_BATTERY_COUNT = 30_000;
+
   final GatewayKey key;
   Registration registration = Registration.DEREGISTERED;
 
@@ -42,6 +46,7 @@ final class GatewayFeed {
   private final long feedId;
   private final FeedState state;
   private final DeliveryHost host;
+  private final ParallelLoop parallelLoop;
   private final Map<Integer, RegionRoster> rosters = new TreeMap<>();
   private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
   private long sentIndex;
@@ -50,10 +55,11 @@ final class GatewayFeed {
   private long reportedIndex;
   private List<GatewayReport.RegionSummary> summaries = List.of();
 
-  GatewayFeed(GatewayKey key, FeedState state, DeliveryHost host) {
+  GatewayFeed(GatewayKey key, FeedState state, DeliveryHost host, ParallelLoop parallelLoop) {
     this.key = key;
     this.state = state;
     this.host = host;
+    this.parallelLoop = parallelLoop;
     this.feedId = state.getAppliedIndex();
   }
 
@@ -125,13 +131,14 @@ final class GatewayFeed {
       Optional<GatewayUpdate.ReportReceipt> receipt) {
     long previousIndex = sentIndex;
     sentIndex = state.getAppliedIndex();
-    List<RegionFeed> regions = new ArrayList<>();
-    for (RegionSetpoints setpoints : state.getCurrentSetpoints()) {
-      if (setpoints.setpointIndex() > previousIndex
-          || requestedRegions.get(setpoints.regionIndex())) {
-        regions.add(selectSetpoints(setpoints));
-      }
-    }
+    List<RegionFeed> regions =
+        selectRegions(
+            state.getCurrentSetpoints().stream()
+                .filter(
+                    setpoints ->
+                        setpoints.setpointIndex() > previousIndex
+                            || requestedRegions.get(setpoints.regionIndex()))
+                .toList());
     Optional<List<String>> revocations =
         state.getRevocationIndex() > previousIndex
             ? Optional.of(List.copyOf(host.getRevokedSerialNumbers()))
@@ -161,6 +168,19 @@ final class GatewayFeed {
       offsets = PackedOffsets.decode(roster.offsets());
     }
     rosters.put(regionIndex, new RegionRoster(roster.offsets(), offsets, roster.states()));
+  }
+
+  private List<RegionFeed> selectRegions(List<RegionSetpoints> regions) {
+    RegionFeed[] feeds = new RegionFeed[regions.size()];
+    boolean isLarge =
+        feeds.length > 1
+            && regions.stream()
+                    .mapToLong(region -> getRoster(region.regionIndex()).offsets().length)
+                    .sum()
+                >= MIN_PARALLEL_BATTERY_COUNT;
+    (isLarge ? parallelLoop : ParallelLoop.SEQUENTIAL)
+        .runIterations(feeds.length, i -> feeds[i] = selectSetpoints(regions.get(i)));
+    return List.of(feeds);
   }
 
   private RegionFeed selectSetpoints(RegionSetpoints setpoints) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SetpointSender {
   /** Bounds the rows visited in a slice when the sink does not end it, as with hubs. */
-  private static final int MAX_SLICE_ROW_COUNT = 8192;
+  private static final int MAX_SLICE_ROW_COUNT = 2048;
 
   /**
    * A battery gets one more setpoint in flight for each such part of its round trip. On a short
@@ -28,6 +28,7 @@ final class SetpointSender {
 
   private static final int MAX_ATTEMPT_COUNT = 6;
   private static final int PREFETCH_ROW_COUNT = 32;
+  private static final long CONGESTION_POLL_NANOS = 250_000;
 
   /**
    * After this many consecutive expired setpoints, a resend waits for the battery's next status.
@@ -42,7 +43,9 @@ final class SetpointSender {
   private final BarrierReporter barrierReporter;
   private final MutableSetpoint setpoint = new MutableSetpoint();
   private final ArrayDeque<BatterySession> queuedSessions = new ArrayDeque<>();
+  private final FanOutPacer pacer = new FanOutPacer();
   private final long holdTimeoutMillis;
+  private @Nullable BatterySession lastRecipient;
   private boolean isSliceScheduled;
   private boolean isSliceFull;
   private long sentCount;
@@ -72,7 +75,7 @@ final class SetpointSender {
   /** Continues sending after new setpoints or a new grant. */
   void resumeSending() {
     if (!queuedSessions.isEmpty() || findDueRegion() != null) {
-      scheduleSlice();
+      scheduleSlice(0);
     }
   }
 
@@ -93,7 +96,7 @@ final class SetpointSender {
               LeaseRenewal.PROBE_INDEX,
               session.probeUptimeMillis),
           true);
-      scheduleSlice();
+      scheduleSlice(0);
     }
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch == null || session.appliedIndex != batch.key.setpointIndex()) {
@@ -200,7 +203,7 @@ final class SetpointSender {
           true);
       session.appliedIndex = 0;
       session.monitor.includePower(0);
-      scheduleSlice();
+      scheduleSlice(0);
     }
   }
 
@@ -218,34 +221,44 @@ final class SetpointSender {
             >= session.region.remainingRowCount) {
       session.isQueued = true;
       queuedSessions.addLast(session);
-      scheduleSlice();
+      scheduleSlice(0);
     }
   }
 
-  private void scheduleSlice() {
+  private void scheduleSlice(long delayNanos) {
     if (!isSliceScheduled) {
       isSliceScheduled = true;
-      environment.schedule(0, this::sendSlice);
+      environment.schedule(delayNanos, this::sendSlice);
     }
   }
 
   private void sendSlice() {
     isSliceScheduled = false;
-    isSliceFull = false;
     long nowMillis = clock.getNowMillis();
-    if (clock.canSend(nowMillis)) {
-      int rowBudget = MAX_SLICE_ROW_COUNT;
-      for (; rowBudget > 0 && !isSliceFull && !queuedSessions.isEmpty(); rowBudget--) {
-        sendQueued(queuedSessions.removeFirst(), nowMillis);
-      }
-      for (GatewayRegion region = findDueRegion();
-          region != null && rowBudget > 0 && !isSliceFull;
-          region = findDueRegion()) {
-        rowBudget -= sendRows(region, rowBudget, nowMillis);
-      }
+    if (pacer.isCongested(nowMillis)) {
+      scheduleSlice(CONGESTION_POLL_NANOS);
+    } else if (clock.canSend(nowMillis)) {
+      fillSlice(nowMillis);
       resumeSending();
     }
     sink.flush();
+  }
+
+  private void fillSlice(long nowMillis) {
+    isSliceFull = false;
+    lastRecipient = null;
+    int rowBudget = MAX_SLICE_ROW_COUNT;
+    for (; rowBudget > 0 && !isSliceFull && !queuedSessions.isEmpty(); rowBudget--) {
+      sendQueued(queuedSessions.removeFirst(), nowMillis);
+    }
+    for (GatewayRegion region = findDueRegion();
+        region != null && rowBudget > 0 && !isSliceFull;
+        region = findDueRegion()) {
+      rowBudget -= sendRows(region, rowBudget, nowMillis);
+    }
+    if (lastRecipient != null && (isSliceFull || rowBudget == 0)) {
+      pacer.addMarker(lastRecipient, setpoint, nowMillis);
+    }
   }
 
   private void sendQueued(BatterySession session, long nowMillis) {
@@ -319,7 +332,9 @@ final class SetpointSender {
       return;
     }
     long deadlineMillis =
-        Math.min(clock.getGrantDeadlineMillis(), nowMillis + link.computeWindowMillis());
+        Math.min(
+            clock.getGrantDeadlineMillis(),
+            nowMillis + link.computeWindowMillis(settings.deliveryWindowMillis()));
     long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
     long elapsedMillis = Math.max(0, nowMillis - clock.toGatewayMillis(batch.startMillis));
     setpoint.setSource(settings.epoch(), setpointIndex, batch.instructionIndex);
@@ -336,6 +351,7 @@ final class SetpointSender {
     session.addAttempt(setpointIndex, applyByUptimeMillis, deadlineMillis, nowMillis);
     batch.recordSent(deadlineMillis);
     sentCount++;
+    lastRecipient = session;
     isSliceFull = !sink.sendSetpoint(session, setpoint);
   }
 

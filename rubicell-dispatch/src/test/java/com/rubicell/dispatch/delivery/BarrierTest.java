@@ -49,7 +49,7 @@ final class BarrierTest {
 
     long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000));
 
-    assertTrue(waitMillis > 80 && waitMillis < 130, "waitMillis=" + waitMillis);
+    assertTrue(waitMillis > 80 && waitMillis < 140, "waitMillis=" + waitMillis);
   }
 
   @Test

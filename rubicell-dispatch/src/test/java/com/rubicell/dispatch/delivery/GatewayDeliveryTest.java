@@ -27,6 +27,20 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void fanOutWaitsForNearbyBatteriesThatFallBehindButStillCompletes() {
+    DeliveryCluster nearby = new DeliveryCluster(1, 100, 1);
+    nearby.batteries.forEach(each -> each.delayMillis = 30);
+    nearby.awaitAcknowledgement(nearby.submitInstruction(0, 1000));
+    nearby.runForMillis(5);
+    nearby.submitInstruction(1, 2000);
+
+    nearby.runForMillis(10);
+    assertEquals(50, nearby.gateways.get(0).delivery.getStatistics().sentCount());
+    nearby.runForMillis(50);
+    nearby.assertRegionFollows(1, 2000);
+  }
+
+  @Test
   void renewsLeasesWithoutResendingSetpoints() {
     cluster.submitInstruction(0, 1000);
     cluster.runForMillis(40_000);

@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.StateMachine;
+import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -63,7 +64,9 @@ final class TestReplica implements StateMachine, DeliveryHost {
             DeliveryCluster.SETTINGS,
             ReplicaOptions.createDefault(DeliveryCluster.SETTINGS, JournalIds.DISPATCH),
             disk);
-    coordinator = new DeliveryCoordinator(environment, DeliveryCluster.SETTINGS, journal, this);
+    coordinator =
+        new DeliveryCoordinator(
+            environment, DeliveryCluster.SETTINGS, journal, this, ParallelLoop.SEQUENTIAL);
     journal.start(this);
   }
 

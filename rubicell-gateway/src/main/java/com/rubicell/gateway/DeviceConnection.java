@@ -21,6 +21,7 @@ import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -52,8 +53,12 @@ final class DeviceConnection extends MqttConnection {
   boolean isInFlushQueue;
 
   private final Gateway gateway;
-  private final @Nullable X509Certificate certificate;
+  private final @Nullable BigInteger serialNumber;
   private final InputLimiter limiter = new InputLimiter();
+
+  /** Dropped at CONNECT, to save memory. */
+  private @Nullable X509Certificate certificate;
+
   private @Nullable ConnectRequest request;
   private @Nullable Device device;
   private CommandWriter commands = new CommandWriter(PayloadFormat.BINARY);
@@ -74,6 +79,7 @@ final class DeviceConnection extends MqttConnection {
     this.gateway = gateway;
     this.id = id;
     this.certificate = certificate.orElse(null);
+    serialNumber = certificate.map(X509Certificate::getSerialNumber).orElse(null);
     inputMillis = gateway.getTickMillis();
   }
 
@@ -195,7 +201,7 @@ final class DeviceConnection extends MqttConnection {
   }
 
   void checkCertificate() {
-    if (certificate != null && gateway.revocations.isRevoked(certificate)) {
+    if (serialNumber != null && gateway.revocations.isRevoked(serialNumber)) {
       terminate(Disconnect.NOT_AUTHORIZED, "the certificate is revoked");
     }
   }
@@ -295,6 +301,7 @@ final class DeviceConnection extends MqttConnection {
   private void handleConnect(MqttConnectMessage message) {
     ConnectRequest parsed = ConnectRequest.parsePacket(message, certificate);
     request = parsed;
+    certificate = null;
     checkCertificate();
     if (isClosed()) {
       return;

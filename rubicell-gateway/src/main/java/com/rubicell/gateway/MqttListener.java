@@ -2,6 +2,7 @@ package com.rubicell.gateway;
 
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.NettyTransport;
+import com.rubicell.transport.mqtt.HandshakeThreads;
 import com.rubicell.transport.mqtt.StreamHandoff;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -10,8 +11,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -37,8 +42,7 @@ public final class MqttListener implements AutoCloseable {
     this.nodeLoop = nodeLoop;
     this.tlsContext = tlsContext;
     this.maxConnectionCount = options.maxConnections();
-    this.handshakeGroup =
-        NettyTransport.createEventLoopGroup("handshake", options.handshakeThreads());
+    this.handshakeGroup = HandshakeThreads.createGroup(options.handshakeThreads());
   }
 
   /** Starts to accept connections and returns the bound address. */
@@ -77,16 +81,28 @@ public final class MqttListener implements AutoCloseable {
             channel,
             tls.orElse(null),
             nodeLoop,
-            stream ->
-                gateway.acceptStream(
-                    stream,
-                    tls.map(handler -> Identity.getPeerCertificate(handler.engine().getSession()))))
+            stream -> gateway.acceptStream(stream, tls.map(MqttListener::copyPeerCertificate)))
         .addListener(
             handoff -> {
               if (!handoff.isSuccess()) {
                 countFailure(GatewayCounter.HANDSHAKES_FAILED);
               }
             });
+  }
+
+  /**
+   * Reading a field of the session's own certificate would keep 3.5 KiB of parsed form for the life
+   * of the connection. The factory's cache still has the copy that the handshake parsed.
+   */
+  private static X509Certificate copyPeerCertificate(SslHandler handler) {
+    try {
+      byte[] encoded = Identity.getPeerCertificate(handler.engine().getSession()).getEncoded();
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(encoded));
+    } catch (CertificateException e) {
+      throw new IllegalStateException("cannot parse a certificate that was validated", e);
+    }
   }
 
   private void countFailure(GatewayCounter counter) {

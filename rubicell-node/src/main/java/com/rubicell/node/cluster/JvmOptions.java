@@ -62,7 +62,7 @@ public final class JvmOptions {
               "-XX:ConcGCThreads=2",
               "-XX:CICompilerCount=3",
               "-Xms256m",
-              "-XX:SoftMaxHeapSize=512m",
+              role == NodeRole.GATEWAY ? "-XX:SoftMaxHeapSize=256m" : "-XX:SoftMaxHeapSize=512m",
               "-Xmx6g"));
     }
     return options;

@@ -10,6 +10,7 @@ import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.NettyTransport;
 import com.rubicell.transport.mqtt.ByteStream;
+import com.rubicell.transport.mqtt.HandshakeThreads;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ public final class FleetSimulator implements AutoCloseable {
             ? new FleetCredentials(options.authorityDirectory().get())
             : null;
     batteryGroup = NettyTransport.createEventLoopGroup("battery", options.threadCount());
-    handshakeGroup = NettyTransport.createEventLoopGroup("handshake", options.threadCount());
+    handshakeGroup = HandshakeThreads.createGroup(options.threadCount());
     var random = new SplittableRandom(options.seed() + options.firstRow());
     for (int count = 0; count < options.threadCount(); count++) {
       threads.add(new FleetThread(batteryGroup.next(), recorders.get(), random.split()));

@@ -1,59 +1,117 @@
 package com.rubicell.dispatch;
 
-import java.util.Arrays;
-import com.rubicell.model.dispatch.BatteryRating;
-import com.rubicell.protocol.Digest;
 import com.rubicell.dispatch.request.DispatchEvent;
-import com.rubicell.model.dispatch.Enrolment;
-import java.util.function.Function;
 import com.rubicell.model.column.IntColumn;
-import java.util.stream.IntStream;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.RecordCodec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.LongStream;
-import com.rubicell.protocol.RecordCodec;
-import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
-/** Times the dispatch state's operations that grow with the fleet or with a day's outcomes. Its argument is the number of batteries. */
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Times the dispatch state's operations that grow with the fleet or with a day's outcomes. Its
+ * argument is the number of batteries.
+ */
 public final class DispatchStateBenchmark {
   private static final int REGION_COUNT = 40;
   private static final int OUTCOMES_PER_DAY = 2_000 * 60 * 24;
-  private static final ParallelLoop PARALLEL = (count, body) -> IntStream.range(0, count).parallel().forEach(body);
+  private static final ParallelLoop PARALLEL =
+      (count, body) -> IntStream.range(0, count).parallel().forEach(body);
 
   private DispatchStateBenchmark() {}
 
   public static void main(String[] arguments) {
     Fleet fleet = createFleet(Integer.parseInt(arguments[0]));
-    measureSplit("constant", fleet, new Profile(0, new int[] {0, 1_800_000}, LongStream.of(1, 1).map(factor -> factor * 1_234 * fleet.getBatteryCount()).toArray()));
-    measureSplit("8 points", fleet, new Profile(0, IntStream.range(0, 8).map(point -> point * 300_000).toArray(), LongStream.rangeClosed(1, 8).map(factor -> factor * 234 * fleet.getBatteryCount()).toArray()));
+    measureSplit(
+        "constant",
+        fleet,
+        new Profile(
+            0,
+            new int[] {0, 1_800_000},
+            LongStream.of(1, 1).map(factor -> factor * 1_234 * fleet.getBatteryCount()).toArray()));
+    measureSplit(
+        "8 points",
+        fleet,
+        new Profile(
+            0,
+            IntStream.range(0, 8).map(point -> point * 300_000).toArray(),
+            LongStream.rangeClosed(1, 8)
+                .map(factor -> factor * 234 * fleet.getBatteryCount())
+                .toArray()));
     measureSnapshot("fleet", Fleet.Snapshot.class, fleet::captureSnapshot, Fleet::new);
 
     var events = new EventStore(EventStore.Snapshot.EMPTY);
     for (int index = 1; index <= OUTCOMES_PER_DAY; index++) {
-      events.addEvent(index, 0, new DispatchEvent.InstructionAccepted("instruction-" + index, Digest.ZERO, Digest.ZERO, 0, 1, 1, 1, new byte[5]));
+      events.addEvent(
+          index,
+          0,
+          new DispatchEvent.InstructionAccepted(
+              "instruction-" + index, Digest.ZERO, Digest.ZERO, 0, 1, 1, 1, new byte[5]));
     }
-    measureOperation("1,000 lookups of a new id", 20, () -> IntStream.range(0, 1_000).filter(number -> events.findDecision(System.nanoTime() + "-" + number).isPresent()).count());
-    measureSnapshot("outcomes", EventStore.Snapshot.class, events::captureSnapshot, EventStore::new);
+    measureOperation(
+        "1,000 lookups of a new id",
+        20,
+        () ->
+            IntStream.range(0, 1_000)
+                .filter(number -> events.findDecision(System.nanoTime() + "-" + number).isPresent())
+                .count());
+    measureSnapshot(
+        "outcomes", EventStore.Snapshot.class, events::captureSnapshot, EventStore::new);
   }
 
   private static void measureSplit(String name, Fleet fleet, Profile profile) {
     int[] regionIndexes = IntStream.range(0, REGION_COUNT).toArray();
     int runCount = 100_000_000 / fleet.getBatteryCount() / profile.watts().length + 4;
-    var result = (Splitter.Feasible) measureOperation(name + ": split, one thread", runCount, () -> Splitter.splitInstruction(fleet, regionIndexes, profile, ParallelLoop.SEQUENTIAL));
-    measureOperation(name + ": split, parallel", runCount, () -> Splitter.splitInstruction(fleet, regionIndexes, profile, PARALLEL));
-    List<byte[]> columns = result.regions().stream().flatMap(split -> split.columns().stream()).toList();
-    long setpointCount = measureOperation(name + ": decode", runCount, () -> columns.stream().mapToLong(column -> IntColumn.decode(column).length).sum());
-    System.out.printf(Locale.ROOT, "%s: %.2f bits a setpoint%n", name, 8.0 * columns.stream().mapToLong(column -> column.length).sum() / setpointCount);
+    var result =
+        (Splitter.Feasible)
+            measureOperation(
+                name + ": split, one thread",
+                runCount,
+                () ->
+                    Splitter.splitInstruction(
+                        fleet, regionIndexes, profile, ParallelLoop.SEQUENTIAL));
+    measureOperation(
+        name + ": split, parallel",
+        runCount,
+        () -> Splitter.splitInstruction(fleet, regionIndexes, profile, PARALLEL));
+    List<byte[]> columns =
+        result.regions().stream().flatMap(split -> split.columns().stream()).toList();
+    long setpointCount =
+        measureOperation(
+            name + ": decode",
+            runCount,
+            () -> columns.stream().mapToLong(column -> IntColumn.decode(column).length).sum());
+    System.out.printf(
+        Locale.ROOT,
+        "%s: %.2f bits a setpoint%n",
+        name,
+        8.0 * columns.stream().mapToLong(column -> column.length).sum() / setpointCount);
   }
 
-  private static <S> void measureSnapshot(String name, Class<S> type, Supplier<S> capture, Function<S, ?> restore) {
+  private static <S> void measureSnapshot(
+      String name, Class<S> type, Supplier<S> capture, Function<S, ?> restore) {
     S snapshot = measureOperation(name + ": capture snapshot", 6, capture);
-    byte[] bytes = measureOperation(name + ": encode snapshot", 2, () -> RecordCodec.of(type).encode(snapshot));
-    measureOperation(name + ": restore " + bytes.length / 1_000_000 + " MB", 2, () -> restore.apply(RecordCodec.of(type).decode(bytes)));
+    byte[] bytes =
+        measureOperation(
+            name + ": encode snapshot", 2, () -> RecordCodec.of(type).encode(snapshot));
+    measureOperation(
+        name + ": restore " + bytes.length / 1_000_000 + " MB",
+        2,
+        () -> restore.apply(RecordCodec.of(type).decode(bytes)));
   }
 
-  /** Prints the minimum, median and maximum of the second half of the runs, and returns the last result. */
+  /**
+   * Prints the minimum, median and maximum of the second half of the runs, and returns the last
+   * result.
+   */
   private static <T> T measureOperation(String name, int runCount, Supplier<T> operation) {
     double[] millis = new double[runCount];
     T result = operation.get();
@@ -63,7 +121,13 @@ public final class DispatchStateBenchmark {
       millis[i] = (System.nanoTime() - startNanos) / 1e6;
     }
     Arrays.sort(millis, runCount / 2, runCount);
-    System.out.printf(Locale.ROOT, "%-34s min %8.2f  median %8.2f  max %8.2f ms%n", name, millis[runCount / 2], millis[runCount * 3 / 4], millis[runCount - 1]);
+    System.out.printf(
+        Locale.ROOT,
+        "%-34s min %8.2f  median %8.2f  max %8.2f ms%n",
+        name,
+        millis[runCount / 2],
+        millis[runCount * 3 / 4],
+        millis[runCount - 1]);
     return result;
   }
 
@@ -71,16 +135,37 @@ public final class DispatchStateBenchmark {
   private static Fleet createFleet(int batteryCount) {
     var random = new SplittableRandom(1);
     var fleet = new Fleet(Fleet.Snapshot.EMPTY);
-    fleet.applyEnrolment(new Enrolment("", 0, IntStream.range(0, REGION_COUNT).mapToObj(index -> "region-" + index).toList(), 0, IntStream.range(0, batteryCount).mapToObj(index -> {
-      int model = random.nextInt(8);
-      return new Enrolment.Battery("battery-" + index, index % REGION_COUNT, 0, new BatteryRating(3_000 + 700 * model, 3_000 + 700 * model, 5_000 + 2_100 * model, ""));
-    }).toList()));
+    fleet.applyEnrolment(
+        new Enrolment(
+            "",
+            0,
+            IntStream.range(0, REGION_COUNT).mapToObj(index -> "region-" + index).toList(),
+            0,
+            IntStream.range(0, batteryCount)
+                .mapToObj(
+                    index -> {
+                      int model = random.nextInt(8);
+                      return new Enrolment.Battery(
+                          "battery-" + index,
+                          index % REGION_COUNT,
+                          0,
+                          new BatteryRating(
+                              3_000 + 700 * model, 3_000 + 700 * model, 5_000 + 2_100 * model, ""));
+                    })
+                .toList()));
     for (int regionIndex = 0; regionIndex < REGION_COUNT; regionIndex++) {
       byte[] states = new byte[fleet.getRegion(regionIndex).getOffsetCount()];
       for (int i = 0; i < states.length; i++) {
-        states[i] = (byte) (RegionAvailability.AVAILABLE + random.nextInt(RegionAvailability.CHARGE_LEVEL_COUNT));
+        states[i] =
+            (byte)
+                (RegionAvailability.AVAILABLE
+                    + random.nextInt(RegionAvailability.CHARGE_LEVEL_COUNT));
       }
-      fleet.getRegion(regionIndex).applyAvailability(new RegionAvailability(regionIndex, IntStream.range(0, states.length).toArray(), states));
+      fleet
+          .getRegion(regionIndex)
+          .applyAvailability(
+              new RegionAvailability(
+                  regionIndex, IntStream.range(0, states.length).toArray(), states));
     }
     return fleet;
   }

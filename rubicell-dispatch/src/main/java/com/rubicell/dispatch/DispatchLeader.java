@@ -117,7 +117,9 @@ final class DispatchLeader {
                 instructions.processSubmission(retry, responder);
             case DispatchRequest.Submit submission ->
                 submissions.addSubmission(submission, responder);
-            case DispatchRequest.Command command -> commands.addCommand(source, command, responder);
+            // A command may be answered without an entry, which a deposed leader must not do.
+            case DispatchRequest.Command command ->
+                log.awaitCurrentState(() -> commands.addCommand(source, command, responder));
             case DispatchRequest.Query query -> queries.addQuery(query, responder);
           }
         });

@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.settlement.Ruleset;
 import java.util.ArrayList;
@@ -83,10 +84,14 @@ final class EntryValidator {
                   + regionIds.size(),
               List.of()));
     }
-    if (fleet.getBatteryCount() >= Fleet.MAX_BATTERY_COUNT) {
+    long stagedRowCount =
+        (long) part.partIndex() * FleetImportPart.MAX_ROW_COUNT + part.rows().size();
+    if (fleet.getBatteryCount() + stagedRowCount > ReadingBatch.MAX_BATTERY_COUNT) {
       return Optional.of(
           new Rejected(
-              "the fleet has reached the limit of " + Fleet.MAX_BATTERY_COUNT + " batteries",
+              "the fleet and the rows of the import together exceed the limit of "
+                  + ReadingBatch.MAX_BATTERY_COUNT
+                  + " batteries",
               List.of()));
     }
     return Optional.empty();

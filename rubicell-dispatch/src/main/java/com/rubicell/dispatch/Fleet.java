@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 
 /** The committed batteries and regions. */
 final class Fleet {
-  static final int MAX_BATTERY_COUNT = 10_000_000;
 
   /**
    * Rehashing one map of 2,000,000 ids would stall the node thread for longer than an election

@@ -89,6 +89,32 @@ class AdministrationTest {
   }
 
   @Test
+  void answersNoCommandFromDeposedLeader() {
+    DispatchClient otherClient = fixture.startClient(NodeId.of(NodeRole.API, 1));
+    DispatchFixture.Replica deposed = fixture.awaitLeader();
+    List<NodeId> others =
+        DispatchFixture.SETTINGS.getDispatchReplicas().stream()
+            .filter(nodeId -> !nodeId.equals(deposed.environment().getNodeId()))
+            .toList();
+    others.forEach(
+        nodeId -> {
+          fixture.simulation.getNetwork().blockLink(nodeId, deposed.environment().getNodeId());
+          fixture.simulation.getNetwork().blockLink(nodeId, DispatchFixture.API);
+        });
+    var result =
+        fixture.startCommand(
+            fixture.client,
+            new DispatchRequest.ChangeBatteries(
+                CALLER, DispatchRequest.BatteryAction.EXCLUDE, List.of("east-0")));
+    fixture.awaitResult(
+        fixture.startCommand(
+            otherClient,
+            new DispatchRequest.Append(
+                createPart(1, 0, 1, DispatchFixture.createRows("east", 1)))));
+    assertEquals(Optional.empty(), fixture.awaitResult(result));
+  }
+
+  @Test
   void movesAndRetiresAtPeriodBoundary() {
     var rating = new BatteryRating(1, 2, 3, "hub");
     assertEquals(

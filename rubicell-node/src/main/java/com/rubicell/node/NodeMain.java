@@ -24,6 +24,7 @@ public final class NodeMain {
     LoggingConfigurator.selectServerFormat();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltNode(failure));
     try {
+      SoftHeapLimit.startAdjusting();
       NodeContext context = startNode(nodeDirectory);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(context), "shutdown"));
       getLogger().info("{} started", context.getNodeId());

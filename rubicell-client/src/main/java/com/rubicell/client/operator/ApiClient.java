@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 /** HTTP access to a cluster's api nodes under one identity. Thread-safe. */
 public final class ApiClient implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
-private static final Duration IMPORT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration IMPORT_TIMEOUT = Duration.ofMinutes(5);
 
   private final List<URI> endpoints;
   private final HttpClient httpClient;
@@ -34,8 +34,10 @@ private static final Duration IMPORT_TIMEOUT = Duration.ofMinutes(5);
     this.endpoints = List.copyOf(endpoints);
     HttpClient.Builder builder = HttpClient.newBuilder().connectTimeout(Duration.ofSeconds(5));
     credentials.ifPresent(present -> builder.sslContext(present.createJdkContext()));
-    if (Boolean.getBoolean("d")) { builder.executor(Runnable::run); }
-this.httpClient = builder.build();
+    // Decoding responses on the selector thread saves thread switches. Callers' callbacks still run
+    // in the common pool.
+    builder.executor(Runnable::run);
+    this.httpClient = builder.build();
   }
 
   public List<URI> getEndpoints() {
@@ -72,7 +74,11 @@ this.httpClient = builder.build();
       try {
         response =
             sendAsync(
-                    endpoints.get(index).resolve(path), method, contentType, body, contentType.equals("text/csv") ? IMPORT_TIMEOUT : REQUEST_TIMEOUT)
+                    endpoints.get(index).resolve(path),
+                    method,
+                    contentType,
+                    body,
+                    contentType.equals("text/csv") ? IMPORT_TIMEOUT : REQUEST_TIMEOUT)
                 .get();
         if (response.status() != 503) {
           preferredIndex = index;

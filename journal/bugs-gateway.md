@@ -1,0 +1,9 @@
+# Bugs in the gateway, the battery client and the fleet simulator
+
+| Bug | How it was found | Fix |
+|---|---|---|
+| **Valid readings were refused, and then deleted by the battery.** A `time` record that was delayed, in a busy gateway or just after a reconnect, set the battery's clock back. The open second grew, and its energy exceeded the rating. | The history checker, in a rolling restart (46 readings) and an overloaded reconnect storm. The console also showed 12.4 kW from two 5 kW batteries. The first guess was a forward step, which only shortens seconds. | A battery steps back by at most 75 ms. Gateways count refusals by reason, which would have shown the cause at once. `BatteryClientTest` |
+| **Stock firmware could delete uncommitted readings.** Paho 1.6 reports every PUBACK as a success, including "queue full". | Writing the example battery from the specification. | Such a rejection is a DISCONNECT unless the client declares that it reads reason codes. `GatewayReportTest` |
+| Batteries on slow links stayed on a cut-off gateway, because its round-trip probes counted as responses. | A 22 s partition gave `reading_ack_ms` p99 of 21.5 s. | Only a PUBACK, a setpoint or an honoured renewal counts. `BatteryClientTest` |
+| Under CPU shortage the fixed 6 s timeout made batteries repeat their handshakes, which prolonged the shortage: 2.4 connections a battery, and 180 s to connect the fleet. | A full-scale run on a loaded machine. | The timeout doubles after each failure. |
+| A simulated hub with link delay metered its batteries before they were attached, from second 0, and ran out of memory. | The first hub run with link delay. Without delay the interval is too short to hit. | A battery meters from its first attachment. |

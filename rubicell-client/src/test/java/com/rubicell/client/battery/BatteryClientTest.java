@@ -1,0 +1,243 @@
+package com.rubicell.client.battery;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.PayloadFormat;
+import com.rubicell.model.battery.SetpointView;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Identity;
+import com.rubicell.transport.mqtt.ByteStream;
+import io.netty.channel.EventLoop;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Plays the gateway through an in-memory stream, with the event loop's time under test control. */
+class BatteryClientTest {
+  private static final List<InetSocketAddress> GATEWAYS =
+      List.of(
+          InetSocketAddress.createUnresolved("first", 1),
+          InetSocketAddress.createUnresolved("second", 1));
+  private static final String PROBE =
+      "{'type':'renewal','boot_id':7,'epoch':1,'setpoint_index':0,'hold_until_ms':0}";
+
+  private final EmbeddedChannel loop = new EmbeddedChannel();
+  private final List<String> events = new ArrayList<>();
+  private final List<InetSocketAddress> attempts = new ArrayList<>();
+  private final BatteryClient client =
+      new BatteryClient(
+          loop.eventLoop(),
+          new BatteryClientOptions(
+              new Identity(AccessRole.BATTERY, "b1"),
+              GATEWAYS,
+              0,
+              PayloadFormat.JSON,
+              this::openStream),
+          List.of(new RecordingDevice()),
+          _ -> {});
+  private RecordingStream stream;
+  private long unixMillis = 1_800_000_000_000L;
+
+  @BeforeEach
+  void connectClient() {
+    loop.freezeTime();
+    client.connect();
+    sendTime();
+  }
+
+  @Test
+  void resendsUnacknowledgedReadingsToAnotherGatewayUnderCredit() {
+    reportReadings(11, 12);
+
+    stream.close();
+    runUntilReconnected();
+
+    assertEquals(GATEWAYS, attempts);
+    assertTrue(stream.hasSent("'credit_request','reading_count':2"));
+    assertFalse(stream.hasSent("'second':11"));
+    sendCommand("{'type':'credit','reading_count':1}");
+    assertTrue(stream.hasSent("'second':11"));
+    assertFalse(stream.hasSent("'second':12"));
+    sendAcknowledgement(2, 0);
+    assertEquals(List.of("acknowledged 11"), events);
+  }
+
+  @Test
+  void keepsTheReadingsOfARejectedMessage() {
+    reportReadings(11);
+
+    sendAcknowledgement(1, 0x97);
+
+    assertEquals(List.of(), events);
+    assertTrue(stream.hasSent("'credit_request','reading_count':1"));
+  }
+
+  @Test
+  void separatesRefusedFromCommittedReadings() {
+    reportReadings(11, 12, 12);
+
+    sendCommand("{'type':'reading_refused','second':12,'reason':'in_future'}");
+    sendCommand("{'type':'reading_refused','second':12,'reason':'in_future'}");
+    sendAcknowledgement(1, 0x83);
+
+    assertEquals(List.of("acknowledged 11", "in_future 12", "in_future 12"), events);
+  }
+
+  @Test
+  void stepsBackOnlySlightlyForADelayedTimeRecord() {
+    long previousMillis = client.toJournalTimeMillis(0);
+
+    unixMillis -= 5000;
+    sendTime();
+
+    assertEquals(previousMillis - 75, client.toJournalTimeMillis(0));
+  }
+
+  @Test
+  void leavesAGatewayThatSendsOnlyProbes() {
+    reportReadings(11);
+
+    runUntilReconnected();
+
+    assertEquals(GATEWAYS, attempts);
+  }
+
+  /** Sends the readings with the answer to a probe in a new second. */
+  private void reportReadings(long... seconds) {
+    for (long second : seconds) {
+      assertTrue(client.addReading(0, second, 100, 0));
+    }
+    unixMillis += 600_000;
+    sendTime();
+    sendCommand(PROBE);
+    assertTrue(stream.hasSent("'result':'expired'},{'type':'status'"));
+  }
+
+  private void runUntilReconnected() {
+    for (int second = 0; second < 12 && attempts.size() == 1; second++) {
+      sendCommand(PROBE);
+      loop.advanceTimeBy(1010, TimeUnit.MILLISECONDS);
+      loop.runPendingTasks();
+    }
+    sendTime();
+  }
+
+  private void sendTime() {
+    sendCommand("{'type':'time','unix_ms':" + unixMillis + "}");
+  }
+
+  private void sendCommand(String json) {
+    String topic = "v1/json/command";
+    sendPacket(0x30, "\0" + (char) topic.length() + topic + "\0" + json.replace('\'', '"'));
+  }
+
+  private void sendAcknowledgement(int packetId, int reasonCode) {
+    sendPacket(0x40, "\0" + (char) packetId + (char) reasonCode);
+  }
+
+  private void sendPacket(int header, String body) {
+    byte[] packet = ("" + (char) header + (char) body.length() + body).getBytes(ISO_8859_1);
+    stream.receiver.receiveBytes(packet, packet.length);
+  }
+
+  private Future<?> openStream(
+      InetSocketAddress gateway,
+      EventLoop eventLoop,
+      Function<ByteStream, ByteStream.Receiver> receiverFactory) {
+    attempts.add(gateway);
+    stream = new RecordingStream();
+    stream.startReceiving(receiverFactory.apply(stream));
+    return eventLoop.newSucceededFuture(true);
+  }
+
+  private final class RecordingStream implements ByteStream {
+    private final StringBuilder sentText = new StringBuilder();
+    private Receiver receiver;
+
+    boolean hasSent(String text) {
+      return sentText.indexOf(text.replace('\'', '"')) >= 0;
+    }
+
+    @Override
+    public void startReceiving(Receiver started) {
+      receiver = started;
+    }
+
+    @Override
+    public void sendBytes(byte[] bytes, int length) {
+      sentText.append(new String(bytes, 0, length, ISO_8859_1));
+    }
+
+    @Override
+    public long getUnsentByteCount() {
+      return 0;
+    }
+
+    @Override
+    public void close() {
+      loop.eventLoop().execute(receiver::handleStreamClosed);
+    }
+  }
+
+  private final class RecordingDevice implements BatteryDevice {
+    @Override
+    public String getBatteryId() {
+      return "b1";
+    }
+
+    @Override
+    public long getBootId() {
+      return 7;
+    }
+
+    @Override
+    public long getUptimeMillis() {
+      return 1000;
+    }
+
+    @Override
+    public int getStateOfChargeWattHours() {
+      return 5000;
+    }
+
+    @Override
+    public ConfirmationResult applySetpoint(SetpointView setpoint) {
+      return ConfirmationResult.EXPIRED;
+    }
+
+    @Override
+    public boolean renewLease(LeaseRenewal renewal) {
+      return false;
+    }
+
+    @Override
+    public void collectReadings() {}
+
+    @Override
+    public void handleAttached() {}
+
+    @Override
+    public void handleDetached() {}
+
+    @Override
+    public void handleReadingAcknowledged(long second, int energyJoules) {
+      events.add("acknowledged " + second);
+    }
+
+    @Override
+    public void handleReadingRefused(long second, int energyJoules, String reason) {
+      events.add(reason + " " + second);
+    }
+  }
+}

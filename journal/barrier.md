@@ -1,0 +1,60 @@
+# The acknowledgement barrier
+
+**Problem.** P2 forbids a battery to start an instruction older than an acknowledged one. A battery
+that compares indexes cannot keep that alone: setpoint J may still be in flight when the newer I is
+acknowledged. Ignoring in-flight setpoints in the code fails 25 of 50 delivery tests.
+
+## Options
+
+| Option | Acknowledgement waits for | Verdict |
+|---|---|---|
+| Indexes only | Nothing | Breaks P2 |
+| Every battery confirms I | The whole fan-out, 200 to 500 ms at full load; forever if one is offline | Not built |
+| Deadlines, and always wait `W` | 252 ms | Built, as the fallback |
+| Deadlines, and gateways report older setpoints in flight | One gateway round trip, or the rest of a battery's | Chosen |
+
+## Decisions
+
+- **Gateways follow state, not the log.** An update holds each changed region's latest setpoints.
+  A lost message, a new leader and a restarted gateway take the same path, and the leader keeps no
+  queue for a gateway.
+- **A grant is a field of an update.** "Apply the grant's index before using it" cannot be got wrong.
+- **A report names the oldest setpoint in flight by region,** not the instructions that it blocks. It
+  stays true forever, and is valid for entries that the gateway skipped. A new leader needs no
+  rosters to pass the barrier: in simulation its first instruction waits at most 3 ms.
+- **Followers get reports every 100 ms,** not on every change as first designed. They use them only
+  for retries, and a new leader gets a fresh one with the first grant request. That saves four of
+  five messages in a burst.
+- **A battery that moves between regions** escapes reports by region. Instead of a second kind of
+  report, a gateway holds its reported index for one window after any enrolment change.
+- **Deadlines are counted by millisecond** for each batch, so the latest unconfirmed one is found
+  without a timer or a list node for each setpoint.
+
+## The model
+
+`models/barrier.pml` has two replicas, an election, registration, unbounded message delay and a battery
+with no memory. With 3 entries, 4 instants and a window of 2, Spin searches all 4,377,903 states in 13 s
+and finds no violation. Each mutation has a counterexample:
+
+| Rule removed | States to the counterexample |
+|---|---|
+| Reports include setpoints in flight | 4,830 |
+| The fallback waits a whole window | 4,934 |
+| A grant's index is applied before sending | 6,337 |
+| A closed connection is no confirmation | 9,203 |
+| A new leader commits before it grants | 26,906 |
+| A majority confirms a grant | 32,195 |
+| The deadline runs from the request, not the reply | 55,398 |
+| A deregistered gateway counts for one window | 265,001 |
+| Only a registered gateway gets a grant | 955,531 |
+
+Larger bounds did not finish. Two setpoints in flight with 4 entries was stopped after 100 s. One
+setpoint with 4 entries and 7 instants was stopped at 179 million states and 14 GB, without a violation.
+
+## Wrong guesses
+
+- The wait for confirmations was expected to be the barrier's main cost. Without link delay, the median
+  instruction waited 1 ms for them, and 10 ms for the busiest gateway to *read* the update.
+  [setpoint-pacing.md](setpoint-pacing.md) continues from there.
+- P2 was expected to be the hard part. It held in every seed from the first run; the accounting of
+  delivered setpoints had three bugs ([bugs-delivery.md](bugs-delivery.md)).

@@ -187,6 +187,10 @@ public final class GatewayDelivery implements EnrolmentView {
   /** Records a live reading, for the region's metered power and the detection of non-delivery. */
   public void recordReading(BatterySession session, long second, int joules) {
     session.meteredWatts = joules;
+    if (sender.mayLeaseHaveExpired(session)) {
+      session.monitor.includePower(0);
+      return;
+    }
     long journalTimeMillis = clock.getJournalTimeMillis(session.statusMillis);
     session.monitor.discardAtChargeLimit(session.stateOfChargeWattHours, session.capacityWattHours);
     session.monitor.recordReading(second, joules, journalTimeMillis);

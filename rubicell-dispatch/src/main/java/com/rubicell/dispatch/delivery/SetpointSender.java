@@ -164,6 +164,11 @@ final class SetpointSender {
     }
   }
 
+  /** Returns whether the battery may be idle because its lease was not renewed in time. */
+  boolean mayLeaseHaveExpired(BatterySession session) {
+    return session.statusMillis - session.leaseMillis >= holdTimeoutMillis * 2 / 3;
+  }
+
   private void completeAttempt(
       BatterySession session,
       BatterySession.Attempt attempt,

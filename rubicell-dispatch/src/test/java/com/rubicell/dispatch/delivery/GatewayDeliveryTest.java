@@ -62,8 +62,11 @@ final class GatewayDeliveryTest {
     cluster.runForMillis(1500);
     assertEquals(0, countActiveBatteries());
 
+    cluster.runForMillis(20_000);
     cluster.simulation.getNetwork().unblockAllLinks();
     cluster.runForMillis(1500);
+    assertEquals(
+        HALF_CHARGED, cluster.getAvailability(0), "an expired lease is no failure to deliver");
     cluster.assertRegionFollows(0, 1000);
   }
 

@@ -94,7 +94,9 @@ At full scale (180,000 TLS connections, 12 gateways, no link delay, quiet machin
 
 A faster gateway made acknowledgements worse: it outran the simulators, whose late confirmations
 expired 5 to 22% of setpoints. That was then fixed by pacing in the delivery logic. An accidental repeat
-of the third variant gave 7.2 cores, so differences of 0.4 are noise and the slice stayed at 96.
+of the third variant gave 7.2 cores, so differences of 0.4 are noise. With pacing the slice does
+matter: 24 instead of 96 took `ack_ms` p50 from 21 to 15-18 ms and added 10 to 70 ms to delivery p50.
+Acknowledgement comes first, so the slice is 24.
 
 ## Not tried
 

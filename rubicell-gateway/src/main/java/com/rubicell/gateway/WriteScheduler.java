@@ -19,7 +19,7 @@ import java.util.List;
  * before their deadline. No task makes more than one slice of writes, so input is never held up.
  */
 final class WriteScheduler implements BatterySink {
-  private static final int SLICE_CONNECTION_COUNT = 96;
+  private static final int SLICE_CONNECTION_COUNT = 24;
   private static final int RENEWAL_DELAY_MILLIS = 1000;
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
@@ -139,8 +139,8 @@ final class WriteScheduler implements BatterySink {
   }
 
   private void flushQueued() {
-    // A quarter of a slice, so that a fan-out in progress keeps most of the thread.
-    for (int count = 0; count < SLICE_CONNECTION_COUNT / 4 && !flushQueue.isEmpty(); count++) {
+    // Half a slice, so that a fan-out in progress keeps most of the thread.
+    for (int count = 0; count < SLICE_CONNECTION_COUNT / 2 && !flushQueue.isEmpty(); count++) {
       DeviceConnection connection = flushQueue.removeFirst();
       connection.isInFlushQueue = false;
       connection.flushOutput();

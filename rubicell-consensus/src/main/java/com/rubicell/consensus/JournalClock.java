@@ -13,7 +13,16 @@ import java.util.TreeMap;
  * never the median. Network delay only makes a sample early.
  */
 final class JournalClock {
+  /** The variation between samples that ordinary network delay explains. */
+  private static final long JITTER_MILLIS = 100;
+
+  private static final long STEP_CONFIRMATION_MILLIS = 1000;
+
+  /** A sample that is either delayed or the first after a backward step of the peer's clock. */
+  private record EarlySample(long offsetMillis, long receiveMillis) {}
+
   private final Environment environment;
+  private final Map<Integer, EarlySample> earlySampleByPeer = new TreeMap<>();
   private final Map<Integer, Long> offsetMillisByPeer = new TreeMap<>();
   private long lastTimeMillis;
 
@@ -21,8 +30,25 @@ final class JournalClock {
     this.environment = environment;
   }
 
+  /**
+   * Takes a much earlier sample only once another confirms it a second later. Messages that waited
+   * during a pause would otherwise hold journal time back by the length of the pause.
+   */
   void recordSample(int peer, long wallClockMillis) {
-    offsetMillisByPeer.put(peer, wallClockMillis - getMonotonicMillis());
+    long nowMillis = getMonotonicMillis();
+    long offsetMillis = wallClockMillis - nowMillis;
+    if (offsetMillis < offsetMillisByPeer.getOrDefault(peer, offsetMillis) - JITTER_MILLIS) {
+      EarlySample first = earlySampleByPeer.get(peer);
+      if (first == null || Math.abs(offsetMillis - first.offsetMillis()) > JITTER_MILLIS) {
+        earlySampleByPeer.put(peer, new EarlySample(offsetMillis, nowMillis));
+        return;
+      }
+      if (nowMillis - first.receiveMillis() < STEP_CONFIRMATION_MILLIS) {
+        return;
+      }
+    }
+    earlySampleByPeer.remove(peer);
+    offsetMillisByPeer.put(peer, offsetMillis);
   }
 
   /** Returns the median, but at least {@code minimumMillis} and every earlier result. */

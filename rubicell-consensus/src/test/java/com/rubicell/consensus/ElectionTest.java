@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -129,5 +130,15 @@ class ElectionTest {
     cluster.replicas.forEach(SimulatedReplica::losePower);
     cluster.runForMillis(1_500);
     assertEquals(Optional.empty(), tracker.findLeader(JournalIds.DISPATCH));
+  }
+
+  @Test
+  void samplesThatWaitedDuringAPauseDoNotHoldJournalTimeBack() {
+    JournalClock clock = new JournalClock(leader.getEnvironment());
+    long sampleMillis = cluster.simulation.getTimeMillis();
+    IntStream.of(1, 2).forEach(peer -> clock.recordSample(peer, sampleMillis));
+    cluster.runForMillis(12_000);
+    IntStream.of(1, 2).forEach(peer -> clock.recordSample(peer, sampleMillis + 1));
+    assertEquals(cluster.simulation.getTimeMillis(), clock.getTimeMillis(0));
   }
 }

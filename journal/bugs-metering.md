@@ -7,3 +7,5 @@
 | Metering replicas never learned of revoked certificates, so a revoked gateway could still upload readings. | Reading the code. | They follow the dispatch leader's list of revocations. |
 | A deposed dispatch leader answered commands from its stale state. It rejected the second part of a valid fleet import, whose first part its successor had committed. | Simulation, `PROGRESS`, 1 of 10,000 seeds. | A leader confirms its leadership with a majority before it evaluates a command. |
 | A malformed metering snapshot with a valid checksum could exhaust memory, or be padded with zeros. | Fuzzing. | Range checks on the battery index and the array size. |
+| After a long pause, the leader took the wall-clock times in queued messages as current, so journal time stood still 12 s in the past. A grant carried that time to a gateway, which refused valid readings. | Simulation, `P3_READING`, 1 of 15,000 seeds. | A clock sample that is much earlier than the last counts only when another confirms it a second later. |
+| During a dispatch outage that outlasted the leases, batteries went idle as they should. Their gateway marked them all as not delivering, so every instruction was refused for five minutes after the outage. | Simulation, `PROGRESS`, 1 of 15,000 seeds. | A gateway judges delivery only while the battery's lease is being renewed. |

@@ -34,7 +34,7 @@ periods. It now keeps that list right, and fails only when a cut entry really is
 
 ## What the simulation missed
 
-A run of real processes on an overloaded machine lost readings in a way that only one of 10,000 seeds later hit
+A run of real processes on an overloaded machine lost readings in a way that only 2 of 15,000 seeds later hit
 ([bugs-metering.md](bugs-metering.md)). The check existed, but the fault did not: pauses were cut short when
 the fault phase ended, so they almost never exceeded the 5 s tolerance. With pauses of at least 7 s, 8 of
 about 400 seeds failed. This was the second miss with one cause: a fault must be able to outlast every
@@ -42,8 +42,9 @@ timeout in the system.
 
 ## Wrong guesses and things not kept
 
-- After that fix, the leader's own journal time was suspected of lagging by seconds when all nodes pause. No
-  seed showed it, with or without a trial change to the clock, so the change was dropped.
+- After that fix, the leader's own journal time was suspected of lagging by seconds when all nodes pause. A
+  thousand seeds did not show it, so a trial change to the clock was dropped. That was wrong: the bug was
+  real, and appeared once in the next 15,000 seeds.
 - Settlement was first run on an in-memory file system (Jimfs). The verifier opens files in a way that needs
   the default file system, so each seed uses a temporary directory.
 - The check that the fleet finally delivers the instructed power failed on its first run, wrongly: a pending

@@ -21,6 +21,7 @@ Record = dict[str, Any]
 
 SILENCE_TIMEOUT_MS = 6_000
 MAX_BACKOFF_S = 30.0
+MAX_BACKWARD_STEP_MS = 75
 COMMITTED_REASON_CODES = (0x00, 0x83)
 
 
@@ -108,6 +109,13 @@ class Battery:
             self.charge_j = max(0.0, self.charge_j - joules)
             self.instruction_index = setpoint["instruction_index"]
         self.measured_until_ms = uptime_ms
+
+    def set_time(self, unix_ms: int) -> None:
+        """Limits a backward step, which would put more than a second's energy in one reading."""
+        offset_ms = unix_ms - get_uptime_ms()
+        if self.unix_offset_ms is not None:
+            offset_ms = max(offset_ms, self.unix_offset_ms - MAX_BACKWARD_STEP_MS)
+        self.unix_offset_ms = offset_ms
 
     def take_reading(self) -> Record | None:
         """Returns the reading of a second that has just ended. No second is returned twice."""
@@ -219,7 +227,7 @@ class Session:
         """Returns the record to answer with, if there is one."""
         battery, record_type = self.battery, record["type"]
         if record_type == "time":
-            battery.unix_offset_ms = record["unix_ms"] - get_uptime_ms()
+            battery.set_time(record["unix_ms"])
             self.is_ready = True
             return battery.create_status()
         if record_type == "setpoint":

@@ -64,7 +64,7 @@ final class ConformanceTest {
               }
             });
     assertEquals(
-        19, lines.stream().filter(line -> line.startsWith("PASS")).count(), lines.getLast());
+        20, lines.stream().filter(line -> line.startsWith("PASS")).count(), lines.getLast());
   }
 
   @Test

@@ -30,6 +30,8 @@ final class FaultInjector {
   /** Targets are resolved this early, so that the status queries do not delay the fault. */
   private static final long RESOLUTION_LEAD_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final int RECONNECTED_PERCENT = 99;
+
   private final LocalCluster cluster;
   private final Path diskCopyDirectory;
   private final Consumer<String> progress;
@@ -70,7 +72,12 @@ final class FaultInjector {
       startFault(fault, node);
     }
     progress.accept(
-        "Fault: " + fault.getLabel() + " " + nodes + " for " + fault.durationMillis() + " ms");
+        "Fault: "
+            + fault.getLabel()
+            + (nodes.size() == 1 ? " " + nodes : "")
+            + " for "
+            + fault.durationMillis()
+            + " ms");
     HistoryClock.sleepUntil(startNanos + MILLISECONDS.toNanos(fault.durationMillis()));
     for (NodeId node : nodes) {
       endFault(fault, node);
@@ -86,11 +93,18 @@ final class FaultInjector {
       case CLOCK_OFFSET -> cluster.offsetWallClock(node, fault.clockOffsetMillis());
       case KILL -> cluster.killNode(node);
       case ROLLING_RESTART -> {
+        long connectionCount = countConnections();
         cluster.stopNode(node);
         cluster.startNode(node);
         Polling.waitForValue(
             node + " to be ready",
             () -> Optional.of(node).filter(cluster.fetchStatus(List.of(node))::isReady));
+        Polling.waitForValue(
+            "the fleet to reconnect",
+            () ->
+                Optional.of(node)
+                    .filter(
+                        _ -> countConnections() >= connectionCount * RECONNECTED_PERCENT / 100));
         Thread.sleep(fault.durationMillis());
       }
       case WIPE_DISK -> {
@@ -107,6 +121,16 @@ final class FaultInjector {
         corruptSegment(cluster.getDirectory().getDataDirectory(node));
       }
     }
+  }
+
+  private long countConnections() {
+    return cluster
+        .fetchStatus(cluster.getDirectory().getTopology().getNodes(NodeRole.GATEWAY))
+        .reports()
+        .values()
+        .stream()
+        .mapToLong(report -> report.path("connections").asLong())
+        .sum();
   }
 
   private void endFault(Fault fault, NodeId node) throws IOException, InterruptedException {

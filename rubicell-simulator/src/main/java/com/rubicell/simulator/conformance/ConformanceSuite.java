@@ -95,9 +95,15 @@ public final class ConformanceSuite {
             "imports under a renewed lease",
             () -> {
               sendSetpoint(createSetpoint(1, 20, -watts, SHORT_LEASE_MILLIS), APPLIED);
-              sendRenewal(20);
+              sendRenewal(20, LONG_LEASE_MILLIS);
               Thread.sleep(SHORT_LEASE_MILLIS);
               expectReading(20, -watts);
+            }),
+        new Check(
+            "stops when a renewal ends the lease",
+            () -> {
+              sendRenewal(20, -MAX_CLOCK_ERROR_MILLIS);
+              expectReading(0, 0);
             }),
         new Check(
             "goes idle when the lease expires",
@@ -272,9 +278,8 @@ public final class ConformanceSuite {
             setpoint.bootId(), setpoint.setpointIndex(), setpoint.applyByUptimeMillis(), expected));
   }
 
-  private LeaseRenewal sendRenewal(long index) {
-    var renewal =
-        new LeaseRenewal(status.bootId(), 1, index, estimateUptimeMillis() + LONG_LEASE_MILLIS);
+  private LeaseRenewal sendRenewal(long index, int leaseMillis) {
+    var renewal = new LeaseRenewal(status.bootId(), 1, index, estimateUptimeMillis() + leaseMillis);
     ScriptedConnection connection = gateway.getSubscriber();
     connection.sendCommand(writer -> writer.writeRenewal(connection.getTestedSlot(), renewal));
     return renewal;
@@ -283,7 +288,10 @@ public final class ConformanceSuite {
   private void sendInvalidRenewal(long index) throws CheckFailure, InterruptedException {
     expectConfirmation(
         new Confirmation(
-            status.bootId(), index, sendRenewal(index).holdUntilUptimeMillis(), EXPIRED));
+            status.bootId(),
+            index,
+            sendRenewal(index, LONG_LEASE_MILLIS).holdUntilUptimeMillis(),
+            EXPIRED));
   }
 
   private void expectConfirmation(Confirmation expected) throws CheckFailure, InterruptedException {

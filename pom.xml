@@ -29,6 +29,7 @@
     <module>rubicell-node</module>
     <module>rubicell-cli</module>
     <module>rubicell-simulation</module>
+    <module>rubicell-fuzz</module>
     <module>rubicell-system-tests</module>
   </modules>
 

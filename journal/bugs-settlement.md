@@ -6,3 +6,7 @@
 | The synthetic journals left the period list of their seals empty. | The replay's check for hidden entries, on its first run | Record the period of every entry |
 | The day replay deleted the first seal's registry file, which every later bundle needs. | The full-size run, at its fourth period. The test had only two. | Delete only payloads; the test has four periods. |
 | That fix also deleted the spool's open payload files. | A small run | Match only sealed files |
+| A ruleset, move or retirement just after a cut, with a backdated time, changed the corrections of the closed period. | Writing the [second verifier](second-verifier.md) | Its period must be open by position, in settlers and verifiers. |
+| A receipt counted as found if it carried the hash of any entry, even an empty consensus entry. | The same | Compare the type, instruction id and request digest. |
+| The carried `period_seconds` was never compared with genesis. | Comparing the two verifiers' code | Compare them. |
+| `verify` skipped an empty `<period>-r<revision>` directory in a span. | The same | That name makes it a bundle, which fails. |

@@ -32,6 +32,8 @@ says nothing about a full period.
 - The first draft of the divergence test expected the two correct settlers as a statement's signers, and
   failed. The settler with a false Merkle frontier computed the right statement and validly signed it; only
   its checkpoint differed. The logs showed the statement staying invisible until the correct pair had signed
-  the checkpoint. The test now asserts the checkpoint's signers.
+  the checkpoint. The test now asserts the checkpoint's signers. An independent review found that assertion as
+  strict about who may sign, and the old one wrong: it forbade a valid signature on correct bytes. But nothing
+  examined the statement any more, so the test now also exports that bundle and verifies it with both verifiers.
 - A restore seemed to lose nothing about archived statements. It loses their journaled digests, which follow
   the last archived seal. Settlers of a later epoch append them again, and `RestoreTest` checks it.

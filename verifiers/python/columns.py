@@ -45,7 +45,10 @@ def _read_block(reader: RecordReader, value_count: int) -> list[int]:
     base = (zigzag >> 1) ^ -(zigzag & 1)
     low_bits = int.from_bytes(reader.read_raw((value_count * width + 7) // 8), "little")
     mask = (1 << width) - 1
-    values = [base + (low_bits >> index * width & mask) for index in range(value_count)]
+    if width:
+        values = [base + (low_bits >> shift & mask) for shift in range(0, value_count * width, width)]
+    else:
+        values = [base] * value_count
     if mode >= 128:
         values = [value + (high << width) for value, high in zip(values, _read_high_part(reader, value_count))]
     return values if max(values) < 2**31 else [_wrap_i32(value) for value in values]
@@ -78,7 +81,7 @@ def sum_column(content: bytes) -> int:
         for block in _iterate_blocks(reader, value_count):
             for index in (min(block), max(block)):
                 check_range("dictionary index", index, 0, len(dictionary) - 1)
-            total += sum(dictionary[index] for index in block)
+            total += sum(map(dictionary.__getitem__, block))
     reader.require_end()
     return total
 
@@ -96,10 +99,13 @@ def decode_readings(payload: bytes, period_seconds: int) -> Iterator[tuple[int, 
         for battery_delta, second_value, energy in zip(*[_read_values(reader, group_size) for _ in range(3)]):
             # A sum that would wrap is out of range both before and after wrapping.
             if battery_delta:
-                battery_index = check_range("battery index", battery_index + battery_delta, 0, 2**31 - 1)
+                battery_index += battery_delta
                 second = second_value
             else:
                 second += 1 + second_value
-            yield battery_index, check_range("second offset", second, 0, period_seconds - 1), energy, instruction_index
+            if not (0 <= battery_index < 2**31 and 0 <= second < period_seconds):
+                check_range("battery index", battery_index, 0, 2**31 - 1)
+                check_range("second offset", second, 0, period_seconds - 1)
+            yield battery_index, second, energy, instruction_index
     require_equal("count of readings outside all groups", remaining_count, 0)
     reader.require_end()

@@ -26,7 +26,7 @@ class RegionInstruction:
     has_expired_successor: bool
 
     def is_in_force(self, start_ms: int, end_ms: int) -> bool:
-        return max(self.start_ms, start_ms) < min(self.in_force_end_ms, end_ms)
+        return start_ms < self.in_force_end_ms and self.start_ms < end_ms and self.start_ms < self.in_force_end_ms
 
 
 class BaselineSegment(NamedTuple):
@@ -110,10 +110,14 @@ class PeriodInputs:
 
     def _count_readings(self, entry: Entry) -> None:
         grace_ms = 1000 * self.ruleset.parameters["attribution_grace_s"]
+        shard = entry.header.journal - 1
+        current_index = -1
         for battery_index, second, energy, instruction_index in decode_readings(entry.payload, self.period_seconds):
-            battery = self.registry.get_battery(battery_index)
-            require_equal(f"shard of battery {battery.battery_id}", battery.shard, entry.header.journal - 1)
-            totals = self.batteries[battery_index]
+            if battery_index != current_index:
+                current_index = battery_index
+                battery, totals = self.registry.get_battery(battery_index), self.batteries[battery_index]
+                if battery.shard != shard:
+                    require_equal(f"shard of battery {battery.battery_id}", battery.shard, shard)
             if totals.counted_seconds >> second & 1:
                 self.duplicate_count += 1
                 continue

@@ -88,8 +88,11 @@ def run_audit(arguments: argparse.Namespace) -> None:
         print(f"[{number}/{len(directories)}] {summary}, sha256 {revision.digest.hex()}", flush=True)
     audit.check_all_bundles()
 
+    periods = audit.latest_revisions.keys()
+    if missing_count := max(periods) - min(periods) + 1 - len(periods):
+        print(f"Periods within the span that have no bundle: {missing_count}.")
     if checkpoint:
-        print(f"The stored checkpoint of seal {checkpoint.seal_number} is consistent with the bundles.")
+        print("The stored checkpoint is consistent with the bundles.")
     if arguments.receipts:
         matched_count = sum(receipt in audit.matched_receipts for receipt in receipts)
         print(f"Receipts: {matched_count} found, {len(receipts) - matched_count} outside these bundles and unchecked.")

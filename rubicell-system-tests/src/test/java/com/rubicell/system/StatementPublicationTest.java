@@ -160,8 +160,11 @@ class StatementPublicationTest {
     assertEquals(listManifests(settlers.get(2)).size(), lastSeal);
 
     cluster.startNode(settlers.get(0));
-    String path =
-        "/v1/statements/" + fixture.waitForSeal(lastSeal + 1).period() + "/0/bundle/checkpoint.txt";
+    long period = fixture.waitForSeal(lastSeal + 1).period();
+    fixture
+        .verifyBundles(fixture.exportBundles("--period", period, "--revision", 0))
+        .requireSuccess();
+    String path = "/v1/statements/" + period + "/0/bundle/checkpoint.txt";
     var checkpoint =
         SignedCheckpoint.parse(
             new String(fixture.apiClient.get(path).body(), StandardCharsets.UTF_8));

@@ -77,7 +77,7 @@ class ForgeryTest {
     bundle.replaceSeal(bundle.readSeal().periods(), bundle.readSeal().carriedStateDigest());
     assertResult(
         0,
-        "Receipts: 2 found",
+        "checkpoint is consistent with the bundles.\nReceipts: 2 found",
         honest.firstPeriod().getParent(),
         "--ruleset",
         AGREED_RULESET.computeDigest(),

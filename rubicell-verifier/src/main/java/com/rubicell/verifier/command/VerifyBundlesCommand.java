@@ -206,6 +206,9 @@ public class VerifyBundlesCommand implements Callable<Integer> {
       output.printf(
           "Periods within the span that have no bundle: %s.%n", spanLength - periods.size());
     }
+    if (checkpointFile != null) {
+      output.println("The stored checkpoint is consistent with the bundles.");
+    }
     if (receiptsFile != null) {
       output.printf(
           "Receipts: %s found in the journal, %s outside the verified ranges.%n",

@@ -52,6 +52,8 @@ no bundle of a journal that it refuses; `UnsettledBundle` writes one without che
 | System tests that use `SettlingCluster` | A real cluster's bundles: equal exit status and digests |
 | The [fuzz target](../docs/fuzzing.md) `verifiers` | Mutated journals with correct hashes |
 
+The restore test found one more difference: the Python verifier refused a bundle path that followed an option.
+
 ## Speed
 
 One period of 5,000 batteries (9,000,000 readings, 60,000 instructions), in CPU seconds, three runs of each at the

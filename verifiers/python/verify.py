@@ -39,7 +39,7 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
     )
     parser.add_argument("--checkpoint", metavar="FILE", type=Path, help="a checkpoint.txt stored earlier")
     parser.add_argument("--receipts", metavar="FILE", type=Path, help="the operator's receipts or outcomes, as JSON")
-    return parser.parse_args(arguments)
+    return parser.parse_intermixed_args(arguments)
 
 
 def is_bundle(directory: Path) -> bool:

@@ -31,6 +31,8 @@ interface RegionStatus {
   metered_w: number;
 }
 
+type DeliveryState = "applied" | "superseded" | "undelivered" | "unconfirmed" | "pending";
+
 interface Outcome {
   time: string;
   instruction_id: string;
@@ -38,7 +40,7 @@ interface Outcome {
   regions?: string[];
   peak_power_w?: number;
   max_shortfall_w?: number;
-  delivery?: Record<"applied" | "superseded" | "undelivered" | "unconfirmed" | "pending", number>;
+  delivery?: Record<DeliveryState, number>;
   reason?: string;
   detail?: string;
 }

@@ -59,15 +59,13 @@ public final class DemoCommand implements Callable<Integer> {
                 ? Files.createTempDirectory("rubicell-demo-")
                 : dataDirectory.toAbsolutePath());
     long seed = ThreadLocalRandom.current().nextLong();
+    var generatorOptions =
+        new GeneratorOptions(BATTERY_COUNT, INSTRUCTIONS_PER_MINUTE, DURATION_SECONDS, seed);
     Workload workload =
-        NamedWorkload.LEADER_PAUSE
-            .generateWorkload(
-                new GeneratorOptions(
-                    BATTERY_COUNT, INSTRUCTIONS_PER_MINUTE, DURATION_SECONDS, seed))
-            .addEvents(List.of(OUTAGE));
+        NamedWorkload.LEADER_PAUSE.generateWorkload(generatorOptions).addEvents(List.of(OUTAGE));
     try (Benchmark benchmark = new Benchmark(workload, OPTIONS, directory, new ProgressLog())) {
       JsonNode report = benchmark.runWorkload();
-      printSummary(report, directory);
+      printSummary(report, generatorOptions.getBurstSize(), directory);
       int exitStatus = ReportOption.reportFailures(report);
       ClusterDirectory cluster = benchmark.getCluster().getDirectory();
       if (exitStatus == 0) {
@@ -109,12 +107,12 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private static void printSummary(JsonNode report, RunDirectory directory) {
+  private static void printSummary(JsonNode report, int burstSize, RunDirectory directory) {
     System.out.printf(
         Locale.ROOT,
         """
 
-        Instructions  %d submitted, %d accepted, %d refused
+        Instructions  %d submitted in bursts of %d, %d accepted, %d refused%s
         Latency       acknowledged in %.0f ms (p50), %.0f ms (p99), over simulated field links
         Leader pause  %s stopped for 2 s; the slowest acknowledgement around it took %.0f ms
         Readings      %,d acknowledged, %,d counted
@@ -126,8 +124,10 @@ public final class DemoCommand implements Callable<Integer> {
         To verify again: bin/rubicell verify %s --trust %s
         """,
         report.at("/instructions/submitted").asInt(),
+        burstSize,
         report.at("/instructions/accepted").asInt(),
         report.at("/instructions/refused").asInt(),
+        report.path("refusals").isEmpty() ? "" : " " + report.path("refusals"),
         report.at("/ack_ms/p50").asDouble(),
         report.at("/ack_ms/p99").asDouble(),
         report.at("/faults/0/nodes/0").asText(),

@@ -3,12 +3,12 @@ package com.rubicell.system;
 import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.rubicell.testkit.ExternalPrograms;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -126,10 +126,8 @@ final class Browser implements AutoCloseable {
   }
 
   private static File requireProgram(String name) {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst()
+    return ExternalPrograms.findProgram(name)
+        .map(Path::toFile)
         .orElseGet(() -> abort(name + " is not on the PATH"));
   }
 }

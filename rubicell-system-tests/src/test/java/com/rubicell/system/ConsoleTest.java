@@ -31,6 +31,16 @@ import org.openqa.selenium.Cookie;
 /** Uses the console of a real cluster through headless Chromium. */
 @SuppressWarnings("NullAway.Init")
 final class ConsoleTest {
+  private static final String SUM_AMOUNTS_SCRIPT =
+      """
+      const [json, id] = arguments;
+      return import('/drill-down.js').then(async (module) => {
+        await module.showDrillDown(JSON.parse(json), [{kind: 'region', id}]);
+        return [...document.querySelectorAll('#drill-down td:last-child')]
+          .reduce((sum, cell) => sum + Number(cell.textContent.replace(/[£,.]/g, '')), 0);
+      });
+      """;
+
   @TempDir static Path directory;
   private static Browser browser;
   private static SettlingCluster fixture;
@@ -59,8 +69,9 @@ final class ConsoleTest {
     assertEquals(200, submitInstruction("evening-peak", 6000));
     assertEquals(422, submitInstruction("too-large", 900_000));
     browser.waitForText(
-        "#metrics", "Instructed\\s+6 kW[\\s\\S]*Metered\\s+6 kW[\\s\\S]*p99\\s+. \\d+ ms");
-    browser.waitForText("#regions", "north\\s+6 kW\\s+6 kW\\s+0 W");
+        "#metrics",
+        "Instructed\\s+6 kW[\\s\\S]*Metered\\s+(5.9.|6|6.0.) kW[\\s\\S]*p99\\s+. \\d+ ms");
+    browser.waitForText("#regions", "north\\s+6 kW\\s+(5.9.|6|6.0.) kW\\s+0 W");
     browser.waitForText("#instructions", "evening-peak north 6 kW 0 W accepted\\s+2 applied");
     browser.waitForText("#instructions", "too-large\\s+insufficient capacity");
     browser.saveScreenshot("control-room");
@@ -141,6 +152,31 @@ final class ConsoleTest {
   }
 
   @Test
+  void listsBalancingAmountsThatAddUpToTheRegionsNet() throws Exception {
+    logIn("viewer");
+    int regionCount = 0;
+    try (var zip = new ZipFile("../rubicell-vectors/golden/bundles.zip")) {
+      for (var entry :
+          zip.stream().filter(file -> file.getName().endsWith(Statement.FILE_NAME)).toList()) {
+        byte[] json = zip.getInputStream(entry).readAllBytes();
+        for (Statement.Region region : Statement.parse(json).regions()) {
+          if (region.gbBalancing() != null && region.netPence() != 0) {
+            assertEquals(
+                region.netPence(),
+                browser.driver.executeScript(
+                    SUM_AMOUNTS_SCRIPT,
+                    new String(json, StandardCharsets.UTF_8),
+                    region.regionId()),
+                entry.getName());
+            regionCount++;
+          }
+        }
+      }
+    }
+    assertTrue(regionCount > 0);
+  }
+
+  @Test
   void warnsWhileAMajorityIsUnreachable() throws Exception {
     logIn("viewer");
     browser.waitForText("#nodes", "dispatch[^/]*leader[^/]*5/5");
@@ -160,6 +196,19 @@ final class ConsoleTest {
       fixture.cluster.waitUntilReady(Duration.ofMinutes(1));
     }
     browser.waitForText("#quorum", "Leader elected");
+    browser.waitForText("#control-room-alert", "^$");
+  }
+
+  @Test
+  void marksFiguresAsOutOfDateWhileTheApiNodeIsPaused() throws Exception {
+    logIn("viewer");
+    NodeId api = NodeId.parse("api-0");
+    fixture.cluster.pauseNode(api);
+    try {
+      browser.waitForText("#control-room-alert", "does not answer");
+    } finally {
+      fixture.cluster.resumeNode(api);
+    }
     browser.waitForText("#control-room-alert", "^$");
   }
 

@@ -29,6 +29,7 @@ final class DemoTest {
               .collect(Collectors.joining("\n"));
       assertTrue(
           output.contains(" 0 violations") && output.contains("Leader pause  dispatch-"), output);
+      assertTrue(output.matches("(?s).*Login link +https://[0-9.:]+/#login=\\S{43}\n.*"), output);
       children = demo.descendants().toList();
       assertEquals(18, children.size(), output);
     } finally {

@@ -3,6 +3,7 @@ package com.rubicell.testkit;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Finds the programs without which some tests skip themselves. */
@@ -10,8 +11,14 @@ public final class ExternalPrograms {
   private ExternalPrograms() {}
 
   public static boolean isInstalled(String programName) {
+    return findProgram(programName).isPresent();
+  }
+
+  public static Optional<Path> findProgram(String programName) {
     return Pattern.compile(File.pathSeparator)
         .splitAsStream(System.getenv().getOrDefault("PATH", ""))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, programName)));
+        .map(directory -> Path.of(directory, programName))
+        .filter(Files::isExecutable)
+        .findFirst();
   }
 }

@@ -16,6 +16,16 @@ import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
 
 const MAX_SAMPLE_AGE_MILLIS = 5000;
 const MAX_LISTED_REGIONS = 3;
+const NATURAL_ORDER = new Intl.Collator("en-GB", { numeric: true });
+
+/** @type {[state: DeliveryState, className: string][]} */
+const DELIVERY_STATES = [
+  ["applied", "success"],
+  ["superseded", "muted"],
+  ["unconfirmed", "warning"],
+  ["undelivered", "error"],
+  ["pending", "pending"],
+];
 
 const scopeSelect = getTypedElement("scope", HTMLSelectElement);
 const refusalsCheckbox = getTypedElement("refusals-only", HTMLInputElement);
@@ -43,7 +53,7 @@ const regionTable = new PagedTable(
     createNumberColumn("Slow", (region) => region.slow_link_count, renderWarning),
     createNumberColumn("Not delivering", (region) => region.not_delivering_count, renderWarning),
   ],
-  14,
+  8,
 );
 
 /** @type {PagedTable<Outcome>} */
@@ -73,7 +83,11 @@ const outcomeTable = new PagedTable(
           reason?.replaceAll("_", " ") ?? "accepted",
         ),
     ),
-    createTextColumn("Delivery or cause", (outcome) => outcome.detail ?? "", renderDelivery),
+    createTextColumn(
+      "Delivery or cause",
+      (outcome) => outcome.detail ?? "",
+      (outcome) => outcome.detail ?? renderDelivery([outcome]),
+    ),
   ],
   8,
 );
@@ -130,15 +144,21 @@ async function refreshOverview(signal) {
   regions
     .slice(scopeSelect.length - 1)
     .forEach((region) => scopeSelect.add(new Option(region.region_id)));
-  regionTable.setRows(regions);
-  outcomeTable.setRows(
-    status.outcomes.filter(
-      (outcome) =>
-        outcome.regions === undefined ||
-        (!refusalsCheckbox.checked && (!regionId || outcome.regions.includes(regionId))),
-    ),
+  regionTable.setRows(
+    regions.toSorted((first, second) => NATURAL_ORDER.compare(first.region_id, second.region_id)),
   );
+  const outcomes = status.outcomes.filter(
+    (outcome) =>
+      outcome.regions === undefined ||
+      (!refusalsCheckbox.checked && (!regionId || outcome.regions.includes(regionId))),
+  );
+  outcomeTable.setRows(outcomes);
+  updateChildren(getElement("delivery-totals"), [
+    createSpan("", `Last ${outcomes.length}:`),
+    renderDelivery(outcomes),
+  ]);
   chart.setData(status.history);
+  chart.setLegend({});
   renderMetrics(
     regions.filter((region) => !regionId || region.region_id === regionId),
     status.latency,
@@ -149,7 +169,7 @@ async function refreshOverview(signal) {
 
 /** @param {string} text @param {boolean} isStale */
 function showAlert(text, isStale) {
-  getElement("control-room-alert").textContent = text;
+  updateChildren(getElement("control-room-alert"), text ? [createSpan("", text)] : []);
   getElement("live-data").classList.toggle("stale", isStale);
 }
 
@@ -204,30 +224,25 @@ function renderMetrics(regions, latency) {
     createMetric(
       "Acknowledgement p99",
       formatQuantile(latency, 0.99),
-      `p50 ${formatQuantile(latency, 0.5)} · ${formatCount(countAcknowledgements(latency))} in the last 60 s`,
+      `p50 ${formatQuantile(latency, 0.5)} · ${formatCount(countAcknowledgements(latency))} answers`,
     ),
   ]);
 }
 
-/** @param {Outcome} outcome */
-function renderDelivery({ delivery, detail = "" }) {
-  if (delivery === undefined) {
-    return detail;
-  }
-  const counts = Object.entries(delivery).filter(([, count]) => count > 0);
-  const bar = createBar(
-    [
-      ["success", delivery.applied],
-      ["muted", delivery.superseded],
-      ["warning", delivery.unconfirmed],
-      ["error", delivery.undelivered],
-    ],
-    sumValues(counts, ([, count]) => count),
-  );
+/** @param {Outcome[]} outcomes */
+function renderDelivery(outcomes) {
+  const totals = DELIVERY_STATES.map(([state, className]) => ({
+    state,
+    className,
+    count: sumValues(outcomes, (outcome) => outcome.delivery?.[state] ?? 0),
+  })).filter(({ count }) => count > 0);
   return createSpan(
     "",
-    bar,
-    counts.map(([name, count]) => `${formatCount(count)} ${name}`).join(", ") || "no setpoints",
+    createBar(
+      totals.map(({ className, count }) => [className, count]),
+      sumValues(totals, ({ count }) => count),
+    ),
+    totals.map(({ state, count }) => `${formatCount(count)} ${state}`).join(", ") || "no setpoints",
   );
 }
 

@@ -5,7 +5,7 @@
 const LOCALE = "en-GB";
 const COUNT_FORMAT = new Intl.NumberFormat(LOCALE);
 const QUANTITY_FORMAT = new Intl.NumberFormat(LOCALE, {
-  maximumFractionDigits: 2,
+  maximumSignificantDigits: 3,
   signDisplay: "negative",
 });
 const MONEY_FORMAT = new Intl.NumberFormat(LOCALE, {

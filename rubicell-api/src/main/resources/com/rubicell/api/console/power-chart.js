@@ -8,9 +8,16 @@ const AXIS_STYLE = {
   ticks: { show: false },
 };
 
-/** @param {uPlot} _chart @param {number | null} watts */
-function formatLegendPower(_chart, watts) {
-  return watts === null ? "" : formatPower(watts);
+/**
+ * Returns a legend formatter for the sample under the pointer or, without one, the latest.
+ * @param {(value: number) => string} formatValue
+ * @returns {uPlot.Series.Value}
+ */
+function createLegendFormatter(formatValue) {
+  return (chart, _value, seriesIndex, sampleIndex) => {
+    const value = chart.data?.[seriesIndex]?.at(sampleIndex ?? -1);
+    return typeof value === "number" ? formatValue(value) : "–";
+  };
 }
 
 /**
@@ -42,7 +49,7 @@ export function createPowerChart(container) {
       series: [
         {
           label: "London time",
-          value: (_chart, seconds) => (seconds === null ? "" : formatTime(seconds * 1000)),
+          value: createLegendFormatter((seconds) => formatTime(seconds * 1000)),
         },
         {
           label: "Instructed",
@@ -50,7 +57,7 @@ export function createPowerChart(container) {
           width: 1.5,
           dash: [5, 4],
           points: { show: false },
-          value: formatLegendPower,
+          value: createLegendFormatter(formatPower),
         },
         {
           label: "Metered",
@@ -58,7 +65,7 @@ export function createPowerChart(container) {
           fill: "#1f5fd61a",
           width: 2,
           points: { show: false },
-          value: formatLegendPower,
+          value: createLegendFormatter(formatPower),
         },
       ],
     },

@@ -249,7 +249,9 @@ public final class DispatchReplica implements StateMachine {
       }
       case ArchiveProgress _ ->
           journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));
-      case EpochChange _,
+      // A restore loses the outcomes after the last archived seal, and a retry of one must not be called expired.
+case EpochChange _ -> state.getEvents().markIncompleteUntil(header.timeMillis() - InstructionProcessor.MAX_AGE_MILLIS - InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
+case
           RefusedAttempts _,
           RulesetEntry _,
           Baseline _,

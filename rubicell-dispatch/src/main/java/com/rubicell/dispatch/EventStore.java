@@ -43,10 +43,12 @@ final class EventStore {
     return expiredIndex;
   }
 
-  /** Returns whether an event from {@code timeMillis} or later was discarded. */
+  /** Returns whether an event from {@code timeMillis} or later may be missing. */
   boolean hasExpiredSince(long timeMillis) {
-    return expiredIndex > 0 && timeMillis <= expiredTimeMillis;
-  }
+    return timeMillis <= expiredTimeMillis; }
+
+/** Records that events up to {@code timeMillis} may be missing. */
+void markIncompleteUntil(long timeMillis) { expiredTimeMillis = Math.max(expiredTimeMillis, timeMillis); }
 
   void addEvent(long index, long timeMillis, DispatchEvent event) {
     if (chunks.isEmpty() || chunks.getLast().getEventCount() == EventChunk.MAX_EVENT_COUNT) {
@@ -57,7 +59,7 @@ final class EventStore {
         EventChunk expired = chunks.removeFirst();
         byteCount -= expired.getByteCount();
         expiredIndex = expired.getLastIndex();
-        expiredTimeMillis = expired.getLastTimeMillis();
+        markIncompleteUntil(expired.getLastTimeMillis());
       }
       chunks.add(new EventChunk(EventChunk.Snapshot.EMPTY));
     }

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.EpochChange;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -79,6 +80,15 @@ class InstructionOutcomeTest {
   }
 
   @Test
+void answersUnknownForInstructionIssuedBeforeRestore() {
+ var change = new EpochChange(2);
+ fixture.awaitLeader().journal().append(change.getType(), change.getHeaderPeriod(), change.encode());
+ fixture.runForMillis(100);
+ assertInstanceOf(DispatchReply.OutcomeUnknown.class, fixture.submitRequest(createRequestAt("a", -60_000, "north")));
+ fixture.requireAccepted(createRequestAt("b", -1_000, "north"));
+}
+
+@Test
   void refusesOlderInstructionOnlyInSharedRegions() {
     fixture.requireAccepted(createRequestAt("a", 0, "north"));
     requireRefused(RefusalReason.OUT_OF_ORDER, createRequestAt("b", -2_000, "north"));

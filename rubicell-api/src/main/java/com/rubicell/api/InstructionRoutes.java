@@ -12,13 +12,16 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.Environment;
 import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.Identity;
 import com.rubicell.transport.NodeContext;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +38,7 @@ public final class InstructionRoutes {
   private static final int MAX_BATCH_SIZE = 200;
   private static final int MAX_WAIT_SECONDS = 30;
   private static final int POLL_INTERVAL_MILLIS = 100;
+  private static final int MAX_FEED_REQUESTS_PER_CALLER = 8;
   private static final Set<AccessRole> OPERATORS = Set.of(AccessRole.OPERATOR);
 
   private final Environment environment;
@@ -44,6 +48,7 @@ public final class InstructionRoutes {
   private final RefusalRecorder refusalRecorder;
   private final MeterRegistry meterRegistry;
   private final Timer acknowledgementTimer;
+  private final Map<Identity, Integer> feedRequestCounts = new HashMap<>();
 
   /** Must be called on the node thread. */
   public InstructionRoutes(NodeContext node, DispatchClient client, DispatchAccess access)
@@ -214,6 +219,19 @@ public final class InstructionRoutes {
   }
 
   private void handleEvents(ApiRequest request) {
+    Identity caller = request.getCaller();
+    request
+        .getRouting()
+        .addEndHandler(
+            _ ->
+                feedRequestCounts.computeIfPresent(
+                    caller, (_, count) -> count == 1 ? null : count - 1));
+    if (feedRequestCounts.merge(caller, 1, Integer::sum) > MAX_FEED_REQUESTS_PER_CALLER) {
+      throw new ApiException(
+          429,
+          "overloaded",
+          caller + " already has " + MAX_FEED_REQUESTS_PER_CALLER + " feed requests in progress");
+    }
     Optional<Long> afterIndex =
         request
             .findParameter("after")
@@ -255,18 +273,25 @@ public final class InstructionRoutes {
                 .setTimer(POLL_INTERVAL_MILLIS, _ -> pollEvents(request, query, deadlineNanos));
             return;
           }
-          ObjectNode body =
-              JsonNodeFactory.instance
-                  .objectNode()
-                  .put(
-                      "next_after",
-                      reply.events().isEmpty() ? afterIndex : reply.events().getLast().index());
-          body.putArray("events")
-              .addAll(
-                  reply.events().stream()
-                      .map(event -> OutcomeFormatter.formatEvent(event, reply.regionIds()))
-                      .toList());
-          request.sendJson(200, body);
+          // A full page takes milliseconds to format, and the HTTP thread also carries
+          // instructions.
+          Thread.startVirtualThread(
+              () -> request.sendBytes(200, "application/json", formatPage(reply, afterIndex)));
         });
+  }
+
+  private static byte[] formatPage(DispatchReply.Events reply, long afterIndex) {
+    ObjectNode body =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put(
+                "next_after",
+                reply.events().isEmpty() ? afterIndex : reply.events().getLast().index());
+    body.putArray("events")
+        .addAll(
+            reply.events().stream()
+                .map(event -> OutcomeFormatter.formatEvent(event, reply.regionIds()))
+                .toList());
+    return (body + "\n").getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -249,10 +249,16 @@ public final class DispatchReplica implements StateMachine {
       }
       case ArchiveProgress _ ->
           journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));
-      // A restore loses the outcomes after the last archived seal, and a retry of one must not be called expired.
-case EpochChange _ -> state.getEvents().markIncompleteUntil(header.timeMillis() - InstructionProcessor.MAX_AGE_MILLIS - InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
-case
-          RefusedAttempts _,
+      // A restore loses the outcomes after the last archived seal, and a retry of one must not be
+      // called expired.
+      case EpochChange _ ->
+          state
+              .getEvents()
+              .markIncompleteUntil(
+                  header.timeMillis()
+                      - InstructionProcessor.MAX_AGE_MILLIS
+                      - InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
+      case RefusedAttempts _,
           RulesetEntry _,
           Baseline _,
           BidOfferPrices _,

@@ -45,10 +45,13 @@ final class EventStore {
 
   /** Returns whether an event from {@code timeMillis} or later may be missing. */
   boolean hasExpiredSince(long timeMillis) {
-    return timeMillis <= expiredTimeMillis; }
+    return timeMillis <= expiredTimeMillis;
+  }
 
-/** Records that events up to {@code timeMillis} may be missing. */
-void markIncompleteUntil(long timeMillis) { expiredTimeMillis = Math.max(expiredTimeMillis, timeMillis); }
+  /** Records that events up to {@code timeMillis} may be missing. */
+  void markIncompleteUntil(long timeMillis) {
+    expiredTimeMillis = Math.max(expiredTimeMillis, timeMillis);
+  }
 
   void addEvent(long index, long timeMillis, DispatchEvent event) {
     if (chunks.isEmpty() || chunks.getLast().getEventCount() == EventChunk.MAX_EVENT_COUNT) {

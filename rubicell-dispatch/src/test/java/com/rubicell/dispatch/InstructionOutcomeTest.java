@@ -1,6 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.model.dispatch.EpochChange;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -12,6 +11,7 @@ import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
@@ -80,15 +80,20 @@ class InstructionOutcomeTest {
   }
 
   @Test
-void answersUnknownForInstructionIssuedBeforeRestore() {
- var change = new EpochChange(2);
- fixture.awaitLeader().journal().append(change.getType(), change.getHeaderPeriod(), change.encode());
- fixture.runForMillis(100);
- assertInstanceOf(DispatchReply.OutcomeUnknown.class, fixture.submitRequest(createRequestAt("a", -60_000, "north")));
- fixture.requireAccepted(createRequestAt("b", -1_000, "north"));
-}
+  void answersUnknownForInstructionIssuedBeforeRestore() {
+    var change = new EpochChange(2);
+    fixture
+        .awaitLeader()
+        .journal()
+        .append(change.getType(), change.getHeaderPeriod(), change.encode());
+    fixture.runForMillis(100);
+    assertInstanceOf(
+        DispatchReply.OutcomeUnknown.class,
+        fixture.submitRequest(createRequestAt("a", -60_000, "north")));
+    fixture.requireAccepted(createRequestAt("b", -1_000, "north"));
+  }
 
-@Test
+  @Test
   void refusesOlderInstructionOnlyInSharedRegions() {
     fixture.requireAccepted(createRequestAt("a", 0, "north"));
     requireRefused(RefusalReason.OUT_OF_ORDER, createRequestAt("b", -2_000, "north"));

@@ -23,13 +23,16 @@ import com.rubicell.transport.Credentials;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -211,6 +214,23 @@ class OperatorApiTest {
     assertEquals(event.get("sha256"), get(path + "/bundle", 200).at("/statement/sha256"));
     assertFalse(get("/v1/statements", 200).get("statements").isEmpty());
     assertEquals(1, get("/v1/rulesets", 200).get("rulesets").size());
+  }
+
+  @Test
+  void limitsConcurrentFeedRequestsOfOneCaller() throws IOException {
+    URI uri = operator.getEndpoints().getFirst().resolve("/v1/events?wait_s=3&after=999999999");
+    var responses =
+        Stream.generate(
+                () -> operator.sendAsync(uri, "GET", "", new byte[0], Duration.ofSeconds(30)))
+            .limit(10)
+            .toList();
+    assertEquals(
+        Map.of(200, 8L, 429, 2L),
+        responses.stream()
+            .collect(
+                Collectors.groupingBy(
+                    response -> response.join().status(), Collectors.counting())));
+    get("/v1/events", 200);
   }
 
   @Test

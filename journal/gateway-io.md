@@ -98,6 +98,27 @@ of the third variant gave 7.2 cores, so differences of 0.4 are noise. With pacin
 matter: 24 instead of 96 took `ack_ms` p50 from 21 to 15-18 ms and added 10 to 70 ms to delivery p50.
 Acknowledgement comes first, so the slice is 24.
 
+Without TLS, with pacing and slices of 24, one run gave 5.9 gateway cores and 7.9 for all servers, in
+11.5 GB. A write cost 4.9 µs of user and 16.5 µs of kernel time, against the floor of 14. Regional
+delivery was 179 / 436 ms.
+
+## 2,000,000 batteries behind hubs
+
+One run on a quiet machine: 1,000 batteries a connection, 6,000 instructions a minute, TLS, no link
+delay. It had no violation and no refusal.
+
+| | |
+|---|---|
+| Cores: gateways, all servers, simulators | 8.1, 13.5, 7.2 |
+| `ack_ms` p50 / p99 / max | 55 / 128 / 138, of which the commit is 40 / 117 / 130 |
+| Delivery p99: regional, fleet-wide | 403 ms, 529 ms |
+| One gateway, each second | 449,000 setpoints, 208,000 readings, 16,000 writes, 0.83 of its thread |
+
+That is 1.3 µs for a setpoint or reading, against 19 µs with a TLS connection per battery. Two thirds of
+it is user time. The profile is led by the first access to each battery's session: in confirmations,
+the availability scan and readings. Sessions as columns in region order would be the next step. The
+workload also spreads each hub over all 40 regions, so a write carries only 28 setpoints.
+
 ## Not tried
 
 - TLS records in the kernel, or in Java with exported keys, would remove most of the 8.7 µs. Netty's

@@ -39,6 +39,9 @@ final class SimulatedBattery implements BatteryDevice {
   private long energyMillijoules;
   private long instructionIndex;
 
+  /** That second is partial, and an earlier run of the simulator may have reported it. */
+  private boolean isFirstSecond = true;
+
   private long earliestSecond;
   private @Nullable Outage outage;
   private @Nullable ReadingQueue outageReadings;
@@ -120,9 +123,9 @@ final class SimulatedBattery implements BatteryDevice {
   public void handleAttached() {
     long nowNanos = System.nanoTime();
     if (openSecond == NO_SECOND) {
-      // Not the current second: an earlier run of the simulator may have reported it.
-      openSecond = connection.getClient().toJournalTimeMillis(nowNanos) / 1000 + 1;
-      earliestSecond = openSecond;
+
+      openSecond = connection.getClient().toJournalTimeMillis(nowNanos) / 1000;
+      earliestSecond = openSecond + 1;
       meteredUptimeMillis = toUptimeMillis(nowNanos);
     }
     thread.connectedBatteryCount++;
@@ -174,9 +177,10 @@ final class SimulatedBattery implements BatteryDevice {
     long journalTimeMillis = connection.getClient().toJournalTimeMillis(nowNanos);
     for (; (openSecond + 1) * 1000 <= journalTimeMillis; openSecond++) {
       integratePower(uptimeMillis - (journalTimeMillis - (openSecond + 1) * 1000));
-      if (thread.isMetering) {
+      if (thread.isMetering && !isFirstSecond) {
         storeReading(addMeterError((int) (energyMillijoules / 1000)));
       }
+      isFirstSecond = false;
       energyMillijoules = 0;
       instructionIndex = 0;
     }

@@ -8,3 +8,4 @@
 | An emptied replica would have reported ready before it had a snapshot. Replacing machines in turn could then destroy the last snapshot. | Defining "has regained its state" for the simulation | Readiness requires that the next entry to apply is in the log. |
 | A restore wrote the whole history to every replica, whose disk holds only what is not archived. | Review of the restore command | It writes a snapshot at the last seal and the entries from there. |
 | A follower's idle payload connection to another follower was reopened only together with the control connection. After a partition it could stay closed until a failover needed it. | Reading the transport for causes of slow failovers; not reproduced | Each control message reopens it. |
+| After a long pause, the leader took queued clock samples as current. Journal time lagged by the pause, and gateways refused valid readings as being from the future. We had assumed that an early sample is harmless. | The whole-system simulation, seed 86979. The journal's own simulation checks only that time is not ahead. | A sample over 100 ms earlier than the last counts only when another confirms it a second later. |

@@ -30,3 +30,10 @@ path that scales with the fleet.
 - A reply uses the connection that the request came on. Replicas therefore need no address for a new gateway.
 - Sending may drop. Every protocol has to survive loss anyway, and a link that never blocks or grows keeps a paused peer
   from affecting the sender.
+
+## A guess that was partly wrong
+
+"The cost per field is not on the path that scales" held at 180,000 batteries. With 110 gateways it did not: the
+number of messages grows with the gateways, and reading and writing record components was 11 to 20% of the
+samples on the dispatch replicas' node threads ([separate-machines.md](separate-machines.md)). Composing method
+handles for each record would remove the boxing without changing the format. That is untried.

@@ -69,7 +69,7 @@ public final class Main {
                     + name.substring(1)
                     + "Command"));
       } catch (ClassNotFoundException e) {
-        commandLine.getErr().println("this build lacks the command " + name);
+        throw new IllegalStateException("this build lacks the command " + name, e);
       }
     }
     return commandLine

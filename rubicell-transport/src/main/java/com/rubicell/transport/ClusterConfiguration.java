@@ -28,16 +28,7 @@ public final class ClusterConfiguration {
   public static final String FILE_NAME = "cluster.toml";
   private static final int FORMAT_VERSION = 1;
   private static final List<String> TABLES =
-      List.of(
-          "cluster",
-          "hosts",
-          "api",
-          "archive",
-          "dispatch",
-          "gateway",
-          "journal",
-          "metering",
-          "settler");
+      List.of("cluster", "hosts", "archive", "gateway", "settler");
   private static final TomlMapper MAPPER =
       TomlMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 

@@ -71,7 +71,7 @@ public final class NodeContext implements AutoCloseable {
   private final List<Runnable> shutdownTasks = new CopyOnWriteArrayList<>();
   private volatile ClusterConfiguration configuration;
   private FileTime configurationTime;
-  private Supplier<NodeStatus> statusSource = () -> new NodeStatus(false, Map.of());
+  private volatile Supplier<NodeStatus> statusSource = () -> new NodeStatus(false, Map.of());
 
   /**
    * {@code failureHandler} receives the first exception on the node thread, after which no task
@@ -218,6 +218,7 @@ public final class NodeContext implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    setStatusSource(() -> new NodeStatus(false, Map.of("stopping", true)));
     shutdownTasks.reversed().forEach(Runnable::run);
     keepaliveGroup
         .shutdownGracefully(0, 1, TimeUnit.SECONDS)

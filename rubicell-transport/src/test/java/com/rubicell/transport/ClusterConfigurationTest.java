@@ -74,12 +74,14 @@ class ClusterConfigurationTest {
   @Test
   void bindsASectionAndNamesItsInvalidKey() throws IOException {
     var configuration =
-        readConfiguration(TOPOLOGY + "[archive]\nretry_count = 3\n[api]\nretry_count = \"x\"\n");
+        readConfiguration(
+            TOPOLOGY + "[archive]\nretry_count = 3\n[gateway]\nretry_count = \"x\"\n");
     assertEquals(new Section(3), configuration.getSection("archive", Section.class));
     assertTrue(
         assertThrows(
-                ConfigurationException.class, () -> configuration.getSection("api", Section.class))
+                ConfigurationException.class,
+                () -> configuration.getSection("gateway", Section.class))
             .getMessage()
-            .startsWith("api.retry_count"));
+            .startsWith("gateway.retry_count"));
   }
 }

@@ -28,9 +28,22 @@ import picocli.CommandLine.Parameters;
 /** The parts of a benchmark as separate commands, for any cluster and any number of hosts. */
 @Command(name = "simulate", description = "Run one part of a benchmark against any cluster.")
 public final class SimulateCommand {
-  private static final String START_DESCRIPTION =
-      "The time of offset 0, such as 2027-01-31T17:30:00Z; give every part the same (default: when ready).";
-  private static final String HISTORY_DESCRIPTION = "The directory of client histories.";
+  /** When a simulated client starts, and where it records. */
+  static final class RecordingOptions {
+    @Option(
+        names = "--history",
+        required = true,
+        paramLabel = "DIR",
+        description = "Write the history here.")
+    private Path historyDirectory = Path.of("");
+
+    @Option(
+        names = "--start-at",
+        paramLabel = "TIME",
+        description =
+            "The time of offset 0 in all parts, such as 2027-01-31T17:30:00Z (default: when ready).")
+    private Optional<Instant> startTime = Optional.empty();
+  }
 
   /** The cluster and workload that all parts of a run share. */
   static final class RunOptions {
@@ -127,14 +140,7 @@ public final class SimulateCommand {
       description = "Simulate a workload's batteries and record their history.")
   void simulateFleet(
       @Mixin RunOptions run,
-      @Option(
-              names = "--history",
-              required = true,
-              paramLabel = "DIR",
-              description = HISTORY_DESCRIPTION)
-          Path historyDirectory,
-      @Option(names = "--start-at", paramLabel = "TIME", description = START_DESCRIPTION)
-          Optional<Instant> startTime,
+      @Mixin RecordingOptions recording,
       @Option(
               names = "--start-from-stdin",
               description = "Read --start-at from standard input, and exit when that closes.")
@@ -161,10 +167,12 @@ public final class SimulateCommand {
           boolean ignoresLinkDelay)
       throws IOException, InterruptedException {
     CompletableFuture<Optional<Instant>> start =
-        usesStandardInput ? readStartTime() : CompletableFuture.completedFuture(startTime);
+        usesStandardInput
+            ? readStartTime()
+            : CompletableFuture.completedFuture(recording.startTime);
     var options = new FleetRun.Options(partIndex, partCount, threadCount, !ignoresLinkDelay);
     try (FleetRun fleet =
-        new FleetRun(run.openCluster(), run.readWorkload(), historyDirectory, options)) {
+        new FleetRun(run.openCluster(), run.readWorkload(), recording.historyDirectory, options)) {
       fleet.waitUntilConnected();
       IO.println(FleetRun.READY_LINE);
       long remainingCount =
@@ -178,14 +186,7 @@ public final class SimulateCommand {
       description = "Submit a workload's instructions and record the answers.")
   void simulateOperator(
       @Mixin RunOptions run,
-      @Option(
-              names = "--history",
-              required = true,
-              paramLabel = "DIR",
-              description = HISTORY_DESCRIPTION)
-          Path historyDirectory,
-      @Option(names = "--start-at", paramLabel = "TIME", description = START_DESCRIPTION)
-          Optional<Instant> startTime,
+      @Mixin RecordingOptions recording,
       @Option(
               names = "--warm-up-s",
               paramLabel = "N",
@@ -195,13 +196,13 @@ public final class SimulateCommand {
       throws IOException, InterruptedException {
     var operator = new OperatorRun(run.openCluster(), run.readWorkload(), new ProgressLog());
     Instant earliestStart = Instant.now().plusSeconds(warmUpSeconds + 2L);
-    Instant start = startTime.orElse(earliestStart);
+    Instant start = recording.startTime.orElse(earliestStart);
     if (start.isBefore(earliestStart)) {
       throw new IllegalArgumentException(
           "--start-at must be after " + earliestStart + ", but was " + start);
     }
     OperatorHistory history =
-        operator.replayWorkload(toEpochNanos(start), warmUpSeconds, historyDirectory);
+        operator.replayWorkload(toEpochNanos(start), warmUpSeconds, recording.historyDirectory);
     IO.println(
         HistoryChecker.summarizeAnswers(
             history.instructions().stream().filter(InstructionRecord::isMeasured).toList()));
@@ -217,7 +218,7 @@ public final class SimulateCommand {
               names = "--history",
               required = true,
               paramLabel = "DIR",
-              description = HISTORY_DESCRIPTION)
+              description = "The histories of all parts.")
           Path historyDirectory,
       @Option(
               names = "--bundles",

@@ -4,6 +4,7 @@ import com.rubicell.attestation.AttestationException;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Verifies bundles and extracts the dispatch journal from them. Bundles must be read in ascending
@@ -156,6 +158,11 @@ public final class BundleReader {
   }
 
   private void addColumn(long entryIndex, long instructionIndex, RegionSplit split) {
+    BitSet nonZero = new BitSet();
+    for (byte[] column : split.columns()) {
+      int[] watts = IntColumn.decode(column);
+      IntStream.range(0, watts.length).filter(offset -> watts[offset] != 0).forEach(nonZero::set);
+    }
     columns.put(
         new ColumnKey(entryIndex, split.regionIndex()),
         new SetpointColumn(
@@ -164,6 +171,7 @@ public final class BundleReader {
             regionIds.get(split.regionIndex()),
             split.decodeSetpoints(0),
             split.sumSetpoints(),
+            nonZero,
             new BitSet(),
             new BitSet()));
   }

@@ -1,6 +1,5 @@
 package com.rubicell.simulator.check;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -20,6 +19,7 @@ public record PublishedJournal(
    *
    * @param initialWatts each battery's power at the first profile point
    * @param totalWatts the sum of the region's setpoints at each profile point
+   * @param nonZero the offsets whose power is not 0 W at some point
    * @param applied the offsets that the journal records as applied
    * @param notApplied the offsets that the journal records as certainly not applied
    */
@@ -29,10 +29,11 @@ public record PublishedJournal(
       String regionId,
       int[] initialWatts,
       long[] totalWatts,
+      BitSet nonZero,
       BitSet applied,
       BitSet notApplied) {
     boolean hasPower() {
-      return Arrays.stream(totalWatts).anyMatch(watts -> watts != 0);
+      return !nonZero.isEmpty();
     }
   }
 }

@@ -172,9 +172,10 @@ final class SetpointCheck {
             "started entry " + entryIndex + " after entry " + lastAppliedIndexes[row]);
       }
       recordIdle(row, timeNanos);
-      activeColumns[row] = powerWatts == 0 ? null : state;
+      boolean hasPower = state.column.nonZero().get(offset);
+      activeColumns[row] = hasPower ? state : null;
       lastAppliedIndexes[row] = entryIndex;
-      wasDispatched[row] |= powerWatts != 0;
+      wasDispatched[row] |= hasPower;
       if (!state.applied[offset]) {
         state.applied[offset] = true;
         appliedCount++;

@@ -95,6 +95,7 @@ final class HistoryCheckerTest {
                         "north",
                         new int[] {500},
                         new long[] {500, 499},
+                        BitSet.valueOf(new byte[] {1}),
                         new BitSet(),
                         new BitSet()))),
         new Defect(
@@ -271,6 +272,7 @@ final class HistoryCheckerTest {
               "north",
               new int[] {500},
               new long[] {500, 500},
+              BitSet.valueOf(new byte[] {1}),
               new BitSet(),
               new BitSet()));
     }

@@ -113,17 +113,20 @@ class Battery:
     def set_time(self, unix_ms: int) -> None:
         """Limits a backward step, which would put more than a second's energy in one reading."""
         offset_ms = unix_ms - get_uptime_ms()
-        if self.unix_offset_ms is not None:
+        if self.unix_offset_ms is None:
+            self.open_second = unix_ms // 1000
+        else:
             offset_ms = max(offset_ms, self.unix_offset_ms - MAX_BACKWARD_STEP_MS)
         self.unix_offset_ms = offset_ms
 
     def take_reading(self) -> Record | None:
-        """Returns the reading of a second that has just ended. No second is returned twice."""
-        self.measure_energy(get_uptime_ms())
+        """Returns the reading of the oldest second that has ended. No second is returned twice."""
         if self.unix_offset_ms is None:
             return None
-        second = (self.measured_until_ms + self.unix_offset_ms) // 1000
-        if second <= self.open_second:
+        uptime_ms = get_uptime_ms()
+        end_ms = (self.open_second + 1) * 1000 - self.unix_offset_ms
+        self.measure_energy(min(uptime_ms, max(end_ms, self.measured_until_ms)))
+        if uptime_ms < end_ms:
             return None
         reading = {
             "type": "reading",
@@ -131,8 +134,8 @@ class Battery:
             "energy_j": round(self.energy_j),
             "instruction_index": self.instruction_index,
         }
-        self.open_second, self.energy_j, self.instruction_index = second, 0.0, 0
-        return reading if reading["second"] else None
+        self.open_second, self.energy_j, self.instruction_index = self.open_second + 1, 0.0, 0
+        return reading
 
     def create_status(self) -> Record:
         return {
@@ -185,17 +188,17 @@ class Session:
                 self.client.loop(timeout=0.02) == mqtt.MQTT_ERR_SUCCESS
                 and get_uptime_ms() - self.last_input_ms < SILENCE_TIMEOUT_MS
             ):
-                self.send_report()
+                self.send_reports()
         except OSError as error:
             print(f"the connection to {host}:{port} failed: {error}", flush=True)
         self.client.disconnect()
         self.battery.backlog += itertools.chain(*self.readings_by_message_id.values())
 
-    def send_report(self) -> None:
-        reading = self.battery.take_reading()
-        if reading and not self.is_ready:
-            self.battery.backlog.append(reading)
-        elif reading:
+    def send_reports(self) -> None:
+        while reading := self.battery.take_reading():
+            if not self.is_ready:
+                self.battery.backlog.append(reading)
+                continue
             records = [self.battery.create_status(), reading]
             backlog_size = len(self.battery.backlog)
             if backlog_size and not self.has_requested_credit:
@@ -219,6 +222,7 @@ class Session:
 
     def handle_message(self, message: Any) -> None:
         self.last_input_ms = get_uptime_ms()
+        self.send_reports()  # Closes the seconds that ended before this message changes the power.
         answers = list(filter(None, map(self.handle_record, json.loads(message.payload))))
         if answers:
             self.publish_records("report", answers)
@@ -263,7 +267,7 @@ def main() -> None:
         connect_at_ms = get_uptime_ms() + random.uniform(0, backoff_limit_s) * 1000
         while get_uptime_ms() < connect_at_ms:
             time.sleep(0.02)
-            if reading := battery.take_reading():
+            while reading := battery.take_reading():
                 battery.backlog.append(reading)
         session = Session(battery, arguments.credentials)
         session.run_until_closed(host, int(port), arguments.battery_id)

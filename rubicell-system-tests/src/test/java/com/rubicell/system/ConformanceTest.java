@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,9 +80,41 @@ final class ConformanceTest {
             false,
             1,
             1);
-    try (FleetSimulator _ = FleetSimulator.start(options, () -> new BatteryRecorder() {})) {
+    var maxJoules = new AtomicInteger();
+    var recorder =
+        new BatteryRecorder() {
+          @Override
+          public void recordReadingCreated(int row, long timeNanos, long second, int energyJoules) {
+            maxJoules.accumulateAndGet(energyJoules, Math::max);
+          }
+        };
+    try (FleetSimulator _ = FleetSimulator.start(options, () -> recorder)) {
       assertTrue(new ConformanceSuite(gateway, 1_000).runChecks(false, lines::add), lines::getLast);
     }
+    assertEquals(1_000, maxJoules.get(), 100, "the largest reading must cover one second");
+  }
+
+  @Test
+  void metersEachSecondOfAStalledExampleBattery(@TempDir Path directory) throws Exception {
+    Files.copy(EXAMPLE, directory.resolve("battery.py"));
+    Path script =
+        Files.writeString(
+            directory.resolve("stall.py"),
+            """
+        import battery
+        battery.get_uptime_ms = lambda: 0
+        device = battery.Battery(7_000)
+        device.set_time(50_400)
+        device.apply_setpoint({
+            "boot_id": device.boot_id, "instruction_index": 1,
+            "start_ms": 0, "apply_by_ms": 0, "hold_until_ms": 9_000,
+            "profile": [{"offset_ms": offset_ms, "power_w": 1_000} for offset_ms in (0, 9_000)]})
+        battery.get_uptime_ms = lambda: 3_000
+        print({reading["second"]: reading["energy_j"] for reading in iter(device.take_reading, None)})
+        """);
+    assertEquals(
+        "{50: 600, 51: 1000, 52: 1000}",
+        CommandResult.runProcess(createBattery(script)).requireSuccess().strip());
   }
 
   @ParameterizedTest

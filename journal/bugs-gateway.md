@@ -8,3 +8,4 @@
 | Under CPU shortage the fixed 6 s timeout made batteries repeat their handshakes, which prolonged the shortage: 2.4 connections a battery, and 180 s to connect the fleet. | A full-scale run on a loaded machine. | The timeout doubles after each failure. |
 | A simulated hub with link delay metered its batteries before they were attached, from second 0, and ran out of memory. | The first hub run with link delay. Without delay the interval is too short to hit. | A battery meters from its first attachment. |
 | A simulated battery's first reading also held the energy of the partial second before it. | The console showed 4.5 kW metered for 3 kW instructed. | The partial second is discarded. |
+| Stopping a gateway dropped all its batteries at once. In a rolling restart of two gateways the second held the whole fleet. | A rolling restart with 18,000 batteries refused 133 feasible instructions. | A stopping gateway disconnects over 6 s. Batteries still do not move back. |

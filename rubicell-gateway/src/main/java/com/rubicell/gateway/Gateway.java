@@ -82,11 +82,18 @@ public final class Gateway {
     return connection;
   }
 
-  /** Tells every client to move to another gateway. */
-  public void disconnectClients() {
-    sweepQueue.forEach(
-        connection ->
-            connection.terminate(Disconnect.SERVER_SHUTTING_DOWN, "the gateway is stopping"));
+  /**
+   * Tells one of {@code partCount} equal parts of the clients to move to another gateway.
+   *
+   * @return whether any client remains
+   */
+  public boolean disconnectPart(int partCount) {
+    for (int count = Math.ceilDiv(sweepQueue.size(), partCount); count > 0; count--) {
+      sweepQueue
+          .removeFirst()
+          .terminate(Disconnect.SERVER_SHUTTING_DOWN, "the gateway is stopping");
+    }
+    return !sweepQueue.isEmpty();
   }
 
   public GatewayDelivery getDelivery() {

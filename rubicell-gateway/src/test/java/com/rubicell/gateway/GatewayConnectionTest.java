@@ -165,6 +165,19 @@ class GatewayConnectionTest {
   }
 
   @Test
+  void disconnectsClientsInParts() {
+    JsonClient first = JsonClient.connectPublisher(fixture, "battery:b1");
+    JsonClient second = JsonClient.connectPublisher(fixture, "battery:b2");
+
+    assertTrue(fixture.gateway.disconnectPart(2));
+
+    assertTrue(first.isOpen() ^ second.isOpen());
+    assertFalse(fixture.gateway.disconnectPart(1));
+    first.expectPacket("DISCONNECT", 0x8b, "stopping");
+    second.expectPacket("DISCONNECT", 0x8b, "stopping");
+  }
+
+  @Test
   void endsSilentConnections() {
     var withoutConnect = new JsonClient(fixture, Optional.empty());
     JsonClient battery = JsonClient.connectPublisher(fixture, "battery:b1");

@@ -12,15 +12,20 @@ import com.rubicell.transport.NodeStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /** Assembles a gateway process. */
 final class GatewayNode {
+  private static final int DRAIN_STEP_COUNT = 300;
+  private static final int DRAIN_STEP_MILLIS = 20;
+
   private final Gateway gateway;
   private final MeterRegistry registry;
 
@@ -56,11 +61,20 @@ final class GatewayNode {
     context.addShutdownTask(
         () -> {
           listener.close();
-          context
-              .getEventLoop()
-              .submit(gateway::disconnectClients)
-              .awaitUninterruptibly(2, TimeUnit.SECONDS);
+          node.drainClients(context.getEventLoop());
         });
+  }
+
+  /** Disconnects gradually, so that most of the batteries can be dispatched at any time. */
+  private void drainClients(EventLoop nodeLoop) {
+    for (int step = 0; step < DRAIN_STEP_COUNT; step++) {
+      int partCount = DRAIN_STEP_COUNT - step;
+      var hasClients = nodeLoop.submit(() -> gateway.disconnectPart(partCount));
+      if (!hasClients.awaitUninterruptibly(2, TimeUnit.SECONDS) || !hasClients.getNow()) {
+        return;
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DRAIN_STEP_MILLIS));
+    }
   }
 
   private void copyStatistics() {

@@ -2,6 +2,7 @@ package com.rubicell.dispatch;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.dispatch.CommandResultCache.CallId;
 import com.rubicell.dispatch.delivery.DeliveryCoordinator;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
@@ -17,9 +18,9 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settlement.Ruleset;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -29,7 +30,6 @@ import java.util.function.Consumer;
  */
 final class DispatchLeader {
   private static final int MAX_OPEN_CALL_COUNT = 16_384;
-  private static final int MAX_COMMAND_RESULT_COUNT = 1024;
   private static final long TICK_INTERVAL_NANOS = 20_000_000;
 
   private final Environment environment;
@@ -42,16 +42,12 @@ final class DispatchLeader {
   private final QueryProcessor queries;
   private final ResplitPlanner resplits;
   private final Set<CallId> openCalls = new LinkedHashSet<>();
-
-  /** Recent results of commands. Running a late retransmission again could undo a later command. */
-  private final LinkedHashMap<CallId, DispatchReply> commandResults = new LinkedHashMap<>();
+  private final CommandResultCache commandResults = new CommandResultCache();
 
   /** Calls wait until this entry is applied. */
   private long setupIndex;
 
   private long fleetChangeIndex;
-
-  private record CallId(NodeId source, long requestId) {}
 
   DispatchLeader(
       Environment environment,
@@ -89,9 +85,13 @@ final class DispatchLeader {
             || (call.request() instanceof DispatchRequest.Submit retry
                 && instructions.hasEntry(retry.instruction().instructionId()));
     var callId = new CallId(source, call.requestId());
-    DispatchReply earlierResult = commandResults.get(callId);
-    if (earlierResult != null) {
-      environment.send(source, new DispatchAnswer(call.requestId(), earlierResult));
+    Optional<DispatchReply> earlierResult = commandResults.findResult(callId);
+    if (earlierResult.isPresent()) {
+      environment.send(source, new DispatchAnswer(call.requestId(), earlierResult.get()));
+      return;
+    }
+    if (call.request() instanceof DispatchRequest.Command
+        && commandResults.isPossiblyEvicted(callId)) {
       return;
     }
     if (!isAdmitted || openCalls.size() >= MAX_OPEN_CALL_COUNT || !openCalls.add(callId)) {
@@ -101,10 +101,7 @@ final class DispatchLeader {
         reply -> {
           openCalls.remove(callId);
           if (reply instanceof DispatchReply.CommandResult) {
-            commandResults.put(callId, reply);
-            if (commandResults.size() > MAX_COMMAND_RESULT_COUNT) {
-              commandResults.pollFirstEntry();
-            }
+            commandResults.addResult(callId, reply);
           }
           environment.send(source, new DispatchAnswer(call.requestId(), reply));
         };

@@ -9,6 +9,7 @@ import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
@@ -72,6 +73,7 @@ public final class DispatchReplica implements StateMachine {
   private final DeliveryCoordinator delivery;
   private final SealCoordinator seals;
   private @Nullable DispatchLeader leader;
+  private long leaderTerm;
 
   private record Snapshot(
       byte version, DispatchState.Snapshot state, DeliverySnapshot delivery, byte[] seals) {}
@@ -142,6 +144,7 @@ public final class DispatchReplica implements StateMachine {
 
   @Override
   public void handleLeadershipGained(long term) {
+    leaderTerm = term;
     leader =
         new DispatchLeader(environment, settings, journal, state, delivery, seals, parallelLoop);
     delivery.onLeadershipGained();
@@ -327,7 +330,10 @@ public final class DispatchReplica implements StateMachine {
   }
 
   private void handleCall(NodeId source, DispatchCall call) {
-    if (leader != null && journal.isLeader()) {
+    // Only the leadership that a command was sent to knows whether it has already run.
+    boolean isStaleCommand =
+        call.request() instanceof DispatchRequest.Command && call.term() != leaderTerm;
+    if (leader != null && journal.isLeader() && !isStaleCommand) {
       leader.handleCall(source, call);
     }
   }
@@ -339,6 +345,7 @@ public final class DispatchReplica implements StateMachine {
       environment.send(
           source,
           new AdmissionReport(
+              leaderTerm,
               leader.getAdmission(),
               firstIndex,
               List.copyOf(serialNumbers.subList(firstIndex, serialNumbers.size()))));

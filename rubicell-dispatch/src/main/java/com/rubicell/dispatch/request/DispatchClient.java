@@ -55,6 +55,7 @@ public final class DispatchClient {
   private int revocationCount;
   private long nextRequestId;
   private @Nullable NodeId leader;
+  private long leaderTerm;
   private Admission admission = Admission.NOT_LEADER;
 
   /**
@@ -66,7 +67,8 @@ public final class DispatchClient {
   private long lastReportNanos = -QUORUM_TIMEOUT_NANOS;
 
   private static final class Call {
-    private final DispatchCall message;
+    private final long requestId;
+    private final DispatchRequest request;
     private final long startNanos;
     private final long timeoutNanos;
     private final Consumer<Optional<DispatchReply>> callback;
@@ -74,11 +76,13 @@ public final class DispatchClient {
     private long lastSendNanos;
 
     Call(
-        DispatchCall message,
+        long requestId,
+        DispatchRequest request,
         long startNanos,
         long timeoutNanos,
         Consumer<Optional<DispatchReply>> callback) {
-      this.message = message;
+      this.requestId = requestId;
+      this.request = request;
       this.startNanos = startNanos;
       this.timeoutNanos = timeoutNanos;
       this.callback = callback;
@@ -146,8 +150,7 @@ public final class DispatchClient {
 
   private void startCall(
       DispatchRequest request, long timeoutNanos, Consumer<Optional<DispatchReply>> callback) {
-    var call =
-        new Call(new DispatchCall(nextRequestId++, request), elapsedNanos, timeoutNanos, callback);
+    var call = new Call(nextRequestId++, request, elapsedNanos, timeoutNanos, callback);
     // Other requests get a quarter of the limit, so that they cannot crowd out instructions.
     int maxCallCount =
         request instanceof DispatchRequest.Submit ? MAX_OPEN_CALL_COUNT : MAX_OPEN_CALL_COUNT / 4;
@@ -155,19 +158,17 @@ public final class DispatchClient {
       failCall(call, hasQuorum());
       return;
     }
-    openCalls.put(call.message.requestId(), call);
+    openCalls.put(call.requestId, call);
     sendCall(call);
   }
 
   private void sendCall(Call call) {
     if (leader != null
         && isReportValid()
-        && (admission == Admission.OPEN
-            || call.wasSent
-            || !needsAdmission(call.message.request()))) {
+        && (admission == Admission.OPEN || call.wasSent || !needsAdmission(call.request))) {
       call.wasSent = true;
       call.lastSendNanos = elapsedNanos;
-      environment.send(leader, call.message);
+      environment.send(leader, new DispatchCall(call.requestId, leaderTerm, call.request));
     }
   }
 
@@ -200,8 +201,12 @@ public final class DispatchClient {
       return;
     }
     boolean isChanged =
-        !source.equals(leader) || admission != report.admission() || !isReportValid();
+        !source.equals(leader)
+            || leaderTerm != report.term()
+            || admission != report.admission()
+            || !isReportValid();
     leader = source;
+    leaderTerm = report.term();
     admission = report.admission();
     lastReportNanos = elapsedNanos;
     if (isChanged) {
@@ -222,7 +227,7 @@ public final class DispatchClient {
     for (Call call : List.copyOf(openCalls.values())) {
       long timeoutNanos = call.wasSent && hasQuorum() ? call.timeoutNanos : QUORUM_TIMEOUT_NANOS;
       if (elapsedNanos - call.startNanos >= timeoutNanos) {
-        openCalls.remove(call.message.requestId());
+        openCalls.remove(call.requestId);
         failCall(call, isReportValid() && admission != Admission.OPEN);
       } else if (!call.wasSent || elapsedNanos - call.lastSendNanos >= RESEND_INTERVAL_NANOS) {
         sendCall(call);
@@ -232,7 +237,7 @@ public final class DispatchClient {
 
   private void failCall(Call call, boolean isOverloaded) {
     call.callback.accept(
-        call.message.request() instanceof DispatchRequest.Submit
+        call.request instanceof DispatchRequest.Submit
             ? Optional.of(describeFailure(call, isOverloaded))
             : Optional.empty());
   }

@@ -8,8 +8,12 @@ import java.util.List;
 public final class DispatchMessages {
   private DispatchMessages() {}
 
-  /** A request. {@code requestId} is the same in each retransmission. */
-  public record DispatchCall(long requestId, DispatchRequest request) implements Message {}
+  /**
+   * A request. {@code requestId} is the same in each retransmission. {@code term} is that of the
+   * last {@link AdmissionReport}; a leader of another term drops a command.
+   */
+  public record DispatchCall(long requestId, long term, DispatchRequest request)
+      implements Message {}
 
   /** The answer to the call with {@code requestId}. */
   public record DispatchAnswer(long requestId, DispatchReply reply) implements Message {}
@@ -21,6 +25,6 @@ public final class DispatchMessages {
    * Answers a probe, with the revoked serial numbers from position {@code firstRevocationIndex}.
    */
   public record AdmissionReport(
-      Admission admission, int firstRevocationIndex, List<String> revokedSerialNumbers)
+      long term, Admission admission, int firstRevocationIndex, List<String> revokedSerialNumbers)
       implements Message {}
 }

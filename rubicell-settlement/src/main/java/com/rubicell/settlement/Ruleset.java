@@ -1,5 +1,7 @@
 package com.rubicell.settlement;
 
+import static com.rubicell.model.dispatch.Fields.requireRange;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.CanonicalJson;
@@ -21,10 +23,10 @@ public sealed interface Ruleset {
     public static final String VERSION = "pay-as-instructed/1";
 
     public PayAsInstructed {
-      checkRange("assessment_window_s", assessmentWindowS, 1, 1800);
-      checkRange("tolerance_bp", toleranceBp, 0, 10_000);
-      checkRange("non_delivery_price", nonDeliveryPrice, 0, Money.MAX_PRICE);
-      checkRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
+      requireRange("assessment_window_s", assessmentWindowS, 1, 1800);
+      requireRange("tolerance_bp", toleranceBp, 0, 10_000);
+      requireRange("non_delivery_price", nonDeliveryPrice, 0, Money.MAX_PRICE);
+      requireRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
     }
   }
 
@@ -33,9 +35,9 @@ public sealed interface Ruleset {
     public static final String VERSION = "gb-balancing/1";
 
     public GbBalancing {
-      checkRange(
+      requireRange(
           "provisional_system_price", provisionalSystemPrice, -Money.MAX_PRICE, Money.MAX_PRICE);
-      checkRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
+      requireRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
     }
   }
 
@@ -138,14 +140,7 @@ public sealed interface Ruleset {
 
   private static int getInt(JsonNode parameters, String name) {
     long value = getLong(parameters, name);
-    checkRange(name, value, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    requireRange(name, value, Integer.MIN_VALUE, Integer.MAX_VALUE);
     return (int) value;
-  }
-
-  private static void checkRange(String name, long value, long minimum, long maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          name + " must be from " + minimum + " to " + maximum + ", but was " + value);
-    }
   }
 }

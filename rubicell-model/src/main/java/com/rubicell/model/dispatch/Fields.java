@@ -12,7 +12,7 @@ public final class Fields {
   public static void requireRange(String fieldName, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(
-          fieldName + " must be between " + minimum + " and " + maximum + ", but was " + value);
+          fieldName + " must be from " + minimum + " to " + maximum + ", but was " + value);
     }
   }
 

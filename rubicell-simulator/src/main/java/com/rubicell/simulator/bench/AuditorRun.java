@@ -23,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -35,6 +37,8 @@ public final class AuditorRun {
 
   /** The time in which the delivery records of the last instruction reach the journal. */
   private static final int DELIVERY_RECORD_SECONDS = 1;
+
+  private static final int LOOKUP_THREAD_COUNT = 4;
 
   private final ClusterDirectory cluster;
   private final Workload workload;
@@ -65,7 +69,11 @@ public final class AuditorRun {
     Map<Long, Long> netPenceByPeriod = new HashMap<>();
     try (ApiClient auditor = cluster.createApiClient(AccessRole.AUDITOR);
         TaskGroup<Map<String, Answer>> lookup = new TaskGroup<>()) {
-      lookup.startTask(() -> fetchAnswers(checker.getOperatorHistory().instructions()));
+      Queue<InstructionRecord> remaining =
+          new ConcurrentLinkedQueue<>(checker.getOperatorHistory().instructions());
+      for (int count = 0; count < LOOKUP_THREAD_COUNT; count++) {
+        lookup.startTask(() -> fetchAnswers(remaining));
+      }
       StatementClient client = new StatementClient(auditor);
       List<StatementSummary> summaries = waitForSettlement(client, checker);
       progress.accept("Exporting and verifying " + summaries.size() + " statements");
@@ -81,8 +89,9 @@ public final class AuditorRun {
         netPenceByPeriod.put(summary.period(), Long.parseLong(summary.netPence()));
       }
       progress.accept("Checking the client histories");
-      ObjectNode report =
-          checker.checkRun(reader.getJournal(), statements, lookup.waitForResults().getFirst());
+      Map<String, Answer> finalAnswers = new HashMap<>();
+      lookup.waitForResults().forEach(finalAnswers::putAll);
+      ObjectNode report = checker.checkRun(reader.getJournal(), statements, finalAnswers);
       long readingCount = Math.max(1, report.at("/readings/counted").asLong());
       return report
           .put(
@@ -134,11 +143,11 @@ public final class AuditorRun {
     return summaries;
   }
 
-  private Map<String, Answer> fetchAnswers(List<InstructionRecord> records)
+  private Map<String, Answer> fetchAnswers(Queue<InstructionRecord> remaining)
       throws IOException, InterruptedException {
     Map<String, Answer> answers = new HashMap<>();
     try (OperatorConnection connection = new OperatorConnection(cluster)) {
-      for (InstructionRecord record : records) {
+      for (InstructionRecord record = remaining.poll(); record != null; record = remaining.poll()) {
         String id = record.instruction().instructionId();
         answers.put(
             id,

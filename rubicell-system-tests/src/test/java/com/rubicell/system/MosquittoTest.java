@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.simulator.bench.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,13 +57,19 @@ class MosquittoTest {
         battery.destroy();
       }
       assertFalse(Files.readString(output).contains("failed"), Files.readString(output));
-      assertEquals(
-          15,
-          cluster
-              .fetchStatus(List.of(GATEWAY))
-              .getReport(GATEWAY)
-              .at("/readings_committed")
-              .asInt());
+      // The gateway refreshes its status periodically.
+      int committedCount =
+          Polling.waitForValue(
+              "15 committed readings",
+              () ->
+                  Optional.of(
+                          cluster
+                              .fetchStatus(List.of(GATEWAY))
+                              .getReport(GATEWAY)
+                              .at("/readings_committed")
+                              .asInt())
+                      .filter(count -> count >= 15));
+      assertEquals(15, committedCount);
       String commands = Files.readString(directory.resolve("commands.json"));
       assertTrue(commands.contains("{\"offset_ms\":60000,\"power_w\":3000}"), commands);
     }

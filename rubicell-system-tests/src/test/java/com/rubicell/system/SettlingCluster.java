@@ -120,6 +120,7 @@ final class SettlingCluster implements AutoCloseable {
    * Dispatches, and returns the first statement that attributes metered energy to an instruction.
    */
   StatementSummary dispatchAndWaitForDelivery() throws Exception {
+    waitForReportingFleet();
     long firstPeriod = Instant.now().getEpochSecond() / PERIOD_SECONDS;
     dispatchInstruction();
     return waitForValue(
@@ -137,6 +138,17 @@ final class SettlingCluster implements AutoCloseable {
         });
   }
 
+  /**
+   * Journaled availability outlasts a gateway's restart, so an acceptance does not show that the
+   * batteries have reconnected, and their backoff can be longer than an instruction.
+   */
+  private void waitForReportingFleet() throws Exception {
+    NodeId gateway = NodeId.parse("gateway-0");
+    waitForStatus(gateway, "connections", count -> count.asInt() >= 2);
+    long readingCount = waitForStatus(gateway, "readings_committed", JsonNode::isNumber).asLong();
+    waitForStatus(gateway, "readings_committed", count -> count.asLong() > readingCount);
+  }
+
   /** Returns the newest revision 0 once its seal is at least {@code sealNumber}. */
   StatementSummary waitForSeal(long sealNumber) throws Exception {
     return waitForValue(
@@ -147,13 +159,12 @@ final class SettlingCluster implements AutoCloseable {
                 .max(Comparator.comparingLong(StatementSummary::period)));
   }
 
-  /** Returns the status field {@code name} of a settler once it satisfies {@code condition}. */
-  JsonNode waitForStatus(NodeId settler, String name, Predicate<JsonNode> condition)
-      throws Exception {
+  /** Returns the status field {@code name} of a node once it satisfies {@code condition}. */
+  JsonNode waitForStatus(NodeId node, String name, Predicate<JsonNode> condition) throws Exception {
     return waitForValue(
-        name + " of " + settler,
+        name + " of " + node,
         () ->
-            Optional.of(cluster.fetchStatus(List.of(settler)).getReport(settler).findPath(name))
+            Optional.of(cluster.fetchStatus(List.of(node)).getReport(node).findPath(name))
                 .filter(condition));
   }
 

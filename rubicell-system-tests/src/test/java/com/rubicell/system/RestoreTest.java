@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestoreTest {
   @Test
-  void rebuildsALostClusterAndNamesTheLostInstruction(@TempDir Path directory) throws Exception {
+  void rebuildsALostClusterAndNamesTheLostInstruction(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     try (var fixture = new SettlingCluster(directory)) {
       LocalCluster cluster = fixture.cluster;
       fixture.startFleet();

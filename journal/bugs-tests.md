@@ -25,3 +25,9 @@ No limit, timeout, workload or seed was changed.
 The failed restore left no data, and the timeout itself was not reproduced. The evidence for its cause
 is that in two of five instrumented restores the cluster was ready with both batteries available and
 neither connected. `RestoreTest` now keeps its directory when it fails.
+
+## A second run on two cores
+
+`OperationsTest` then failed earlier: `cluster status --safe-to-stop` found no peer ready while the cluster
+was accepting instructions. The probable cause is that a new JVM could not finish 14 TLS handshakes within the
+2 s timeout. The command now asks silent nodes twice more, with 5 s. The test is unchanged.

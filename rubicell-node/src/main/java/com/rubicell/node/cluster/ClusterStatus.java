@@ -19,15 +19,39 @@ import java.util.concurrent.CompletableFuture;
  */
 public record ClusterStatus(Map<NodeId, JsonNode> reports) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
   /** Asks {@code nodes} in parallel. */
   public static ClusterStatus fetch(
       ClusterDirectory directory, ApiClient client, List<NodeId> nodes) {
+    return new ClusterStatus(fetchReports(directory, client, nodes, TIMEOUT));
+  }
+
+  /**
+   * Asks every node, and those that do not answer twice more with a longer timeout. The first TLS
+   * handshakes of a new process can take seconds on a busy machine.
+   */
+  public static ClusterStatus fetchWithRetries(ClusterDirectory directory, ApiClient client) {
+    List<NodeId> nodes = directory.getTopology().getNodes();
+    Map<NodeId, JsonNode> reports = fetchReports(directory, client, nodes, TIMEOUT);
+    for (int i = 0; i < 2; i++) {
+      List<NodeId> silentNodes =
+          reports.entrySet().stream()
+              .filter(entry -> entry.getValue().isMissingNode())
+              .map(Map.Entry::getKey)
+              .toList();
+      reports.putAll(fetchReports(directory, client, silentNodes, RETRY_TIMEOUT));
+    }
+    return new ClusterStatus(reports);
+  }
+
+  private static Map<NodeId, JsonNode> fetchReports(
+      ClusterDirectory directory, ApiClient client, List<NodeId> nodes, Duration timeout) {
     Map<NodeId, CompletableFuture<JsonNode>> requests = new TreeMap<>();
-    nodes.forEach(node -> requests.put(node, fetchReport(directory, client, node)));
+    nodes.forEach(node -> requests.put(node, fetchReport(directory, client, node, timeout)));
     Map<NodeId, JsonNode> reports = new TreeMap<>();
     requests.forEach((node, request) -> reports.put(node, request.join()));
-    return new ClusterStatus(reports);
+    return reports;
   }
 
   public JsonNode getReport(NodeId node) {
@@ -74,10 +98,10 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
   }
 
   private static CompletableFuture<JsonNode> fetchReport(
-      ClusterDirectory directory, ApiClient client, NodeId node) {
+      ClusterDirectory directory, ApiClient client, NodeId node, Duration timeout) {
     return client
         .sendAsync(
-            directory.getAdminEndpoint(node).resolve("/status"), "GET", "", new byte[0], TIMEOUT)
+            directory.getAdminEndpoint(node).resolve("/status"), "GET", "", new byte[0], timeout)
         .thenApply(
             response -> {
               try {

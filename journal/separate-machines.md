@@ -1,0 +1,72 @@
+# Separate machines: real faults, and how far the design scales
+
+All runs used virtual machines with AMD EPYC cores, TLS, one connection per battery and field link delays.
+Traffic between the machines went through user-space tunnels that use the machines' own cores and drop packets
+when saturated. The round trip was about 2 ms, and processors differ by up to a factor of two. Each row is one
+run. The simulators' clocks agreed only to tens of milliseconds, so the large runs were checked with
+`--clock-error-ms 50`, which weakens the P2 check by that much.
+
+## Faults
+
+Five server hosts, each with one dispatch replica and three other nodes, and 7,200 batteries at 2,000
+instructions a minute. A fault hits every node of a host. Each one below hit the current dispatch leader's host.
+Power loss discards unsynced writes.
+
+| Fault | Worst acknowledgement / commit, ms: `2473f83`, 4-core hosts | `c70bcc7`, 8-core hosts |
+|---|---|---|
+| Power loss | 1,353 / 1,292 | 251 / 68 |
+| Power loss, then empty disks | 610 / 584 | 280 / 170 |
+| Partition for 6 s | 427 / 176 | 246 / 79 |
+| Pause for 2 s | 272 / 203 | 263 / 45 |
+| Clock one hour ahead for 10 s | 372 / 170 | 238 / 37 |
+| Two hosts cut off for 6 s | 331 / 251, and 8 refusals for capacity | not repeated |
+| Power loss on all five | 320 refusals; service back after about 12 s | 240 refusals; back after about 6 s |
+| Violations | 0 | 0 |
+| Readings acknowledged, and counted | 1,956,847 | 1,609,772 |
+
+The faults were not aimed at bursts, so a commit time below the 76 to 102 ms that the logs show without a
+leader means that no instruction arrived then. Between the two runs, followers gained a JIT warm-up, idle bulk
+connections were kept open, and the hosts doubled in size. Which of these removed the 1,292 ms is not known.
+
+## Scale
+
+| Batteries | Gateways (hosts) | Commit | `ack_ms` p50 / p99 / max | `commit_ms` p50 | Refused | Server cores | Result |
+|---|---|---|---|---|---|---|---|
+| 180,000 | 16 (8) | `d858d15` | 261 / 290 / 304 | 17 | 199 | 20.7 | A tunnel dropped 14% of its packets, and batteries reconnected continually. Histories not checked. |
+| 180,000 | 20 (20) | `17ccd5c` | 234 / 288 / 305 | 17 | 0 | 12.5 | 0 violations |
+| 1,000,000 | 110 (110) | `131aafa` | 447 / 1,589 / 1,711 | 243 | 0 | 66.3 | Eight unplanned elections. The check was stopped before it ended. |
+| 1,000,000 | 110 (110) | `e8fff28` | 316 / 2,593 / 2,702 | 78 | 2 | 74.0 | Five elections, 0 violations, 104,395,348 readings counted exactly |
+
+In each run a replica that had just reported itself leader was paused for 2 s. In the first, the worst commit
+was 120 ms. In the second the pause began between two bursts, and the election was over before the next one. In
+the last, the leadership had already moved by itself when the signal arrived, so it paused a follower.
+
+**At 1,000,000 batteries the promises held and the latency bound did not.** Only 20.5 million of the 52.6
+million setpoints that batteries received were applied, and 11.5% of the capacity was never dispatched.
+
+- In the first of those runs, the replicas held about 400 MB under a soft heap limit of 512 MB and collected
+  continually. The limit now follows the live data. The median commit fell from 243 to 78 ms, although other
+  commits lie between the two runs.
+- The leader's thread was 75% busy on average and stalled for 120 to 550 ms at a time. A stall beyond the 360 ms
+  keepalive limit causes an election. The new leader must then serve 110 gateways from nothing, and stalls too:
+  terms 3, 4 and 5 began within 0.8 s. That cascade is the 2.7 s maximum.
+- The profile is flat. The largest items on leaders were building delivery records (7 to 10% of Java samples),
+  encoding columns (7 to 9%), and the record codec. Time in system calls was not sampled.
+
+The tunnels carried only about 9,000 batteries for each host, which forced 110 gateways. The same code serves
+2,000,000 batteries through about ten gateways, behind hubs, with a maximum of 138 ms
+([gateway-io.md](gateway-io.md)). So the number of gateways is the first suspect, not the number of batteries. The
+two were not varied separately.
+
+## What would stop 20,000,000
+
+1. **The dispatch leader's one thread.** It answers 50 grant requests a second from each gateway, encodes each
+   gateway's feed and merges its reports. With a connection per battery there would be over 1,000 gateways. The
+   remedies are to feed gateways from followers or relays, to aggregate grants and barrier reports for each host,
+   and to build delivery records on another thread. None was built.
+2. **The split.** It takes 11 ms for 2,000,000 batteries and 36 ms with eight profile points, on that same
+   thread. Ten times that uses most of the 500 ms.
+3. **Gateway cores.** At the measured 56 to 67 cores for a million connections, about 1,200. Hubs need a
+   fifteenth of that.
+4. **Fleet-sized files.** Every bundle would carry about 830 MB of enrolments, and one import is limited to
+   5,000,000 rows.

@@ -30,3 +30,26 @@ Restarting two gateways in turn under 18,000 batteries caused 105 `insufficient_
 guess was that the benchmark stopped the second gateway too early. It now waits until 99% of the fleet is
 connected, and the same seed gave 133 refusals, so the guess was wrong. All fell in the 6 s after the second
 gateway stopped: batteries do not move back to a restarted gateway, so that one held the whole fleet.
+
+A gateway now spreads its disconnections over 6 s. That run has not been repeated here since the change.
+
+## Open: a region can wait over 3 s for setpoints when the host has no idle CPU
+
+Two runs of one workload had 180,000 TLS batteries on field links and 11 faults in 140 s. A test suite shared
+the machine. Both failed `P1_UNSENT`, and no other check.
+
+| Run | `P1_UNSENT` | Accepted | Readings, all counted | Slowest acknowledgement |
+|---|---:|---:|---:|---:|
+| 1 | 2 | 4,678 of 4,680 | 53,553,630 | 952 ms |
+| 2 | 1 | 4,680 of 4,680 | 33,826,636 | 1,073 ms |
+
+Run 2 also sampled idle CPU, to separate starvation from a collapse that sustains itself:
+
+| Offset | Idle CPU | Setpoints received a second | Not applied | Slowest acknowledgement of each fault |
+|---|---:|---:|---:|---:|
+| 0 to 52 s, with the violation | 0 to 1% | 6,000 to 23,000 | 20 to 76% | 566 to 1,073 ms |
+| 56 to 140 s | 12 to 38% | 65,000 to 163,000 | under 9%, but 30% after a gateway was killed | 251 to 339 ms |
+
+Delivery recovers by itself when CPU returns. Why one region gets nothing at all is not established. Fan-out
+pacing is not the cause, because it applies only to round trips of at most 5 ms. One candidate is that a region
+superseded during its fan-out kept its old priority and starved the others. The check's 3 s limit is unchanged.

@@ -48,3 +48,18 @@ Faults land on the 21st instruction of a burst; at random times, 11 in 12 would 
 - The lease check first allowed 2 s beyond `hold_timeout_s`. It needs no margin.
 - The first workload generator ramped from 0 W. The history holds a setpoint's first point, so comparing it
   with the journal would have compared 0 with 0. Ramps now start at a tenth of their level.
+
+## Runs checked
+
+All used TLS and field links, except that the acceptances ran in plaintext.
+
+| Workload | Batteries | Faults | Instructions | Setpoints | Readings | Violations |
+|---|---:|---:|---:|---:|---:|---:|
+| `random-faults` | 1,800 | 46 | 15,360 | 916,572 | 864,111 | 0 |
+| `random-faults` | 5,400 | 53 | 17,680 | 2,386,523 | 2,986,314 | 0 |
+| Leader pause and reconnect storm | 180,000 | 1 | 1,520 | 5,791,561 | 75,909,687 | 0 |
+| The same, another seed | 180,000 | 1 | 1,520 | 5,917,313 | 74,574,423 | 0 |
+| `profiles` behind hubs; overlapping kills; all nodes paused, killed and cut off | 3,600 | 9 | 3,000 | 172,739 | 2,750,374 | 0 |
+| Four hours of real acceptances in 60 s | 2,750 | 0 | 372 | 20,002 | 188,784 | 0 |
+
+[bugs-history-checks.md](bugs-history-checks.md) has the runs that failed, and one open finding.

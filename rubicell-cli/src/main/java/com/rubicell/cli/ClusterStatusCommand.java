@@ -44,7 +44,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
     Topology topology = directory.getTopology();
     ClusterStatus status;
     try (ApiClient client = directory.createApiClient(AccessRole.VIEWER)) {
-      status = ClusterStatus.fetch(directory, client, topology.getNodes());
+      status = ClusterStatus.fetchWithRetries(directory, client);
     }
     if (stoppingNode != null) {
       NodeId node = NodeId.parse(stoppingNode);

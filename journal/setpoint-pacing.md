@@ -51,6 +51,25 @@ answer, which would otherwise cost a whole delivery window.
 A plain limit would throttle hubs and long links, so `FanOutPacer` counts overdue slices instead, and
 only on links of up to 5 ms.
 
+## Result against the baseline
+
+Three alternating runs of 30 s, baseline `f4563b8` against `bb997bb`. The latter has the pacer, slices of 24
+and the 50 ms margin, but also unrelated changes, such as earlier compilation on api nodes.
+
+| | Baseline | `bb997bb` |
+|---|---|---|
+| Acknowledgement p50 | 26, 26, 29 | 15, 15, 16 |
+| Acknowledgement p99 | 72, 70, 89 | 68, 41, 47 |
+| Regional delivery p99 | 468, 439, 552 | 723, 562, 648 |
+| Received but not applied | 2.3%, 2.9%, 2.9% | 0.5%, 0.1%, 0.2% |
+
+The acknowledgement gains and delivery loses. The 25 ms target is missed.
+
+**One setpoint in flight, or one for each 20 ms of round trip?** With 3,600 batteries on field links, on a
+shared machine, the difference was within the noise: delivery 51 / 96 / 152 against 54 / 102 / 206, and the
+barrier 5 / 146 / 178 against 7 / 151 / 187. Several are allowed, because with one a setpoint can wait a whole
+round trip for its predecessor's confirmation.
+
 ## The roofline
 
 A burst addresses about 300,000 setpoints in 100 ms. About 180,000 are sent, because superseded ones are

@@ -90,7 +90,11 @@ final class GatewayRegion {
    * fan-out.
    */
   void applyFeed(RegionFeed feed, int windowMillis, long feedDueMillis) {
-    dueMillis = remainingRowCount > 0 ? Math.min(dueMillis, feedDueMillis) : feedDueMillis;
+    // A region that has had a turn queues again; otherwise frequent instructions for it would
+    // starve the others.
+    boolean isStillWaiting =
+        current != null && remainingRowCount > 0 && remainingRowCount == current.getBatteryCount();
+    dueMillis = isStillWaiting ? Math.min(dueMillis, feedDueMillis) : feedDueMillis;
     if (feed.key().setpointIndex() > latestIndex) {
       finishCurrentBatch();
       latestIndex = feed.key().setpointIndex();

@@ -31,6 +31,12 @@ final class SetpointSender {
   private static final long CONGESTION_POLL_NANOS = 250_000;
 
   /**
+   * A fan-out this far past its due time is not paced, so that slow answers cannot delay it
+   * further.
+   */
+  private static final int MAX_PACING_DELAY_MILLIS = 500;
+
+  /**
    * After this many consecutive expired setpoints, a resend waits for the battery's next status.
    */
   private static final int MAX_IMMEDIATE_RESEND_COUNT = 4;
@@ -240,7 +246,10 @@ final class SetpointSender {
   private void sendSlice() {
     isSliceScheduled = false;
     long nowMillis = clock.getNowMillis();
-    if (pacer.isCongested(nowMillis)) {
+    GatewayRegion dueRegion = findDueRegion();
+    boolean isLate =
+        dueRegion != null && nowMillis - dueRegion.dueMillis >= MAX_PACING_DELAY_MILLIS;
+    if (pacer.isCongested(nowMillis) && !isLate) {
       scheduleSlice(CONGESTION_POLL_NANOS);
     } else if (clock.canSend(nowMillis)) {
       fillSlice(nowMillis);

@@ -3,9 +3,11 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 final class GatewayDeliveryTest {
@@ -38,6 +40,29 @@ final class GatewayDeliveryTest {
     assertEquals(50, nearby.gateways.get(0).delivery.getStatistics().sentCount());
     nearby.runForMillis(50);
     nearby.assertRegionFollows(1, 2000);
+  }
+
+  @Test
+  void regionKeepsItsDueTimeOnlyUntilItsFanOutStarts() {
+    GatewayRegion region = new GatewayRegion(0);
+    byte[] column = IntColumn.encode(new int[] {0, 1});
+    IntFunction<RegionFeed> createFeed =
+        index ->
+            new RegionFeed(
+                new DeliveryKey(0, index),
+                index,
+                0,
+                new int[] {0, 1000},
+                column,
+                List.of(column),
+                new byte[2]);
+    region.applyFeed(createFeed.apply(1), DeliveryCluster.WINDOW_MILLIS, 100);
+    region.applyFeed(createFeed.apply(2), DeliveryCluster.WINDOW_MILLIS, 200);
+    assertEquals(100, region.dueMillis);
+
+    region.remainingRowCount--;
+    region.applyFeed(createFeed.apply(3), DeliveryCluster.WINDOW_MILLIS, 300);
+    assertEquals(300, region.dueMillis);
   }
 
   @Test

@@ -54,7 +54,10 @@ delivery window are now ignored, which bounds the error at 125 ms.
 ## A region got no setpoints for 3 s on an overloaded machine
 
 Found by the history checker at 180,000 batteries, with a load average of 70 on 32 cores: two instructions
-were unsent for 3 s, and only 49,000 setpoints a second left ten gateways. Reading the code gave two causes.
-When every answer is late, the pacer allows three slices of 24 in 20 ms, or 3,600 setpoints a second for each
-gateway. And a region that was superseded during its fan-out kept its early due time, so it could starve the
-others. Pacing now ends when a fan-out is 500 ms late, and a region that has had a turn queues again.
+were unsent for 3 s, and only 49,000 setpoints a second left ten gateways. The cause is not established.
+
+The first guess was the pacer, which allows only 3,600 setpoints a second for each gateway when every answer is
+late. It was wrong: the run had field links, which are not paced. Pacing now ends anyway when a fan-out is
+500 ms late. Reading the code also showed that a region superseded during its fan-out kept its early due time,
+so it could starve the others. A region that has had a turn now queues again. The overloaded run has not been
+repeated since.

@@ -1,0 +1,43 @@
+# Long runs: an hour of faults, a live period and a whole day
+
+Each ran once, on its own 8-core virtual machine.
+
+## An hour of random faults
+
+`bench --workload random-faults --scale 0.01 --duration-s 3600 --period-s 20` at `9d64768`: 360 faults and 96
+elections. All 120,000 instructions were accepted, the slowest in 362 ms. All 6,516,264 readings were counted and 183
+statements verified, with no violation.
+
+| Sum over a role's nodes | Minute 10 | 20 | 30 | 40 | 50 | 59 |
+|---|---|---|---|---|---|---|
+| Dispatch memory, MB | 2,843 | 2,948 | 2,981 | 2,819 | 3,079 | 2,996 |
+| Metering memory, MB | 1,362 | 1,394 | 1,488 | 1,457 | 1,481 | 1,485 |
+| Settler memory, MB | 1,016 | 1,106 | 1,155 | 1,201 | 1,127 | 1,181 |
+| Gateway and api memory, MB | 1,350 | 1,253 | 1,288 | 1,278 | 1,261 | 1,266 |
+| Open files, all roles | 4,430 | 4,409 | 4,456 | 4,429 | 4,448 | 4,471 |
+| Dispatch disk, MB | 108 | 150 | 199 | 164 | 199 | 222 |
+| Settler disk, MB | 93 | 147 | 248 | 341 | 262 | 246 |
+| Metering disk, MB | 12 | 21 | 30 | 39 | 45 | 51 |
+
+This shows less than it seems to. The faults restart processes: at minute 59 the oldest had run for 17 minutes, so a
+slow leak would not appear. Dispatch and settler disks rose and fell with deletion. A metering replica wrote only
+about one 8 MB segment, so its disk grew throughout and deletion was not seen there. A better soak would use a larger
+fleet and leave one node of each role alone.
+
+## One period of 1,800 s, live
+
+`bench --workload stress --batteries-per-connection 200 --gateways 2 --period-s 1800 --duration-s 1875` at `17ccd5c`.
+Hubs let 180,000 batteries and all servers fit on eight cores. After the workload, the machine's clock was moved
+forward to close the last partial period, and `simulate check` read the histories.
+
+- All 341,234,160 readings were counted, at 1.71 bytes each, with no violation.
+- 62,519 of 62,520 instructions were accepted, and one was refused as `out_of_order`. Acknowledgements took 13 ms at
+  the median, 182 at p99 and 614 at most.
+- Two elections happened during the workload without a fault. The cause was not traced. Twenty processes shared the
+  eight cores, and 60 ms without a core looks like a pause.
+- The statement was published 11.7 s after its seal, with all three settlers replaying at once beside the live load.
+
+## A whole day
+
+`rubicell-vectors/replay-day` at `d858d15`, on Temurin 25.0.3 and OpenJDK 25.0.2: 48 periods and 15,552,000,000
+readings, with a ruleset change at midday. All 98 verifications gave identical bytes. It took 20 minutes.

@@ -33,3 +33,6 @@ every acknowledged reading, verified every statement, and had no violation or el
 | Connecting the fleet, s | 66.5 | 56.7 | 75.4 |
 
 The third run waited 377 core-seconds for its host's processors, against 25 and 6.
+
+With `--scale 0.1 --duration-s 20 --warm-up-s 10 --period-s 10` and field links, three runs had no violation or
+refusal. `ack_ms` p50 was 17.4, 13.5 and 15.0, and the maximum 214.0, 212.4 and 213.4.

@@ -41,3 +41,11 @@ forward to close the last partial period, and `simulate check` read the historie
 
 `rubicell-vectors/replay-day` at `d858d15`, on Temurin 25.0.3 and OpenJDK 25.0.2: 48 periods and 15,552,000,000
 readings, with a ruleset change at midday. All 98 verifications gave identical bytes. It took 20 minutes.
+
+## Rolling restart
+
+`bench --workload stress --scale 0.05 --gateways 3 --duration-s 240 --period-s 10 --event 5000,rolling_restart,all,1000`
+at `9971c74` had no violation and no refusal for capacity. But 12 instructions were refused as `out_of_order`, and the
+slowest acknowledgement took 1,146 ms. A run with two gateways, beside another cluster, had 28 refusals for capacity and
+1,187 ms. The cause was not traced. The first suspect is that the two api nodes restart one after the other, so both run
+cold code at once ([api-latency.md](api-latency.md)).

@@ -31,9 +31,9 @@ guess was that the benchmark stopped the second gateway too early. It now waits 
 connected, and the same seed gave 133 refusals, so the guess was wrong. All fell in the 6 s after the second
 gateway stopped: batteries do not move back to a restarted gateway, so that one held the whole fleet.
 
-A gateway now spreads its disconnections over 6 s. That run has not been repeated here since the change.
+A gateway now spreads its disconnections over 6 s. [long-runs.md](long-runs.md) has the runs since then.
 
-## Open: a region can wait over 3 s for setpoints when the host has no idle CPU
+## A region waited over 3 s for setpoints when the host had no idle CPU
 
 Two runs of one workload had 180,000 TLS batteries on field links and 11 faults in 140 s. A test suite shared
 the machine. Both failed `P1_UNSENT`, and no other check.
@@ -53,3 +53,8 @@ Run 2 also sampled idle CPU, to separate starvation from a collapse that sustain
 Delivery recovers by itself when CPU returns. Why one region gets nothing at all is not established. Fan-out
 pacing is not the cause, because it applies only to round trips of at most 5 ms. One candidate is that a region
 superseded during its fan-out kept its old priority and starved the others. The check's 3 s limit is unchanged.
+
+That candidate is fixed in `a5f95ac`. Two full-scale `random-faults` runs followed, with new seeds. One, on an idle
+machine, had no violation or refusal. In the other, 60 busy loops left no idle CPU for 55 s of 70. It had no violation
+either, but refused 608 of 2,360 instructions for capacity, and its slowest answer took 727 ms. One run without the
+failure does not confirm the cause.

@@ -22,7 +22,7 @@ final class WorkloadOptions {
       required = true,
       paramLabel = "NAME|DIR",
       description =
-          "stress, leader-pause, reconnect-storm, ruleset-change, profiles, random-faults, or a workload directory.")
+          "stress, leader-pause, reconnect-storm, ruleset-change, profiles, random-faults, soak, or a workload directory.")
   private String name = "";
 
   @Option(

@@ -101,13 +101,25 @@ final class CommandProcessor {
       case ChangeBatteries change -> changeBatteries(item, change, timeMillis);
       case Append(FleetImportPart part) -> stageImportPart(item, part, timeMillis);
       case Append(RulesetEntry ruleset) when ruleset.effectivePeriod() == Append.NEXT_PERIOD ->
-          appendOnce(
-              item,
-              new RulesetEntry(
-                  ruleset.caller(), state.getPeriod(timeMillis) + 1, ruleset.canonicalJson()),
-              timeMillis);
+          appendOnce(item, resolveNextPeriod(ruleset, timeMillis), timeMillis);
       case Append append -> appendOnce(item, append.entry(), timeMillis);
     }
+  }
+
+  /** A command that is repeated after a period boundary resolves to its first entry. */
+  private RulesetEntry resolveNextPeriod(RulesetEntry ruleset, long timeMillis) {
+    long nextPeriod = state.getPeriod(timeMillis) + 1;
+    return state.getRegistry().getRulesets().stream()
+        .filter(entry -> entry.effectivePeriod() <= nextPeriod)
+        .reduce(
+            (earlier, later) ->
+                later.effectivePeriod() < earlier.effectivePeriod() ? earlier : later)
+        .filter(
+            entry ->
+                entry.caller().equals(ruleset.caller())
+                    && Arrays.equals(entry.canonicalJson(), ruleset.canonicalJson())
+                    && state.getRegistry().findFact(entry).isPresent())
+        .orElseGet(() -> new RulesetEntry(ruleset.caller(), nextPeriod, ruleset.canonicalJson()));
   }
 
   private static boolean isAllowed(NodeId source, DispatchRequest.Command command) {

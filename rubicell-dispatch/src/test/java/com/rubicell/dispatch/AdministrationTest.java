@@ -179,6 +179,18 @@ class AdministrationTest {
   }
 
   @Test
+  void reportsOriginalPeriodForRulesetRepeatedAfterBoundary() {
+    var entry =
+        new RulesetEntry(
+            CALLER,
+            DispatchRequest.Append.NEXT_PERIOD,
+            Ruleset.createDefault(10).toCanonicalJson());
+    Committed committed = assertInstanceOf(Committed.class, fixture.appendEntry(entry));
+    fixture.runForMillis(DispatchFixture.PERIOD_SECONDS * 1000);
+    assertEquals(committed, fixture.appendEntry(entry));
+  }
+
+  @Test
   void journalsOneDigestForEachRevisionAndOnlyFromSettlers() {
     DispatchClient settler = fixture.startClient(NodeId.of(NodeRole.SETTLER, 0));
     var digest = new DispatchRequest.Append(new StatementDigest(7, 0, 1, Digest.ZERO));

@@ -1,6 +1,7 @@
 package com.rubicell.simulator.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -156,10 +157,14 @@ public final class Benchmark implements AutoCloseable {
     HistoryClock.sleepUntil(startNanos);
     ResourceMonitor monitor = new ResourceMonitor(cluster::getProcesses, fleet.getHandles());
     Usage usage;
+    ArrayNode snapshots = JsonNodeFactory.instance.arrayNode();
     do {
       HistoryClock.sleepUntil(
           Math.min(endNanos, HistoryClock.getEpochNanos() + SECONDS.toNanos(1)));
       usage = monitor.sampleUsage();
+      if (HistoryClock.getEpochNanos() - startNanos >= MINUTES.toNanos(snapshots.size() + 1L)) {
+        snapshots.add(ResourceSnapshot.measureResources(cluster));
+      }
     } while (HistoryClock.getEpochNanos() < endNanos);
     ObjectNode figures = JsonNodeFactory.instance.objectNode();
     figures.put(
@@ -171,6 +176,7 @@ public final class Benchmark implements AutoCloseable {
         "server_rss_mb",
         usage.residentMegabytesByRole().values().stream().mapToLong(Long::longValue).sum());
     usage.residentMegabytesByRole().forEach(figures.putObject("server_rss_mb_by_role")::put);
+    figures.set("resources_by_minute", snapshots);
     return figures.put("simulator_cores", roundCores(usage.simulatorCores()));
   }
 

@@ -71,7 +71,7 @@ final class ResourceMonitor {
   }
 
   /** Returns 0 for a process that has exited, and on systems without procfs. */
-  private static long readResidentMegabytes(ProcessHandle process) {
+  static long readResidentMegabytes(ProcessHandle process) {
     try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
       return lines
           .filter(line -> line.startsWith("VmRSS:"))

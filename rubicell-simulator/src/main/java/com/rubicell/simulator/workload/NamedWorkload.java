@@ -26,7 +26,9 @@ public enum NamedWorkload {
   /** Ramped instructions and future starts. */
   PROFILES,
   /** Every kind of fault on every single-node target, one at a time and in random order. */
-  RANDOM_FAULTS;
+  RANDOM_FAULTS,
+  /** Random faults that restart no process, so that a leak accumulates. */
+  SOAK;
 
   private static final int FAULT_DURATION_MILLIS = 2_000;
   private static final int FAULT_INTERVAL_MILLIS = 10_000;
@@ -65,15 +67,22 @@ public enum NamedWorkload {
                       10,
                       true));
           case RULESET_CHANGE -> List.of(new RulesetChange(durationMillis / 6, Map.of()));
-          case RANDOM_FAULTS -> generateFaults(workload, durationMillis, options);
+          case RANDOM_FAULTS ->
+              generateFaults(workload, List.of(FaultKind.values()), durationMillis, options);
+          case SOAK ->
+              generateFaults(
+                  workload,
+                  List.of(FaultKind.PAUSE, FaultKind.PARTITION, FaultKind.CLOCK_OFFSET),
+                  durationMillis,
+                  options);
         });
   }
 
   private static List<WorkloadEvent> generateFaults(
-      Workload workload, long durationMillis, GeneratorOptions options) {
+      Workload workload, List<FaultKind> kinds, long durationMillis, GeneratorOptions options) {
     SplittableRandom random = new SplittableRandom(options.seed());
     List<Map.Entry<FaultKind, FaultTarget>> combinations = new ArrayList<>();
-    for (FaultKind kind : FaultKind.values()) {
+    for (FaultKind kind : kinds) {
       for (FaultTarget target : FaultTarget.values()) {
         if (target != FaultTarget.ALL && target.supportsFault(kind)) {
           combinations.add(Map.entry(kind, target));

@@ -7,7 +7,6 @@ import com.rubicell.attestation.SigningKey;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
-import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.Environment;
@@ -147,7 +146,7 @@ public final class InstructionRoutes {
     try {
       JsonNode json = request.parseJsonBody();
       instructionId =
-          Optional.of(json.path("instruction_id").asText()).filter(CsvRow::isIdentifier).orElse("");
+          Optional.of(json.path("instruction_id").asText()).filter(Fields::isIdentifier).orElse("");
       return Optional.of(parser.apply(json));
     } catch (IllegalArgumentException | ApiException e) {
       request.sendJson(

@@ -57,7 +57,10 @@ final class StagedImport {
             + "', and this import allows no changes");
   }
 
-  /** Examines one part. Returns the next entry to append, or nothing if that part is done. */
+  /**
+   * Examines one part. Returns an entry that must be applied before the next call, or nothing if
+   * that part needs none.
+   */
   Optional<DispatchEntry> createNextEntry(DispatchState state, long timeMillis) {
     if (partIndex == parts.size()) {
       return Optional.of(new FleetImportEnd(parts.getFirst().importId()));
@@ -79,6 +82,7 @@ final class StagedImport {
       }
     }
     if (!newRows.isEmpty()) {
+      partIndex += changedRows.isEmpty() && movedRows.isEmpty() ? 1 : 0;
       return Optional.of(createEnrolment(state, part, newRows, timeMillis));
     }
     if (!changedRows.isEmpty()) {

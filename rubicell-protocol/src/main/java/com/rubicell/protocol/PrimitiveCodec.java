@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 
 /** Encodings of the types that contain no other encoded type. */
 enum PrimitiveCodec implements ValueCodec {
@@ -36,6 +37,11 @@ enum PrimitiveCodec implements ValueCodec {
           Map.entry(int[].class, INT_ARRAY),
           Map.entry(long[].class, LONG_ARRAY));
 
+  /** Returns the size of every value of a Java primitive type. */
+  static long computeFixedSize(Class<?> primitiveType) {
+    return Objects.requireNonNull(BY_TYPE.get(primitiveType)).computeSize(0);
+  }
+
   @Override
   public long computeSize(Object value) {
     return switch (this) {
@@ -55,7 +61,7 @@ enum PrimitiveCodec implements ValueCodec {
   @Override
   public void write(Object value, ByteBuffer output) {
     switch (this) {
-      case BOOLEAN -> output.put((byte) ((Boolean) value ? 1 : 0));
+      case BOOLEAN -> ComponentsCodec.writeValue((Boolean) value, output);
       case BYTE -> output.put((Byte) value);
       case SHORT -> output.putShort((Short) value);
       case INT -> output.putInt((Integer) value);
@@ -84,7 +90,7 @@ enum PrimitiveCodec implements ValueCodec {
   @Override
   public Object read(ByteBuffer input) {
     return switch (this) {
-      case BOOLEAN -> ValueCodec.readChoice(input, 2, "boolean") == 1;
+      case BOOLEAN -> ComponentsCodec.readBoolean(input);
       case BYTE -> input.get();
       case SHORT -> input.getShort();
       case INT -> input.getInt();
@@ -122,6 +128,11 @@ enum PrimitiveCodec implements ValueCodec {
   }
 
   private static String decodeString(byte[] bytes) {
+    // The lenient constructor is several times faster, and marks each invalid sequence.
+    String text = new String(bytes, StandardCharsets.UTF_8);
+    if (text.indexOf('\uFFFD') < 0) {
+      return text;
+    }
     try {
       return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException e) {

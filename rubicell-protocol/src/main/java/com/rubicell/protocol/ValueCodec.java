@@ -3,7 +3,7 @@ package com.rubicell.protocol;
 import java.nio.ByteBuffer;
 
 /** The encoding of one Java type within {@link RecordCodec}'s format. */
-interface ValueCodec {
+public interface ValueCodec {
   long computeSize(Object value);
 
   void write(Object value, ByteBuffer output);

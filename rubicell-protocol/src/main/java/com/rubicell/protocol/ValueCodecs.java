@@ -1,8 +1,5 @@
 package com.rubicell.protocol;
 
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -47,76 +44,11 @@ final class ValueCodecs {
 
   private static ValueCodec createComponentsCodec(Class<?> type, List<Type> path) {
     RecordComponent[] components = type.getRecordComponents();
-    Field[] fields = new Field[components.length];
     ValueCodec[] codecs = new ValueCodec[components.length];
-    Class<?>[] parameterTypes = new Class<?>[components.length];
-    try {
-      for (int i = 0; i < components.length; i++) {
-        fields[i] = type.getDeclaredField(components[i].getName());
-        fields[i].setAccessible(true);
-        codecs[i] = createCodec(components[i].getGenericType(), path);
-        parameterTypes[i] = components[i].getType();
-      }
-      Constructor<?> constructor = type.getDeclaredConstructor(parameterTypes);
-      constructor.setAccessible(true);
-      return new ComponentsCodec(constructor, fields, codecs);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("cannot access the record " + type.getName(), e);
+    for (int i = 0; i < components.length; i++) {
+      codecs[i] = createCodec(components[i].getGenericType(), path);
     }
-  }
-
-  private record ComponentsCodec(Constructor<?> constructor, Field[] fields, ValueCodec[] codecs)
-      implements ValueCodec {
-    @Override
-    public long computeSize(Object value) {
-      long size = 0;
-      for (int i = 0; i < codecs.length; i++) {
-        size += codecs[i].computeSize(getComponent(value, i));
-      }
-      return size;
-    }
-
-    @Override
-    public void write(Object value, ByteBuffer output) {
-      for (int i = 0; i < codecs.length; i++) {
-        codecs[i].write(getComponent(value, i), output);
-      }
-    }
-
-    @Override
-    public Object read(ByteBuffer input) {
-      Object[] arguments = new Object[codecs.length];
-      for (int i = 0; i < codecs.length; i++) {
-        arguments[i] = codecs[i].read(input);
-      }
-      try {
-        return constructor.newInstance(arguments);
-      } catch (InvocationTargetException e) {
-        if (e.getTargetException() instanceof Error error) {
-          throw error;
-        }
-        throw new FormatException(
-            "invalid "
-                + constructor.getDeclaringClass().getSimpleName()
-                + ": "
-                + e.getTargetException().getMessage(),
-            e);
-      } catch (ReflectiveOperationException e) {
-        throw new IllegalStateException("cannot call " + constructor, e);
-      }
-    }
-
-    private Object getComponent(Object value, int index) {
-      try {
-        Object component = fields[index].get(value);
-        if (component == null) {
-          throw new IllegalArgumentException(fields[index] + " is null; use Optional");
-        }
-        return component;
-      } catch (IllegalAccessException e) {
-        throw new IllegalStateException("cannot read " + fields[index], e);
-      }
-    }
+    return ComponentsCodecGenerator.generateCodec(type, components, codecs);
   }
 
   private record ListCodec(ValueCodec elementCodec) implements ValueCodec {

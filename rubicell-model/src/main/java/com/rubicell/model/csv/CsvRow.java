@@ -1,5 +1,6 @@
 package com.rubicell.model.csv;
 
+import com.rubicell.model.dispatch.Fields;
 import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.time.DateTimeException;
@@ -14,7 +15,6 @@ import org.apache.commons.csv.CSVRecord;
  * value if the value is invalid or ambiguous.
  */
 public final class CsvRow {
-  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9_-]{1,64}");
   private static final int MAX_QUOTED_LENGTH = 80;
 
   private final CsvTable table;
@@ -25,11 +25,6 @@ public final class CsvRow {
     this.record = record;
   }
 
-  /** Returns whether {@code text} is a valid battery, hub, region or instruction id. */
-  public static boolean isIdentifier(String text) {
-    return IDENTIFIER.matcher(text).matches();
-  }
-
   /** Returns whether {@code column} exists and is not blank in this row. */
   public boolean hasValue(String column) {
     return !getText(column).isEmpty();
@@ -38,17 +33,21 @@ public final class CsvRow {
   /** Returns the value in Unicode NFKC without surrounding spaces; empty if it is absent. */
   public String getText(String column) {
     int index = table.findColumn(column);
-    return index < 0 || index >= record.size()
-        ? ""
-        : CsvWriter.unescapeText(
-            Normalizer.normalize(record.get(index), Normalizer.Form.NFKC).strip());
+    if (index < 0 || index >= record.size()) {
+      return "";
+    }
+    String text = record.get(index);
+    // Nearly every value is an id or an integer, which needs no normalization.
+    return Fields.isIdentifier(text)
+        ? text
+        : CsvWriter.unescapeText(Normalizer.normalize(text, Normalizer.Form.NFKC).strip());
   }
 
   /** Returns a value that matches {@code [A-Za-z0-9_-]{1,64}}. */
   public String getIdentifier(String column) {
     String value = getText(column);
-    if (!isIdentifier(value)) {
-      throw createError(column, "must match " + IDENTIFIER);
+    if (!Fields.isIdentifier(value)) {
+      throw createError(column, "must match [A-Za-z0-9_-]{1,64}");
     }
     return value;
   }

@@ -77,7 +77,7 @@ final class CsvTable {
   Stream<CsvRow> streamRows() {
     return streamRecords(text, separator)
         .filter(record -> record.getRecordNumber() > headerRecordNumber)
-        .filter(record -> !record.stream().allMatch(String::isBlank))
+        .filter(record -> !record.get(0).isBlank() || !record.stream().allMatch(String::isBlank))
         .map(record -> new CsvRow(this, record));
   }
 

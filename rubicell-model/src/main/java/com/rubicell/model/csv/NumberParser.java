@@ -29,6 +29,9 @@ final class NumberParser {
    */
   static BigDecimal parseNumber(
       String text, boolean isInteger, boolean isCommaSeparated, Predicate<Pattern> columnSearch) {
+    if (isPlainInteger(text)) {
+      return BigDecimal.valueOf(Long.parseLong(text));
+    }
     boolean isShort = text.length() <= MAX_LENGTH;
     boolean usesPoint = isShort && POINT_NOTATION.matcher(text).matches();
     boolean hasMark = text.indexOf('.') >= 0 || text.indexOf(',') >= 0;
@@ -50,6 +53,15 @@ final class NumberParser {
     }
     String digits = usesPoint ? text.replace(",", "") : text.replace(".", "").replace(',', '.');
     return new BigDecimal(digits.replace(" ", "").replace('−', '-'));
+  }
+
+  /** Recognizes the usual case, 1 to 18 digits, without a regular expression. */
+  private static boolean isPlainInteger(String text) {
+    boolean isPlain = !text.isEmpty() && text.length() <= 18;
+    for (int i = 0; isPlain && i < text.length(); i++) {
+      isPlain = text.charAt(i) >= '0' && text.charAt(i) <= '9';
+    }
+    return isPlain;
   }
 
   private static Pattern compileNotation(char decimalMark, char groupSeparator) {

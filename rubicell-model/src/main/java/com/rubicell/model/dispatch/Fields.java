@@ -23,8 +23,8 @@ public final class Fields {
     }
   }
 
-  /** Requires {@code [A-Za-z0-9_-]{1,64}}. A loop, because replay checks millions of ids. */
-  public static void requireIdentifier(String fieldName, String value) {
+  /** Matches {@code [A-Za-z0-9_-]{1,64}}. A loop, because replay checks millions of ids. */
+  public static boolean isIdentifier(String value) {
     boolean isValid = !value.isEmpty() && value.length() <= MAX_IDENTIFIER_LENGTH;
     for (int i = 0; isValid && i < value.length(); i++) {
       char character = value.charAt(i);
@@ -33,7 +33,11 @@ public final class Fields {
               || character == '_'
               || character == '-';
     }
-    if (!isValid) {
+    return isValid;
+  }
+
+  public static void requireIdentifier(String fieldName, String value) {
+    if (!isIdentifier(value)) {
       throw new IllegalArgumentException(
           fieldName + " must match [A-Za-z0-9_-]{1,64}, but was '" + abbreviateText(value) + "'");
     }

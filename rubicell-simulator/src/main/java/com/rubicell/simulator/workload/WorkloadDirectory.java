@@ -6,6 +6,7 @@ import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.csv.CsvWriter;
 import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.settlement.Money;
 import java.io.IOException;
@@ -91,7 +92,7 @@ public final class WorkloadDirectory {
     }
     List<String> regionIds =
         Arrays.stream(row.getText(column).split("\\|", -1)).map(String::strip).distinct().toList();
-    if (!regionIds.stream().allMatch(CsvRow::isIdentifier)) {
+    if (!regionIds.stream().allMatch(Fields::isIdentifier)) {
       throw row.createError(column, "must be * or region ids joined with |");
     }
     return regionIds;

@@ -6,6 +6,7 @@ import com.rubicell.dispatch.delivery.DeliveryHost;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.protocol.ClusterSettings;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -107,6 +108,11 @@ final class DispatchState implements DeliveryHost, SealContext {
   @Override
   public byte[] getAvailability(int regionIndex) {
     return fleet.getRegion(regionIndex).getStates();
+  }
+
+  @Override
+  public BitSet getReachableOffsets(int regionIndex) {
+    return fleet.getRegion(regionIndex).getReachableOffsets();
   }
 
   @Override

@@ -1,7 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.model.dispatch.RegionAvailability;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,8 +11,6 @@ import java.util.stream.IntStream;
 final class Region {
   private static final int STATE_COUNT =
       RegionAvailability.AVAILABLE + RegionAvailability.CHARGE_LEVEL_COUNT;
-  private static final int FRACTION_BITS = 20;
-  private static final long MILLIS_PER_HOUR = 3_600_000;
 
   private final String regionId;
   private final BitSet vacatedOffsets = new BitSet();
@@ -21,10 +19,16 @@ final class Region {
   private long lastMoveIndex;
   private int offsetCount;
 
-  // Both limits are 0 at a vacated or excluded offset.
-  private int[] exportLimitWatts;
-  private int[] importLimitWatts;
-  private int[] capacityWattHours;
+  private final BatteryClasses classes = new BatteryClasses();
+
+  /** The offsets whose state is neither offline nor slow link. */
+  private final BitSet reachableOffsets = new BitSet();
+
+  /**
+   * The offsets in each state, with every charge level under {@link RegionAvailability#AVAILABLE}.
+   */
+  private final int[] stateCounts = new int[RegionAvailability.AVAILABLE + 1];
+
   private byte[] states;
 
   /** Counts changes on this replica. It is not replicated state. */
@@ -33,11 +37,11 @@ final class Region {
   /** Creates a region with one vacated offset for each state. */
   Region(String regionId, byte[] states) {
     this.regionId = regionId;
-    this.states = states;
-    offsetCount = states.length;
-    exportLimitWatts = new int[offsetCount];
-    importLimitWatts = new int[offsetCount];
-    capacityWattHours = new int[offsetCount];
+    this.states = new byte[states.length];
+    extendTo(states.length);
+    for (int offset = 0; offset < states.length; offset++) {
+      setState(offset, states[offset]);
+    }
     vacatedOffsets.set(0, offsetCount);
   }
 
@@ -58,72 +62,45 @@ final class Region {
     return states;
   }
 
+  /** Returns the offsets that are neither offline nor on a slow link, without copying. */
+  BitSet getReachableOffsets() {
+    return reachableOffsets;
+  }
+
   /** Writes the battery's limits at its offset, which may be the next new one. */
   void putBattery(Battery battery) {
     int offset = battery.regionOffset();
-    if (offset == states.length) {
-      int length = offset + offset / 2 + 16;
-      exportLimitWatts = Arrays.copyOf(exportLimitWatts, length);
-      importLimitWatts = Arrays.copyOf(importLimitWatts, length);
-      capacityWattHours = Arrays.copyOf(capacityWattHours, length);
-      states = Arrays.copyOf(states, length);
-    }
-    offsetCount = Math.max(offsetCount, offset + 1);
+    extendTo(Math.max(offsetCount, offset + 1));
     vacatedOffsets.clear(offset);
     if (battery.moveIndex() > 0) {
       moveIndexByOffset.put(offset, battery.moveIndex());
       lastMoveIndex = Math.max(lastMoveIndex, battery.moveIndex());
     }
     excludedOffsets.set(offset, battery.excluded());
-    exportLimitWatts[offset] = battery.excluded() ? 0 : battery.rating().maxDischargeWatts();
-    importLimitWatts[offset] = battery.excluded() ? 0 : battery.rating().maxChargeWatts();
-    capacityWattHours[offset] = battery.rating().capacityWattHours();
+    if (battery.excluded()) {
+      classes.removeFromService(offset);
+    } else {
+      classes.setRating(offset, battery.rating(), states[offset]);
+    }
     changeCount++;
   }
 
   void vacateOffset(int offset) {
     vacatedOffsets.set(offset);
     excludedOffsets.clear(offset);
-    exportLimitWatts[offset] = 0;
-    importLimitWatts[offset] = 0;
+    classes.removeFromService(offset);
     changeCount++;
   }
 
   void applyAvailability(RegionAvailability changes) {
     for (int i = 0; i < changes.offsets().length; i++) {
-      states[changes.offsets()[i]] = (byte) (changes.states()[i] & (STATE_COUNT - 1));
+      setState(changes.offsets()[i], (byte) (changes.states()[i] & (STATE_COUNT - 1)));
     }
     changeCount++;
   }
 
-  /**
-   * Returns the power that each battery can hold for a duration, from the unfavourable end of its
-   * charge level.
-   */
   Capacity computeCapacity(Direction direction, long durationMillis) {
-    long[] wattsPerWattHour = new long[STATE_COUNT];
-    for (int level = 0; level < RegionAvailability.CHARGE_LEVEL_COUNT; level++) {
-      long usableLevels =
-          direction == Direction.EXPORT ? level : RegionAvailability.CHARGE_LEVEL_COUNT - 1 - level;
-      long factor =
-          ((usableLevels * MILLIS_PER_HOUR) << FRACTION_BITS)
-              / (RegionAvailability.CHARGE_LEVEL_COUNT * durationMillis);
-      // The bound keeps the product with a capacity below 2^63.
-      wattsPerWattHour[RegionAvailability.AVAILABLE + level] = Math.min(factor, 1L << 32);
-    }
-    int[] limitWatts = direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts;
-    int[] batteryWatts = new int[offsetCount];
-    long totalWatts = 0;
-    for (int i = 0; i < batteryWatts.length; i++) {
-      long watts =
-          Math.min(
-              limitWatts[i],
-              (capacityWattHours[i] * wattsPerWattHour[states[i] & (STATE_COUNT - 1)])
-                  >>> FRACTION_BITS);
-      batteryWatts[i] = (int) watts;
-      totalWatts += watts;
-    }
-    return new Capacity(direction, batteryWatts, totalWatts);
+    return classes.computeCapacity(direction, durationMillis);
   }
 
   /**
@@ -135,14 +112,11 @@ final class Region {
     if (lastMoveIndex <= instructionIndex) {
       return capacity;
     }
-    int[] batteryWatts = capacity.batteryWatts();
-    moveIndexByOffset.forEach(
-        (offset, moveIndex) -> {
-          if (moveIndex > instructionIndex) {
-            batteryWatts[offset] = 0;
-          }
-        });
-    return new Capacity(direction, batteryWatts, Arrays.stream(batteryWatts).asLongStream().sum());
+    return capacity.removeOffsets(
+        moveIndexByOffset.entrySet().stream()
+            .filter(move -> move.getValue() > instructionIndex)
+            .mapToInt(Map.Entry::getKey)
+            .toArray());
   }
 
   /**
@@ -150,10 +124,7 @@ final class Region {
    * RegionAvailability#AVAILABLE}.
    */
   int[] countByState() {
-    int[] counts = new int[RegionAvailability.AVAILABLE + 1];
-    for (int i = 0; i < offsetCount; i++) {
-      counts[Math.min(states[i], RegionAvailability.AVAILABLE)]++;
-    }
+    int[] counts = stateCounts.clone();
     streamOffsetsOutOfService()
         .forEach(offset -> counts[Math.min(states[offset], RegionAvailability.AVAILABLE)]--);
     return counts;
@@ -174,5 +145,22 @@ final class Region {
 
   int countExcluded() {
     return excludedOffsets.cardinality();
+  }
+
+  /** Adds offline offsets until there are {@code newOffsetCount}. */
+  private void extendTo(int newOffsetCount) {
+    states = ByteArrays.grow(states, newOffsetCount);
+    classes.extendTo(newOffsetCount);
+    stateCounts[RegionAvailability.OFFLINE] += newOffsetCount - offsetCount;
+    offsetCount = newOffsetCount;
+  }
+
+  private void setState(int offset, byte state) {
+    stateCounts[Math.min(states[offset], RegionAvailability.AVAILABLE)]--;
+    stateCounts[Math.min(state, RegionAvailability.AVAILABLE)]++;
+    states[offset] = state;
+    reachableOffsets.set(
+        offset, state != RegionAvailability.OFFLINE && state != RegionAvailability.SLOW_LINK);
+    classes.setState(offset, state);
   }
 }

@@ -25,6 +25,12 @@ final class ResplitPlanner {
   private final LeaderLog log;
   private final DispatchState state;
   private final Map<Integer, Check> lastCheckByRegion = new TreeMap<>();
+
+  /**
+   * The first checks wait one interval, so that they follow the instructions that clients resend.
+   */
+  private final long startMillis;
+
   private int nextRegionIndex;
 
   private record Check(long timeMillis, long changeCount, long setpointIndex, Misfit misfit) {}
@@ -38,6 +44,7 @@ final class ResplitPlanner {
   ResplitPlanner(LeaderLog log, DispatchState state) {
     this.log = log;
     this.state = state;
+    startMillis = log.getTimeMillis();
   }
 
   /**
@@ -72,7 +79,9 @@ final class ResplitPlanner {
     }
     Check check = lastCheckByRegion.get(regionIndex);
     if (timeMillis >= level.profile().getEndMillis()
-        || timeMillis - Math.max(assignment.timeMillis(), check == null ? 0 : check.timeMillis())
+        || timeMillis
+                - Math.max(
+                    assignment.timeMillis(), check == null ? startMillis : check.timeMillis())
             < CHECK_INTERVAL_MILLIS) {
       return false;
     }
@@ -120,7 +129,7 @@ final class ResplitPlanner {
               direction, Splitter.MIN_HORIZON_MILLIS, level.instructionIndex());
       long deliverableWatts = 0;
       for (int i = 0; i < setpoints.length; i++) {
-        deliverableWatts += Math.min(Math.abs(setpoints[i]), capacity.batteryWatts()[i]);
+        deliverableWatts += Math.min(Math.abs(setpoints[i]), capacity.getWatts(i));
       }
       long peakWatts = Math.abs(remaining.watts()[peakIndex]);
       long assignedWatts = Math.abs(assignment.profile().watts()[droppedPointCount + peakIndex]);

@@ -1,9 +1,11 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.RegionSetpoints;
+import com.rubicell.model.column.ColumnSelector;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.RegionSplit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +30,7 @@ final class Schedule {
       Profile profile,
       RegionSplit split) {
     RegionSetpoints toRegionSetpoints() {
-      int[][] decodedColumns = new int[split.columns().size()][];
+      List<ColumnSelector> selectors = new ArrayList<>();
       return new RegionSetpoints(
           split.regionIndex(),
           setpointIndex,
@@ -36,12 +38,12 @@ final class Schedule {
           profile.startMillis(),
           profile.offsetsMillis(),
           IntColumn.countValues(split.columns().getFirst()),
-          point -> {
-            int columnIndex = split.columnIndexes()[point];
-            if (decodedColumns[columnIndex] == null) {
-              decodedColumns[columnIndex] = split.decodeSetpoints(point);
+          split.columnIndexes(),
+          () -> {
+            if (selectors.isEmpty()) {
+              split.columns().forEach(column -> selectors.add(IntColumn.createSelector(column)));
             }
-            return decodedColumns[columnIndex];
+            return selectors;
           });
     }
   }

@@ -1,6 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -13,7 +12,7 @@ final class Splitter {
   static final long MIN_HORIZON_MILLIS = 10_000;
 
   /** Below this, waking other threads costs more than it saves. */
-  private static final int MIN_PARALLEL_BATTERY_COUNT = 50_000;
+  private static final int MIN_PARALLEL_SETPOINT_COUNT = 500_000;
 
   private Splitter() {}
 
@@ -35,7 +34,10 @@ final class Splitter {
     int batteryCount =
         Arrays.stream(regionIndexes).map(index -> fleet.getRegion(index).getOffsetCount()).sum();
     ParallelLoop loop =
-        batteryCount >= MIN_PARALLEL_BATTERY_COUNT ? parallelLoop : ParallelLoop.SEQUENTIAL;
+        batteryCount * Arrays.stream(profile.watts()).distinct().count()
+                >= MIN_PARALLEL_SETPOINT_COUNT
+            ? parallelLoop
+            : ParallelLoop.SEQUENTIAL;
     Capacity[][] capacities = new Capacity[regionCount][Direction.values().length];
     long[][] levelWatts = new long[regionCount][profile.watts().length];
     for (Direction direction : Direction.values()) {
@@ -46,14 +48,12 @@ final class Splitter {
       long peakWatts = profile.watts()[peakIndex];
       long durationMillis = profile.computeFullPowerMillis(direction, profile.startMillis());
       long[] regionWatts = new long[regionCount];
-      loop.runIterations(
-          regionCount,
-          i -> {
-            Capacity capacity =
-                fleet.getRegion(regionIndexes[i]).computeCapacity(direction, durationMillis);
-            capacities[i][getCapacityIndex(peakWatts)] = capacity;
-            regionWatts[i] = capacity.totalWatts();
-          });
+      for (int i = 0; i < regionCount; i++) {
+        Capacity capacity =
+            fleet.getRegion(regionIndexes[i]).computeCapacity(direction, durationMillis);
+        capacities[i][getCapacityIndex(peakWatts)] = capacity;
+        regionWatts[i] = capacity.totalWatts();
+      }
       long availableWatts = Arrays.stream(regionWatts).sum();
       if (availableWatts < Math.abs(peakWatts)) {
         return new Infeasible(peakWatts, direction.getSign() * availableWatts, durationMillis);
@@ -121,11 +121,11 @@ final class Splitter {
       long watts = levelWatts[point];
       if (!distinctLevels.contains(watts)) {
         distinctLevels.add(watts);
-        columns.add(
-            IntColumn.encode(
-                watts == 0
-                    ? new int[fleet.getRegion(regionIndex).getOffsetCount()]
-                    : capacities[getCapacityIndex(watts)].allocateSetpoints(Math.abs(watts))));
+        Capacity capacity =
+            watts == 0
+                ? fleet.getRegion(regionIndex).computeCapacity(Direction.EXPORT, MIN_HORIZON_MILLIS)
+                : capacities[getCapacityIndex(watts)];
+        columns.add(capacity.encodeSetpoints(Math.abs(watts)));
       }
       columnIndexes[point] = (byte) distinctLevels.indexOf(watts);
     }

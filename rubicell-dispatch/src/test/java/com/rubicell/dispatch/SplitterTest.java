@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,11 +43,43 @@ class SplitterTest {
   }
 
   @Test
+  void splitsSharedClassesAfterChangesAsRestoredReplicaDoes() {
+    var random = new SplittableRandom(1);
+    Fleet fleet =
+        enrolFleet(
+            random, 600, () -> new BatteryRating(3_000, 1_000 * random.nextInt(3, 6), 8_000, ""));
+    for (int round = 0; round < 100; round++) {
+      assignRandomStates(fleet, random);
+      fleet.applyExclusion(
+          new BatteryExclusion("", random.nextBoolean(), random.ints(20, 0, 100).toArray()));
+      var profile =
+          new Profile(
+              0,
+              new int[] {0, random.nextInt(1, 7_200_000)},
+              random.longs(2, -300_000, 300_000).toArray());
+      List<RegionSplit> splits = splitFeasible(fleet, profile);
+      assertValidSplit(fleet, profile, splits, "round " + round);
+      List<RegionSplit> expected = splitFeasible(new Fleet(fleet.captureSnapshot()), profile);
+      for (int region = 0; region < splits.size(); region++) {
+        assertArrayEquals(
+            expected.get(region).decodeSetpoints(0), splits.get(region).decodeSetpoints(0));
+      }
+    }
+  }
+
+  @Test
   void allocatesProRata() {
     assertArrayEquals(
         new int[] {-501, 0, -1_500, -3_000},
-        new Capacity(Direction.IMPORT, new int[] {1_000, 0, 3_000, 6_000}, 10_000)
-            .allocateSetpoints(5_001));
+        IntColumn.decode(
+            new Capacity(
+                    Direction.IMPORT,
+                    new int[] {0, 1_000, 3_000, 6_000},
+                    new int[] {1, 1, 1, 1},
+                    new int[] {1, 0, 2, 3},
+                    4,
+                    10_000)
+                .encodeSetpoints(5_001)));
   }
 
   @Test
@@ -92,7 +127,29 @@ class SplitterTest {
     assertArrayEquals(profile.watts(), totalWatts, context);
   }
 
+  private static List<RegionSplit> splitFeasible(Fleet fleet, Profile profile) {
+    return ((Splitter.Feasible)
+            Splitter.splitInstruction(fleet, new int[] {0, 1, 2}, profile, ParallelLoop.SEQUENTIAL))
+        .regions();
+  }
+
   private static Fleet createFleet(SplittableRandom random, int maxRating) {
+    Fleet fleet =
+        enrolFleet(
+            random,
+            90,
+            () ->
+                new BatteryRating(
+                    random.nextInt(maxRating),
+                    random.nextInt(maxRating),
+                    1 + random.nextInt(maxRating),
+                    ""));
+    assignRandomStates(fleet, random);
+    return fleet;
+  }
+
+  private static Fleet enrolFleet(
+      SplittableRandom random, int batteryCount, Supplier<BatteryRating> ratings) {
     var fleet = new Fleet(Fleet.Snapshot.EMPTY);
     fleet.applyEnrolment(
         new Enrolment(
@@ -100,19 +157,13 @@ class SplitterTest {
             0,
             List.of("a", "b", "c"),
             0,
-            IntStream.range(0, 90)
-                .mapToObj(
-                    i ->
-                        new Enrolment.Battery(
-                            "b" + i,
-                            random.nextInt(3),
-                            0,
-                            new BatteryRating(
-                                random.nextInt(maxRating),
-                                random.nextInt(maxRating),
-                                1 + random.nextInt(maxRating),
-                                "")))
+            IntStream.range(0, batteryCount)
+                .mapToObj(i -> new Enrolment.Battery("b" + i, random.nextInt(3), 0, ratings.get()))
                 .toList()));
+    return fleet;
+  }
+
+  private static void assignRandomStates(Fleet fleet, SplittableRandom random) {
     for (int index = 0; index < fleet.getBatteryCount(); index++) {
       Battery battery = fleet.getBattery(index);
       byte state =
@@ -126,6 +177,5 @@ class SplitterTest {
               new RegionAvailability(
                   battery.regionIndex(), new int[] {battery.regionOffset()}, new byte[] {state}));
     }
-    return fleet;
   }
 }

@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.model.dispatch.DeliveryEntry;
-import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionDelivery;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -48,8 +47,9 @@ final class DeliveryCollector {
     OpenDelivery delivery = ledger.findDelivery(result.key());
     if (delivery != null) {
       Bitmaps bitmaps = getBitmaps(delivery);
-      setBits(bitmaps.applied, PackedOffsets.decode(result.appliedOffsets()), delivery);
-      setBits(bitmaps.unconfirmed, PackedOffsets.decode(result.unconfirmedOffsets()), delivery);
+      PackedOffsets.addToBitmap(result.appliedOffsets(), delivery.batteryCount(), bitmaps.applied);
+      PackedOffsets.addToBitmap(
+          result.unconfirmedOffsets(), delivery.batteryCount(), bitmaps.unconfirmed);
       bitmaps.dueTick = Math.min(bitmaps.dueTick, tickCount + PROVISIONAL_DELAY_TICKS);
     }
   }
@@ -105,16 +105,10 @@ final class DeliveryCollector {
     bitmaps.unconfirmed.andNot(bitmaps.applied);
     BitSet superseded = new BitSet();
     if (isClosed && delivery.isSuperseded()) {
-      byte[] states = host.getAvailability(delivery.key().regionIndex());
-      for (int offset = bitmaps.applied.nextClearBit(0);
-          offset < delivery.batteryCount();
-          offset = bitmaps.applied.nextClearBit(offset + 1)) {
-        if (!bitmaps.unconfirmed.get(offset)
-            && states[offset] != RegionAvailability.OFFLINE
-            && states[offset] != RegionAvailability.SLOW_LINK) {
-          superseded.set(offset);
-        }
-      }
+      superseded =
+          host.getReachableOffsets(delivery.key().regionIndex()).get(0, delivery.batteryCount());
+      superseded.andNot(bitmaps.applied);
+      superseded.andNot(bitmaps.unconfirmed);
     }
     return new RegionDelivery(
         delivery.key().setpointIndex(),

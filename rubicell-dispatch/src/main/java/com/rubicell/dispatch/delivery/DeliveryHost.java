@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,6 +22,9 @@ public interface DeliveryHost {
    * capacity.
    */
   byte[] getAvailability(int regionIndex);
+
+  /** Returns the offsets whose state is neither offline nor slow link, without copying. */
+  BitSet getReachableOffsets(int regionIndex);
 
   List<String> getRevokedSerialNumbers();
 

@@ -1,7 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.dispatch.ParallelLoop;
-import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.column.ColumnSelector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,7 +32,7 @@ final class GatewayFeed {
       new RegionRoster(PackedOffsets.encode(new BitSet()), new int[0], new byte[0]);
 
   /** Below this, waking other threads costs more than it saves. */
-  private static final int MIN_PARALLEL_BATTERY_COUNT = 30_000;
+  private static final int MIN_PARALLEL_BATTERY_COUNT = 500_000;
 
   final GatewayKey key;
   Registration registration = Registration.DEREGISTERED;
@@ -187,20 +187,12 @@ final class GatewayFeed {
     RegionRoster roster = getRoster(setpoints.regionIndex());
     int[] offsets = roster.offsets();
     int position = Arrays.binarySearch(offsets, setpoints.batteryCount());
-    int[] selectedWatts = new int[position >= 0 ? position : -position - 1];
+    int selectedCount = position >= 0 ? position : -position - 1;
     List<byte[]> columns = new ArrayList<>();
-    byte[] columnIndexByPoint = new byte[setpoints.pointOffsetsMillis().length];
-    int[] previousColumn = null;
-    for (int point = 0; point < columnIndexByPoint.length && selectedWatts.length > 0; point++) {
-      int[] column = setpoints.columnByPoint().apply(point);
-      if (!Arrays.equals(column, previousColumn)) {
-        for (int i = 0; i < selectedWatts.length; i++) {
-          selectedWatts[i] = column[offsets[i]];
-        }
-        columns.add(IntColumn.encode(selectedWatts));
-        previousColumn = column;
+    if (selectedCount > 0) {
+      for (ColumnSelector column : setpoints.columns().get()) {
+        columns.add(column.encodeSubset(offsets, selectedCount));
       }
-      columnIndexByPoint[point] = (byte) (columns.size() - 1);
     }
     return new RegionFeed(
         new DeliveryKey(setpoints.regionIndex(), setpoints.setpointIndex()),
@@ -209,6 +201,6 @@ final class GatewayFeed {
         setpoints.pointOffsetsMillis(),
         roster.packedOffsets(),
         columns,
-        columnIndexByPoint);
+        setpoints.columnIndexByPoint());
   }
 }

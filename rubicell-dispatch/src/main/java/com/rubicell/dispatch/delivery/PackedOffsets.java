@@ -1,23 +1,62 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.model.column.ColumnWriter;
 import com.rubicell.model.column.IntColumn;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
-/** Encodes a set of battery offsets in space proportional to its size, not to the region's. */
+/**
+ * Encodes a set of battery offsets in space proportional to its runs of consecutive offsets, such
+ * as a hub's batteries. One column holds the gap before each run, and then the length of each.
+ */
 final class PackedOffsets {
   private PackedOffsets() {}
 
   static byte[] encode(BitSet offsets) {
-    int[] values = new int[offsets.cardinality()];
-    int offset = -1;
-    for (int i = 0; i < values.length; i++) {
-      offset = offsets.nextSetBit(offset + 1);
-      values[i] = offset;
+    var gaps = new IntArrayList();
+    var lengths = new IntArrayList();
+    int end = 0;
+    for (int start = offsets.nextSetBit(0); start >= 0; start = offsets.nextSetBit(end)) {
+      gaps.add(start - end);
+      end = offsets.nextClearBit(start);
+      lengths.add(end - start);
     }
-    return IntColumn.encodeDeltas(values, values.length);
+    gaps.addAll(lengths);
+    ColumnWriter writer = ColumnWriter.createPlain(gaps.size());
+    for (int i = 0; i < gaps.size(); i++) {
+      writer.addValue(gaps.getInt(i));
+    }
+    return writer.finishColumn();
   }
 
   static int[] decode(byte[] packedOffsets) {
-    return IntColumn.decode(packedOffsets);
+    int[] values = IntColumn.decode(packedOffsets);
+    int runCount = values.length / 2;
+    int offsetCount = 0;
+    for (int run = 0; run < runCount; run++) {
+      offsetCount += values[runCount + run];
+    }
+    int[] offsets = new int[offsetCount];
+    int index = 0;
+    int gapSum = 0;
+    for (int run = 0; run < runCount; run++) {
+      gapSum += values[run];
+      for (int end = index + values[runCount + run]; index < end; index++) {
+        offsets[index] = gapSum + index;
+      }
+    }
+    return offsets;
+  }
+
+  /** Sets the offsets below {@code limit} in {@code bitmap}. */
+  static void addToBitmap(byte[] packedOffsets, int limit, BitSet bitmap) {
+    int[] values = IntColumn.decode(packedOffsets);
+    int runCount = values.length / 2;
+    int end = 0;
+    for (int run = 0; run < runCount && end + values[run] < limit; run++) {
+      int start = end + values[run];
+      end = start + values[runCount + run];
+      bitmap.set(start, Math.min(end, limit));
+    }
   }
 }

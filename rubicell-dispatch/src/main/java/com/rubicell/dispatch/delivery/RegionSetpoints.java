@@ -1,6 +1,8 @@
 package com.rubicell.dispatch.delivery;
 
-import java.util.function.IntFunction;
+import com.rubicell.model.column.ColumnSelector;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The committed setpoints that one region's batteries must follow.
@@ -8,8 +10,8 @@ import java.util.function.IntFunction;
  * @param setpointIndex the entry that holds them: the instruction itself or a re-split
  * @param startMillis the journal time of the first point
  * @param pointOffsetsMillis each point's time after the start; the last is the end
- * @param columnByPoint gives a point's watts by battery offset. Returning one array for equal
- *     points lets them share one column on the wire.
+ * @param columnIndexByPoint the column that holds each point's watts by battery offset
+ * @param columns gives the columns, which only a leader needs to unpack
  */
 public record RegionSetpoints(
     int regionIndex,
@@ -18,7 +20,8 @@ public record RegionSetpoints(
     long startMillis,
     int[] pointOffsetsMillis,
     int batteryCount,
-    IntFunction<int[]> columnByPoint) {
+    byte[] columnIndexByPoint,
+    Supplier<List<ColumnSelector>> columns) {
   long getEndMillis() {
     return startMillis + pointOffsetsMillis[pointOffsetsMillis.length - 1];
   }

@@ -7,6 +7,7 @@ import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -17,6 +18,7 @@ import com.rubicell.protocol.RecordCodec;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedEnvironment;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -119,7 +121,8 @@ final class TestReplica implements StateMachine, DeliveryHost {
                 header.timeMillis(),
                 new int[] {0, durationMillis},
                 watts.length,
-                _ -> watts));
+                new byte[2],
+                () -> List.of(IntColumn.createSelector(IntColumn.encode(watts)))));
         coordinator.awaitBarrier(
             index,
             new int[] {regionIndex},
@@ -189,6 +192,16 @@ final class TestReplica implements StateMachine, DeliveryHost {
   @Override
   public byte[] getAvailability(int regionIndex) {
     return availability[regionIndex];
+  }
+
+  @Override
+  public BitSet getReachableOffsets(int regionIndex) {
+    byte[] states = getAvailability(regionIndex);
+    BitSet offsets = new BitSet();
+    for (int offset = 0; offset < states.length; offset++) {
+      offsets.set(offset, states[offset] > RegionAvailability.SLOW_LINK);
+    }
+    return offsets;
   }
 
   @Override

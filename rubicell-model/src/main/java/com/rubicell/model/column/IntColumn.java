@@ -14,9 +14,9 @@ import java.util.Arrays;
 public final class IntColumn {
   public static final int MAX_VALUE_COUNT = 1 << 26;
 
-  private static final int PLAIN = 0;
+  static final int PLAIN = 0;
   private static final int DELTA = 1;
-  private static final int DICTIONARY = 2;
+  static final int DICTIONARY = 2;
 
   private IntColumn() {}
 
@@ -26,7 +26,7 @@ public final class IntColumn {
 
   /** Encodes the first {@code valueCount} values, with a dictionary if few are distinct. */
   public static byte[] encode(int[] values, int valueCount) {
-    int[] dictionary = new int[Math.min(valueCount / 4, 1024)];
+    int[] dictionary = new int[computeMaxDictionarySize(valueCount)];
     int[] codes = new int[valueCount];
     var codeByValue = new Int2IntOpenHashMap(64, 0.25f);
     for (int i = 0; i < valueCount; i++) {
@@ -82,6 +82,22 @@ public final class IntColumn {
     return reader.valueCount;
   }
 
+  /** Unpacks a valid column. Its dictionary codes are not checked. */
+  public static ColumnSelector createSelector(byte[] column) {
+    var reader = new Reader(column);
+    if (reader.transform != DICTIONARY) {
+      return new ColumnSelector(reader.dictionary, decode(column));
+    }
+    int[] codes = new int[reader.valueCount];
+    PackedBlocks.readValues(reader.input, codes, 0, codes.length);
+    return new ColumnSelector(reader.dictionary, codes);
+  }
+
+  /** Returns whether a dictionary of that size is likely to make a column shorter. */
+  public static boolean isDictionaryUseful(int dictionarySize, int valueCount) {
+    return dictionarySize > 0 && dictionarySize <= computeMaxDictionarySize(valueCount);
+  }
+
   /** Returns the exact sum of the values, in memory that does not grow with their count. */
   public static long sumValues(byte[] column) {
     var reader = new Reader(column);
@@ -102,17 +118,28 @@ public final class IntColumn {
       int transform, int[] dictionary, int dictionarySize, int[] values, int valueCount) {
     ByteBuffer output =
         ByteBuffer.allocate(
-            3 * Varints.MAX_BYTES
-                + PackedBlocks.computeMaxSize(dictionarySize)
-                + PackedBlocks.computeMaxSize(valueCount));
+            computeMaxHeaderSize(dictionarySize) + PackedBlocks.computeMaxSize(valueCount));
+    writeHeader(output, transform, dictionary, dictionarySize, valueCount);
+    PackedBlocks.writeValues(output, values, 0, valueCount);
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  static int computeMaxHeaderSize(int dictionarySize) {
+    return 3 * Varints.MAX_BYTES + PackedBlocks.computeMaxSize(dictionarySize);
+  }
+
+  static void writeHeader(
+      ByteBuffer output, int transform, int[] dictionary, int dictionarySize, int valueCount) {
     Varints.writeVarint(output, valueCount);
     Varints.writeVarint(output, transform);
     if (transform == DICTIONARY) {
       Varints.writeVarint(output, dictionarySize);
       PackedBlocks.writeValues(output, dictionary, 0, dictionarySize);
     }
-    PackedBlocks.writeValues(output, values, 0, valueCount);
-    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  private static int computeMaxDictionarySize(int valueCount) {
+    return Math.min(valueCount / 4, 1024);
   }
 
   private static int readCount(ByteBuffer input, String fieldName) {

@@ -75,8 +75,7 @@ public final class PackedBlocks {
         toByteCount(valueCount * riceWidth) + unaryBytes < toByteCount(valueCount * fullWidth);
     int width = hasUnary ? riceWidth : fullWidth;
 
-    output.put((byte) (hasUnary ? width | UNARY_FLAG : width));
-    Varints.writeVarint(output, Integer.toUnsignedLong((base << 1) ^ (base >> 31)));
+    writeBlockHeader(output, hasUnary ? width | UNARY_FLAG : width, base);
     if (width > 0) {
       writeLowBits(output, values, start, end, base, width);
     }
@@ -91,6 +90,43 @@ public final class PackedBlocks {
       }
       output.position(position + unaryBytes);
     }
+  }
+
+  /** Writes {@code values[0, count)} as one block without a unary part. */
+  static void writeFixedWidthBlock(ByteBuffer output, int[] values, int count) {
+    int base = Integer.MAX_VALUE;
+    int maximum = Integer.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      base = Math.min(base, values[i]);
+      maximum = Math.max(maximum, values[i]);
+    }
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(maximum - base);
+    writeBlockHeader(output, width, base);
+    int packedCount = width <= Byte.SIZE ? writeOctets(output, values, count, base, width) : 0;
+    writeLowBits(output, values, packedCount, count, base, width);
+  }
+
+  /**
+   * Writes groups of eight values, each of which fills whole bytes, and returns the value count.
+   */
+  private static int writeOctets(ByteBuffer output, int[] values, int count, int base, int width) {
+    byte[] bytes = output.array();
+    int position = output.position();
+    int i = 0;
+    for (; i < count - 7; i += 8, position += width) {
+      long word = 0;
+      for (int j = 7; j >= 0; j--) {
+        word = (word << width) | (values[i + j] - base);
+      }
+      LONG_VIEW.set(bytes, position, word);
+    }
+    output.position(position);
+    return i;
+  }
+
+  private static void writeBlockHeader(ByteBuffer output, int mode, int base) {
+    output.put((byte) mode);
+    Varints.writeVarint(output, Integer.toUnsignedLong((base << 1) ^ (base >> 31)));
   }
 
   private static void writeLowBits(

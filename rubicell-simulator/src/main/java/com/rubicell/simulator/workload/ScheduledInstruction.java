@@ -24,7 +24,7 @@ public record ScheduledInstruction(
     List<Point> profile,
     int startDelayMillis) {
 
-  InstructionRequest createRequest(long issuedAtMillis) {
+  public InstructionRequest createRequest(long issuedAtMillis) {
     return new InstructionRequest(
         instructionId,
         issuedAtMillis,

@@ -1,0 +1,83 @@
+package com.rubicell.model.column;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Writes an {@link IntColumn} one block at a time, without an array of all its values. The blocks
+ * have no unary part, so they are slightly longer and several times faster to write and to read.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // An allocated buffer has an arrayOffset of 0.
+public final class ColumnWriter {
+  private static final int MAX_BLOCK_BYTES = PackedBlocks.computeMaxSize(PackedBlocks.BLOCK_SIZE);
+
+  private final int[] block = new int[PackedBlocks.BLOCK_SIZE];
+  private ByteBuffer output;
+  private int blockLength;
+  private int remainingCount;
+
+  private ColumnWriter(int valueCount, int transform, int[] dictionary) {
+    remainingCount = valueCount;
+    output =
+        ByteBuffer.allocate(
+            IntColumn.computeMaxHeaderSize(dictionary.length) + valueCount / 2 + MAX_BLOCK_BYTES);
+    IntColumn.writeHeader(output, transform, dictionary, dictionary.length, valueCount);
+  }
+
+  /** Starts a column to which {@code valueCount} values must be added. */
+  public static ColumnWriter createPlain(int valueCount) {
+    return new ColumnWriter(valueCount, IntColumn.PLAIN, new int[0]);
+  }
+
+  /** Starts a column to which {@code valueCount} indexes of {@code dictionary} must be added. */
+  public static ColumnWriter createWithDictionary(int valueCount, int[] dictionary) {
+    return new ColumnWriter(valueCount, IntColumn.DICTIONARY, dictionary);
+  }
+
+  public void addValue(int value) {
+    block[blockLength++] = value;
+    if (blockLength == block.length) {
+      writeBlock();
+    }
+  }
+
+  /** Adds {@code table[indexes[i]]} for each {@code i} in {@code [start, end)}. */
+  public void addLookups(int[] table, int[] indexes, int start, int end) {
+    int position = start;
+    while (position < end) {
+      int count = Math.min(end - position, block.length - blockLength);
+      gatherValues(table, indexes, position, count);
+      position += count;
+      if (blockLength == block.length) {
+        writeBlock();
+      }
+    }
+  }
+
+  public byte[] finishColumn() {
+    if (blockLength > 0) {
+      writeBlock();
+    }
+    if (remainingCount != 0) {
+      throw new IllegalStateException("the column lacks " + remainingCount + " values");
+    }
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  private void gatherValues(int[] table, int[] indexes, int start, int count) {
+    int blockStart = blockLength;
+    for (int i = 0; i < count; i++) {
+      block[blockStart + i] = table[indexes[start + i]];
+    }
+    blockLength += count;
+  }
+
+  private void writeBlock() {
+    if (output.remaining() < MAX_BLOCK_BYTES) {
+      output = ByteBuffer.allocate(2 * output.capacity()).put(output.flip());
+    }
+    PackedBlocks.writeFixedWidthBlock(output, block, blockLength);
+    remainingCount -= blockLength;
+    blockLength = 0;
+  }
+}

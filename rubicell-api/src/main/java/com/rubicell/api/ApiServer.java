@@ -25,7 +25,7 @@ public final class ApiServer {
   private final BooleanSupplier hasLoadedRevocations;
   private final Map<HttpConnection, X509Certificate> certificates = new HashMap<>();
 
-  private ApiServer(NodeContext node, CallerLimits limits, BooleanSupplier hasLoadedRevocations) {
+  ApiServer(NodeContext node, CallerLimits limits, BooleanSupplier hasLoadedRevocations) {
     this.node = node;
     this.limits = limits;
     this.hasLoadedRevocations = hasLoadedRevocations;
@@ -63,7 +63,7 @@ public final class ApiServer {
     return router.getEndpoints();
   }
 
-  private Identity authenticateCaller(RoutingContext routing, ApiRouter.Endpoint endpoint) {
+  Identity authenticateCaller(RoutingContext routing, ApiRouter.Endpoint endpoint) {
     if (node.getTlsProvider().isEmpty()) {
       return new Identity(Collections.min(endpoint.allowedRoles()), "plaintext");
     }
@@ -85,7 +85,7 @@ public final class ApiServer {
     return caller;
   }
 
-  private void addConnection(HttpConnection connection) {
+  void addConnection(HttpConnection connection) {
     if (node.getTlsProvider().isEmpty()) {
       return;
     }

@@ -18,6 +18,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.TCPSSLOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -85,30 +86,30 @@ final class HttpListeners {
                 .join());
   }
 
-  private static HttpServerOptions createOptions(
+  static HttpServerOptions createOptions(
       Optional<Credentials> optionalCredentials, ClientAuth clientAuth) {
     var options =
         new HttpServerOptions()
             .setIdleTimeout(300)
             .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(4096));
     optionalCredentials.ifPresent(
-        credentials ->
-            options
-                .setSsl(true)
-                .setUseAlpn(true)
-                .setSslEngineOptions(new OpenSSLEngineOptions().setUseWorkerThread(true))
-                .setClientAuth(clientAuth)
-                .setTrustOptions(
-                    new PemTrustOptions()
-                        .addCertValue(
-                            Buffer.buffer(
-                                Pem.formatCertificate(credentials.authorityCertificate()))))
-                .setKeyCertOptions(
-                    new PemKeyCertOptions()
-                        .setCertValue(
-                            Buffer.buffer(Pem.formatCertificate(credentials.certificate())))
-                        .setKeyValue(
-                            Buffer.buffer(Pem.formatPrivateKey(credentials.privateKey())))));
+        credentials -> configureTls(options.setClientAuth(clientAuth), credentials));
     return options;
+  }
+
+  /** Makes a server or a client present {@code credentials} and trust their authority. */
+  static void configureTls(TCPSSLOptions options, Credentials credentials) {
+    options
+        .setSsl(true)
+        .setUseAlpn(true)
+        .setSslEngineOptions(new OpenSSLEngineOptions().setUseWorkerThread(true))
+        .setTrustOptions(
+            new PemTrustOptions()
+                .addCertValue(
+                    Buffer.buffer(Pem.formatCertificate(credentials.authorityCertificate()))))
+        .setKeyCertOptions(
+            new PemKeyCertOptions()
+                .setCertValue(Buffer.buffer(Pem.formatCertificate(credentials.certificate())))
+                .setKeyValue(Buffer.buffer(Pem.formatPrivateKey(credentials.privateKey()))));
   }
 }

@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 
 /** The grid operator's endpoints: submission, status by id and the event feed. */
 public final class InstructionRoutes {
+  static final String SUBMISSION_PATH = "/v1/instructions";
+
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_BATCH_SIZE = 200;
   private static final int MAX_WAIT_SECONDS = 30;
@@ -40,11 +42,24 @@ public final class InstructionRoutes {
   private static final int MAX_FEED_REQUESTS_PER_CALLER = 8;
   private static final Set<AccessRole> OPERATORS = Set.of(AccessRole.OPERATOR);
 
+  /** Decides a submission. It is called on the node thread. */
+  @FunctionalInterface
+  interface Submitter {
+    void submitInstruction(
+        DispatchRequest.Submit submission, Consumer<DispatchReply.Outcome> callback);
+  }
+
+  /** Receives each refusal that has no journal entry, on the node thread. */
+  @FunctionalInterface
+  interface RefusalListener {
+    void recordRefusal(String instructionId, Identity caller, RefusalReason reason);
+  }
+
   private final Environment environment;
-  private final DispatchClient client;
+  private final Submitter submitter;
   private final DispatchAccess access;
   private final OutcomeFormatter formatter;
-  private final RefusalRecorder refusalRecorder;
+  private final RefusalListener refusalListener;
   private final MeterRegistry meterRegistry;
   private final Timer acknowledgementTimer;
   private final Map<Identity, Integer> feedRequestCounts = new HashMap<>();
@@ -52,16 +67,31 @@ public final class InstructionRoutes {
   /** Must be called on the node thread. */
   public InstructionRoutes(NodeContext node, DispatchClient client, DispatchAccess access)
       throws IOException {
-    this.environment = node.getEnvironment();
-    this.client = client;
-    this.access = access;
-    this.formatter =
+    this(
+        node.getEnvironment(),
+        client::submitInstruction,
+        access,
         new OutcomeFormatter(
             node.getSettings().clusterId(),
             SigningKey.parsePem(
-                Files.readString(node.getNodeDirectory().resolve(SigningKey.FILE_NAME))));
-    this.refusalRecorder = new RefusalRecorder(environment, client);
-    this.meterRegistry = node.getMeterRegistry();
+                Files.readString(node.getNodeDirectory().resolve(SigningKey.FILE_NAME)))),
+        new RefusalRecorder(node.getEnvironment(), client)::recordRefusal,
+        node.getMeterRegistry());
+  }
+
+  InstructionRoutes(
+      Environment environment,
+      Submitter submitter,
+      DispatchAccess access,
+      OutcomeFormatter formatter,
+      RefusalListener refusalListener,
+      MeterRegistry meterRegistry) {
+    this.environment = environment;
+    this.submitter = submitter;
+    this.access = access;
+    this.formatter = formatter;
+    this.refusalListener = refusalListener;
+    this.meterRegistry = meterRegistry;
     this.acknowledgementTimer =
         Timer.builder("rubicell.api.acknowledgement")
             .serviceLevelObjectives(
@@ -72,10 +102,14 @@ public final class InstructionRoutes {
   }
 
   public void register(ApiRouter router) {
-    router.addPost("/v1/instructions", OPERATORS, MAX_BODY_BYTES, this::handleSubmission);
+    registerSubmission(router);
     router.addPost("/v1/instruction-batches", OPERATORS, 16 * MAX_BODY_BYTES, this::handleBatch);
     router.addGet("/v1/instructions/:id", ApiRouter.READERS, this::handleStatus);
     router.addGet("/v1/events", ApiRouter.READERS, this::handleEvents);
+  }
+
+  void registerSubmission(ApiRouter router) {
+    router.addPost(SUBMISSION_PATH, OPERATORS, MAX_BODY_BYTES, this::handleSubmission);
   }
 
   Timer getAcknowledgementTimer() {
@@ -165,7 +199,7 @@ public final class InstructionRoutes {
     long startNanos = System.nanoTime();
     environment.execute(
         () ->
-            client.submitInstruction(
+            submitter.submitInstruction(
                 submission,
                 outcome ->
                     request.resume(
@@ -185,7 +219,7 @@ public final class InstructionRoutes {
     if (outcome instanceof DispatchReply.Refused refused && !refused.reason().isFinal()) {
       environment.execute(
           () ->
-              refusalRecorder.recordRefusal(instructionId, request.getCaller(), refused.reason()));
+              refusalListener.recordRefusal(instructionId, request.getCaller(), refused.reason()));
     }
     ObjectNode answer = formatter.formatOutcome(instructionId, outcome);
     meterRegistry

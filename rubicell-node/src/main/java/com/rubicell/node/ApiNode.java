@@ -3,6 +3,7 @@ package com.rubicell.node;
 import com.rubicell.api.AdministrationRoutes;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.ApiServer;
+import com.rubicell.api.ApiWarmUp;
 import com.rubicell.api.ConsoleServer;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.api.FleetRoutes;
@@ -20,6 +21,7 @@ import com.rubicell.verifier.VerifierMain;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Assembles an api node. */
@@ -46,8 +48,14 @@ public final class ApiNode {
     // The leader's first report brings the revocations.
     var hasLoadedRevocations = new AtomicBoolean();
     waitForQuorum(environment, client, () -> hasLoadedRevocations.set(true));
+    CompletableFuture<Void> warmUp =
+        NodeMain.sharesFewCores(context)
+            ? CompletableFuture.allOf()
+            : ApiWarmUp.startWarmUp(context, access);
     context.setStatusSource(
-        () -> new NodeStatus(hasLoadedRevocations.get() && client.hasQuorum(), Map.of()));
+        () ->
+            new NodeStatus(
+                warmUp.isDone() && hasLoadedRevocations.get() && client.hasQuorum(), Map.of()));
     var console = new ConsoleServer(context);
     console.start(
         client,

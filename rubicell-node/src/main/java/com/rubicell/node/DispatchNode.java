@@ -7,7 +7,6 @@ import ch.qos.logback.core.spi.FilterReply;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.dispatch.ParallelLoop;
-import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
@@ -54,8 +53,7 @@ public final class DispatchNode {
   }
 
   private static CompletableFuture<Void> startWarmUp(NodeContext context) {
-    // A whole cluster on a few cores would spend its start compiling the same code five times.
-    if (context.getConfiguration().getTopology().isLoopbackOnly() && JvmOptions.isSmallMachine()) {
+    if (NodeMain.sharesFewCores(context)) {
       return CompletableFuture.allOf();
     }
     ((LoggerContext) LoggerFactory.getILoggerFactory())

@@ -1,5 +1,6 @@
 package com.rubicell.node;
 
+import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +44,11 @@ public final class NodeMain {
     NodeContext context = new NodeContext(nodeDirectory, NodeMain::haltNode);
     context.start(NodeMain::startRole);
     return context;
+  }
+
+  /** Returns whether a whole cluster runs on a few cores, where warm-ups would delay its start. */
+  static boolean sharesFewCores(NodeContext context) {
+    return context.getConfiguration().getTopology().isLoopbackOnly() && JvmOptions.isSmallMachine();
   }
 
   private static void startRole(NodeContext context) throws Exception {

@@ -56,6 +56,17 @@ public final class CertificateAuthority {
 
   /** Creates an authority and stores it in {@code directory}. */
   public static CertificateAuthority create(Path directory, String clusterId) throws IOException {
+    CertificateAuthority authority = createInMemory(clusterId);
+    PrivateFiles.write(
+        directory.resolve(Credentials.KEY_FILE), Pem.formatPrivateKey(authority.privateKey));
+    PrivateFiles.write(
+        directory.resolve(Credentials.AUTHORITY_FILE),
+        Pem.formatCertificate(authority.certificate));
+    return authority;
+  }
+
+  /** Creates an authority whose key is never stored. */
+  public static CertificateAuthority createInMemory(String clusterId) {
     KeyPair keyPair = generateKeyPair();
     X500Principal subject =
         new X500Principal("CN=" + clusterId + ",O=Rubicell certificate authority");
@@ -71,13 +82,9 @@ public final class CertificateAuthority {
                       new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keyPair.getPublic()))
                   .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
               keyPair.getPrivate());
-    } catch (GeneralSecurityException | OperatorCreationException e) {
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot create the authority certificate", e);
     }
-    PrivateFiles.write(
-        directory.resolve(Credentials.KEY_FILE), Pem.formatPrivateKey(keyPair.getPrivate()));
-    PrivateFiles.write(
-        directory.resolve(Credentials.AUTHORITY_FILE), Pem.formatCertificate(certificate));
     return new CertificateAuthority(certificate, keyPair.getPrivate());
   }
 

@@ -10,3 +10,14 @@
 | A receipt counted as found if it carried the hash of any entry, even an empty consensus entry. | The same | Compare the type, instruction id and request digest. |
 | The carried `period_seconds` was never compared with genesis. | Comparing the two verifiers' code | Compare them. |
 | `verify` skipped an empty `<period>-r<revision>` directory in a span. | The same | That name makes it a bundle, which fails. |
+
+## An altered instruction passed with its receipt
+
+Both verifiers compared a receipt's request digest with the copy in the entry, and never with the entry's content. A
+leader could journal another price under the true digest. The entry lacked two facts needed to recompute it: whether
+the request named its regions, and a `start_at` that had already passed. Both are fields now, and both verifiers
+rebuild the request of every entry that has a receipt. `ForgeryTest` has six alterations.
+
+Nothing was released, so the golden bundles and the stored fixture were rewritten. In the eleven golden statements only
+the members that hold hashes changed. Entries without a receipt are not checked: whoever alters the price can alter
+the digest beside it.

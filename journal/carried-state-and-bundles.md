@@ -51,3 +51,16 @@ from any later bundle.
 | One flipped bit in each byte of a correction's replayed files | All rejected |
 
 The reference model has the same author as the code, so it checks the shortcuts and not the reading of the rules.
+
+## Bounding the state
+
+A state file is read whole, up to 512 MiB. At 6,000 instructions a minute that each last a day, it would have reached
+that in about twelve hours, and settlement would have stopped while dispatch went on accepting.
+
+| Option | Outcome |
+|---|---|
+| Drop an instruction once it is replaced | Changes money under `gb-balancing/1`, and any later period may get that ruleset. It bounds nothing either: with ascending future starts, every instruction is in force at some time. |
+| One limit at admission | An operator who reached it could not even cease, for up to a day. |
+| **Two limits: a lower one for instructions that end over 1,800 s ahead** | Chosen. Short instructions leave the state within about an hour, so the reserve carries them at the design rate indefinitely. |
+
+The count is in the replicas' snapshots and not in the sealed digest, so the verifiers do not depend on the limits.

@@ -8,7 +8,7 @@ from encoding import check_range, encode_json, get_member, parse_json_object
 from entries import DISPATCH_JOURNAL, EntryType, Seal, check_chain_rules, get_cut
 from errors import prefix_errors, require, require_equal
 from merkle import Checkpoint, Frontier, check_consistency_proof, read_signed_checkpoint
-from receipts import Receipt
+from receipts import Receipt, check_request
 from replay import JournaledDigest, Replay, replay_bundle
 from statement import Revision
 from trust import MAX_SIGNATURE_COUNT, MAX_TRUST_FILE_BYTES, TrustFile, decode_base64
@@ -133,10 +133,15 @@ class Audit:
                     require_equal("entry hash", header.entry_hash.hex(), receipt.entry_hash)
                     require_equal("type", header.entry_type, EntryType.INSTRUCTION.value)
                     # Only the closing range comes with its payloads.
-                    if identity := replay.closing_range.instruction_identities.get(header.index):
-                        require_equal("instruction_id", identity[0], receipt.instruction_id)
-                        require_equal("request_digest", identity[1].hex(), receipt.request_digest)
-                        self.matched_receipts.add(receipt)
+                    if not (entry := replay.closing_range.instruction_entries.get(header.index)):
+                        continue
+                    require_equal("instruction_id", entry.instruction.instruction_id, receipt.instruction_id)
+                    require_equal("request_digest", entry.request_digest.hex(), receipt.request_digest)
+                with prefix_errors(
+                    f"acknowledged instruction {receipt.instruction_id} was altered: entry {header.index}"
+                ):
+                    check_request(entry, header.time_ms, replay.registry)
+                self.matched_receipts.add(receipt)
 
     def _record_replay(self, bundle: Bundle, replay: Replay) -> None:
         for number, seal in bundle.seals.items():

@@ -136,6 +136,9 @@ class RecordReader:
     def read_bytes(self) -> bytes:
         return self.read_raw(self.read_i32())
 
+    def read_bool(self, field_name: str) -> bool:
+        return check_range(field_name, self.read_byte(), 0, 1) == 1
+
     def read_text(self) -> str:
         return decode_text(self.read_bytes())
 

@@ -142,7 +142,7 @@ def decode_seal(entry: Entry) -> Seal:
         require_equal(f"cuts[{journal}].journal", reader.read_i32(), journal)
         cuts.append(Cut(check_range(f"cuts[{journal}].index", reader.read_i64(), 0, 2**53), reader.read_hash()))
     periods = reader.read_list(reader.read_i64)
-    revise_all = check_range("revise_all", reader.read_byte(), 0, 1) == 1
+    revise_all = reader.read_bool("revise_all")
     state_digest = reader.read_hash()
     reader.require_end()
     return Seal(entry.header, number, previous_hash, first_period, last_period, cuts, periods, revise_all, state_digest)
@@ -199,13 +199,18 @@ class Instruction:
         return self.start_ms + self.offsets_ms[-1]
 
 
-def read_instruction_identity(reader: RecordReader) -> tuple[str, bytes]:
-    """Read the first three fields of an instruction, and return its id and request digest."""
-    instruction_id, _caller = reader.read_id(), reader.read_text()
-    return instruction_id, reader.read_hash()
+@dataclass(frozen=True)
+class InstructionEntry:
+    """An instruction with the fields that tie it to the operator's request."""
+
+    instruction: Instruction
+    request_digest: bytes
+    issued_at_ms: int
+    requests_all_regions: bool
+    start_at_ms: int | None
 
 
-def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction:
+def decode_instruction(entry: Entry, last_instruction: list[int]) -> InstructionEntry:
     """Validate an instruction entry. Each region's previous_index comes from `last_instruction`."""
     reader = RecordReader(entry.payload)
 
@@ -218,12 +223,14 @@ def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction
         previous_index = last_instruction[region_index] if 0 <= region_index < len(last_instruction) else 0
         return RegionProfile(region_index, previous_index, level_w)
 
-    instruction_id, _request_digest = read_instruction_identity(reader)
-    _issued_at_ms, price, start_ms = reader.read_i64(), reader.read_i64(), reader.read_i64()
+    instruction_id, _caller, request_digest = reader.read_id(), reader.read_text(), reader.read_hash()
+    issued_at_ms, price, requests_all_regions = reader.read_i64(), reader.read_i64(), reader.read_bool("all_regions")
+    start_at_ms = reader.read_i64() if reader.read_bool("has_start") else None
+    start_ms = reader.read_i64()
     offsets_ms, total_w = reader.read_list(reader.read_i32), reader.read_list(reader.read_i64)
     regions = reader.read_list(read_region)
     reader.require_end()
     instruction = Instruction(instruction_id, price, start_ms, offsets_ms, regions)
     require_equal("total_w", total_w, [sum(levels) for levels in zip(*(region.level_w for region in regions))])
     check_range("start_ms", start_ms, entry.header.time_ms, MAX_MS)
-    return instruction
+    return InstructionEntry(instruction, request_digest, issued_at_ms, requests_all_regions, start_at_ms)

@@ -1,12 +1,16 @@
 """The receipts of accepted instructions: docs/spec/attestation.md."""
 
+import struct
 from typing import NamedTuple
 
-from encoding import decode_text, get_member, parse_decimal, parse_json_sequence
+from encoding import compute_hash, decode_text, encode_integers, get_member, parse_decimal, parse_json_sequence
+from entries import InstructionEntry
 from errors import prefix_errors, require, require_equal
+from registry import Registry
 from trust import TrustFile, decode_base64, is_valid_signature
 
 SIGNED_MEMBERS = ("cluster_id", "instruction_id", "index", "entry_hash", "request_digest")
+NEW_REGION_MS = 60_000
 
 
 class Receipt(NamedTuple):
@@ -39,3 +43,32 @@ def read_signed_receipts(content: bytes, trust: TrustFile) -> list[Receipt]:
             if document.get("outcome", "accepted") == "accepted":
                 receipts.append(_read_signed_receipt(document.get("receipt", document), trust))
     return receipts
+
+
+def _encode_id(text: str) -> bytes:
+    return struct.pack("<i", len(text)) + text.encode()
+
+
+def check_request(entry: InstructionEntry, time_ms: int, registry: Registry) -> None:
+    """Check that `entry`, journaled at `time_ms`, carries out the request whose digest it holds."""
+    instruction, start_at_ms = entry.instruction, entry.start_at_ms
+    region_ids = {registry.region_ids[region.region_index] for region in instruction.regions}
+    named_ids = [] if entry.requests_all_regions else sorted(region_ids)
+    request = [
+        _encode_id(instruction.instruction_id),
+        struct.pack("<qi", entry.issued_at_ms, len(named_ids)),
+        *map(_encode_id, named_ids),
+        struct.pack("<q?", instruction.price, start_at_ms is not None),
+        b"" if start_at_ms is None else struct.pack("<q", start_at_ms),
+        encode_integers("i", instruction.offsets_ms),
+        encode_integers("q", [sum(levels) for levels in zip(*(region.level_w for region in instruction.regions))]),
+    ]
+    digest = compute_hash(b"".join(request))
+    require_equal("the request digest of its price, regions, times and power", digest, entry.request_digest)
+    require_equal("start_ms", instruction.start_ms, time_ms if start_at_ms is None else max(time_ms, start_at_ms))
+    if entry.requests_all_regions:
+        for region_id, creation_ms in zip(registry.region_ids, registry.region_creation_ms):
+            if region_id not in region_ids:
+                is_new = creation_ms >= time_ms - NEW_REGION_MS
+                require(is_new, f"the request is for every region, but the entry omits {region_id}")
+                break

@@ -100,6 +100,7 @@ class Registry:
         """No entry that is applied from now on may change a period up to this one."""
         self.digest = extend_registry_digest(ZERO_HASH, genesis_entry.header)
         self.region_ids: list[str] = []
+        self.region_creation_ms: list[int] = []
         self.batteries: list[Battery] = []
         self._used_ids: dict[str, set[str]] = {"region": set(), "battery": set()}
         self._rulesets: dict[int, Ruleset] = {}
@@ -128,6 +129,7 @@ class Registry:
             case entry_type:
                 raise VerificationError(f"type {entry_type} cannot follow genesis in the registry")
         reader.require_end()
+        self.region_creation_ms += [entry.header.time_ms] * (len(self.region_ids) - len(self.region_creation_ms))
         self.digest = extend_registry_digest(self.digest, entry.header)
 
     def _apply_enrolment(self, reader: RecordReader) -> None:

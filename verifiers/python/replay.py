@@ -16,11 +16,11 @@ from entries import (
     Entry,
     EntryType,
     Header,
+    InstructionEntry,
     Seal,
     decode_instruction,
     decode_seal,
     get_cut,
-    read_instruction_identity,
 )
 from errors import VerificationError, format_value, prefix_errors, require, require_equal
 from period_inputs import PeriodInputs
@@ -43,8 +43,8 @@ class ClosingRange:
     state: CarriedState
     headers: list[Header]
     journaled_digests: list[JournaledDigest] = field(default_factory=list)
-    instruction_identities: dict[int, tuple[str, bytes]] = field(default_factory=dict)
-    """The id and request digest of each instruction, by entry index."""
+    instruction_entries: dict[int, InstructionEntry] = field(default_factory=dict)
+    """By entry index."""
 
     def apply_entry(self, entry: Entry) -> None:
         state, entry_type = self.state, entry.header.entry_type
@@ -57,12 +57,12 @@ class ClosingRange:
             require_equal("the seal's first_closed_period", self.seal.first_closed_period, first_period)
         elif entry_type == EntryType.INSTRUCTION:
             require(state.period_seconds > 0, "an instruction precedes genesis")
-            instruction = decode_instruction(entry, state.last_instruction)
+            decoded = self.instruction_entries[entry.header.index] = decode_instruction(entry, state.last_instruction)
+            instruction = decoded.instruction
             if self.seal.number > 1:
                 first_open_ms = self.seal.first_closed_period * state.period_seconds * 1000
                 check_range("start_ms", instruction.start_ms, first_open_ms, MAX_MS)
             state.add_instruction(entry.header.index, instruction)
-            self.instruction_identities[entry.header.index] = read_instruction_identity(RecordReader(entry.payload))
         elif entry_type == EntryType.SEAL:
             state.add_early_ranges(decode_seal(entry))
         elif entry_type == EntryType.STATEMENT_DIGEST:
@@ -83,6 +83,7 @@ class Replay:
     seal: Seal
     dispatch_headers: list[Header]
     closing_range: ClosingRange
+    registry: Registry
 
 
 def _replay_closing_range(bundle: Bundle, seal: Seal) -> ClosingRange:
@@ -212,4 +213,4 @@ def replay_bundle(bundle: Bundle) -> Replay:
         _check_members("", published, revision.document)
         require(published_json == revision.statement_json, "the JSON is not in canonical form")
     dispatch_headers = bundle.read_ranges(last_seal)[DISPATCH_JOURNAL]
-    return Replay(period, revision, revision_digests, last_seal, dispatch_headers, closing)
+    return Replay(period, revision, revision_digests, last_seal, dispatch_headers, closing, loader.registry)

@@ -131,7 +131,8 @@ final class OutcomeFormatter {
     return switch (reason) {
       case INVALID -> 400;
       case ID_CONFLICT, OUT_OF_ORDER -> 409;
-      case INSUFFICIENT_CAPACITY, UNKNOWN_REGION, EXPIRED, ISSUED_IN_FUTURE -> 422;
+      case INSUFFICIENT_CAPACITY, UNKNOWN_REGION, EXPIRED, ISSUED_IN_FUTURE, TOO_MANY_UNEXPIRED ->
+          422;
       case NO_QUORUM, OVERLOADED -> 503;
     };
   }

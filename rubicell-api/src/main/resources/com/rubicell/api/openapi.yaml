@@ -491,7 +491,7 @@ components:
         type: {type: string}
         title: {type: string}
         status: {type: integer}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
         detail: {type: string}
     OutcomeEvent:
       type: object
@@ -511,7 +511,7 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
         delivery: {$ref: "#/components/schemas/Delivery"}
         final: {type: boolean}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired]}
         available_w: {type: integer, format: int64}
         detail: {type: string}
     Delivery:

@@ -61,7 +61,7 @@ final class DispatchLeader {
     this.journal = journal;
     this.state = state;
     log = new LeaderLog(environment, journal);
-    instructions = new InstructionProcessor(log, state, delivery, parallelLoop);
+    instructions = new InstructionProcessor(log, state, delivery, seals, parallelLoop);
     submissions = new SubmissionQueue(log, instructions);
     commands = new CommandProcessor(log, state, settings);
     queries = new QueryProcessor(log, state, delivery, seals);

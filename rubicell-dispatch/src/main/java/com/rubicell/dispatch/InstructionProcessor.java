@@ -7,6 +7,7 @@ import com.rubicell.dispatch.request.DispatchEvent.InstructionRefused;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -36,6 +38,7 @@ final class InstructionProcessor {
   private final LeaderLog log;
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
+  private final SealCoordinator seals;
   private final ParallelLoop parallelLoop;
   private final Map<String, Long> unappliedIndexById = new TreeMap<>();
 
@@ -43,10 +46,15 @@ final class InstructionProcessor {
   private final Map<Integer, Long> issuedAtByRegion = new TreeMap<>();
 
   InstructionProcessor(
-      LeaderLog log, DispatchState state, DeliveryCoordinator delivery, ParallelLoop parallelLoop) {
+      LeaderLog log,
+      DispatchState state,
+      DeliveryCoordinator delivery,
+      SealCoordinator seals,
+      ParallelLoop parallelLoop) {
     this.log = log;
     this.state = state;
     this.delivery = delivery;
+    this.seals = seals;
     this.parallelLoop = parallelLoop;
   }
 
@@ -138,6 +146,11 @@ final class InstructionProcessor {
       }
     }
     long startMillis = Math.max(timeMillis, request.startAtMillis().orElse(timeMillis));
+    Optional<String> exceededLimit =
+        seals.findExceededLimit(startMillis + request.getDurationMillis() - timeMillis);
+    if (exceededLimit.isPresent()) {
+      return createRefusal.apply(RefusalReason.TOO_MANY_UNEXPIRED, exceededLimit.get());
+    }
     return switch (Splitter.splitInstruction(
         fleet,
         regionIndexes,
@@ -165,6 +178,8 @@ final class InstructionProcessor {
             requestDigest,
             request.issuedAtMillis(),
             request.price(),
+            request.regionIds().isEmpty(),
+            request.startAtMillis(),
             startMillis,
             request.pointOffsetsMillis(),
             request.totalWatts(),

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +66,33 @@ class InstructionOutcomeTest {
     Refused refusal = requireRefused(RefusalReason.ISSUED_IN_FUTURE, request);
     fixture.runForMillis(1_500);
     assertEquals(refusal, fixture.submitRequest(request));
+  }
+
+  @Test
+  void refusesOnlyLongInstructionsWhenTooManyAreUnexpired() {
+    fixture.importRows(
+        IntStream.range(2, 1_000)
+            .mapToObj(i -> DispatchFixture.createRows("region" + i, 1).getFirst())
+            .toList(),
+        false);
+    int[] offsetsMillis = {0, 1, 2, 3, 4, 5, 6, InstructionRequest.MAX_DURATION_MILLIS};
+    IntFunction<InstructionRequest> createLongRequest =
+        i ->
+            new InstructionRequest(
+                "long-" + i,
+                fixture.simulation.getTimeMillis(),
+                List.of(),
+                0,
+                Optional.empty(),
+                offsetsMillis,
+                new long[8]);
+    for (int i = 0; i < 250; i++) {
+      fixture.requireAccepted(createLongRequest.apply(i));
+    }
+    String detail =
+        requireRefused(RefusalReason.TOO_MANY_UNEXPIRED, createLongRequest.apply(250)).detail();
+    assertTrue(detail.contains("ends within 1800 s"), detail);
+    fixture.requireAccepted(fixture.createRequest("short", 1_000, "north"));
   }
 
   @Test

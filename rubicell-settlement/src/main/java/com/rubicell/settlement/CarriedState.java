@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -33,10 +34,23 @@ import java.util.TreeMap;
 public final class CarriedState {
   private static final int MAX_REGION_INDEX = (1 << 20) - 1;
 
+  /**
+   * A level is an instruction's power in one region at one point. It takes at most 75 bytes in a
+   * state file and 125 in a statement, so both stay below the 512 MiB that a verifier reads.
+   */
+  private static final long MAX_LEVEL_COUNT = 4_000_000;
+
+  /** The rest is reserved for short instructions: an hour of them at 16,000 regions a minute. */
+  private static final long MAX_LEVEL_COUNT_FOR_LONG_INSTRUCTIONS = 2_000_000;
+
+  private static final long MAX_SHORT_INSTRUCTION_SECONDS = 1800;
+
   private final NavigableMap<Long, Digest> chainByLastPeriod = new TreeMap<>();
+  private final NavigableMap<Long, Long> levelCountByLastPeriod = new TreeMap<>();
   private final LongArrayList lastInstructionIndexes;
   private int periodSeconds;
   private Digest registryDigest;
+  private long levelCount;
 
   private record Chain(long lastPeriod, Digest digest) {}
 
@@ -45,6 +59,9 @@ public final class CarriedState {
       Digest registryDigest,
       long[] lastInstructionIndexes,
       List<Chain> chains) {}
+
+  /** {@code levelCounts} has one value for each chain. A seal's digest covers only the summary. */
+  private record Snapshot(Summary summary, List<Long> levelCounts) {}
 
   /** Creates the state before the first entry. */
   public CarriedState() {
@@ -59,7 +76,8 @@ public final class CarriedState {
   }
 
   public static CarriedState decode(byte[] bytes) {
-    Summary summary = RecordCodec.of(Summary.class).decode(bytes);
+    Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(bytes);
+    Summary summary = snapshot.summary();
     var state =
         new CarriedState(
             new CarriedInputs(
@@ -67,7 +85,9 @@ public final class CarriedState {
                 summary.registryDigest(),
                 summary.lastInstructionIndexes(),
                 List.of()));
-    for (Chain chain : summary.chains()) {
+    for (int i = 0; i < summary.chains().size(); i++) {
+      Chain chain = summary.chains().get(i);
+      state.addLevels(chain.lastPeriod(), snapshot.levelCounts().get(i));
       state.chainByLastPeriod.put(chain.lastPeriod(), chain.digest());
     }
     return state;
@@ -81,7 +101,34 @@ public final class CarriedState {
   }
 
   public byte[] encode() {
-    return encodeSummary(Long.MIN_VALUE);
+    return RecordCodec.of(Snapshot.class)
+        .encode(
+            new Snapshot(
+                createSummary(Long.MIN_VALUE), List.copyOf(levelCountByLastPeriod.values())));
+  }
+
+  /**
+   * Returns why an instruction that ends {@code millisUntilEnd} after its entry must be refused, if
+   * it must. A replaced instruction counts until its own end, because {@code gb-balancing/1} pays
+   * its volume and that of its reversal.
+   */
+  public Optional<String> findExceededLimit(long millisUntilEnd) {
+    boolean isLong =
+        millisUntilEnd > MAX_SHORT_INSTRUCTION_SECONDS * PeriodInterval.MILLIS_PER_SECOND;
+    long limit = isLong ? MAX_LEVEL_COUNT_FOR_LONG_INSTRUCTIONS : MAX_LEVEL_COUNT;
+    if (levelCount < limit) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "instructions whose own end is not yet settled hold "
+            + levelCount
+            + " levels (regions x points); the limit is "
+            + limit
+            + (levelCount < MAX_LEVEL_COUNT
+                ? ", except for an instruction that ends within "
+                    + MAX_SHORT_INSTRUCTION_SECONDS
+                    + " s"
+                : ""));
   }
 
   /** Applies the next committed dispatch entry, of any type. */
@@ -103,6 +150,8 @@ public final class CarriedState {
       inputs = List.of(summarizeInstruction(header.index(), instruction));
     } else if (payload instanceof Seal seal) {
       chainByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
+      levelCountByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
+      levelCount = levelCountByLastPeriod.values().stream().mapToLong(Long::longValue).sum();
       inputs =
           Arrays.stream(seal.periods())
               .filter(period -> period > seal.lastClosedPeriod())
@@ -116,7 +165,7 @@ public final class CarriedState {
 
   /** Returns the digest for a seal whose dispatch cut is the last applied entry. */
   public Digest computeDigest(long lastClosedPeriod) {
-    return Digest.compute(encodeSummary(lastClosedPeriod));
+    return Digest.compute(RecordCodec.of(Summary.class).encode(createSummary(lastClosedPeriod)));
   }
 
   /** Combines this state with the inputs that its chains were computed from. */
@@ -156,16 +205,23 @@ public final class CarriedState {
     Digest chain = chainByLastPeriod.getOrDefault(input.lastPeriod(), Digest.ZERO);
     chainByLastPeriod.put(
         input.lastPeriod(), extendChain(chain, RecordCodec.of(CarriedInput.class).encode(input)));
+    addLevels(
+        input.lastPeriod(),
+        input.content() instanceof InstructionLevels instruction
+            ? (long) instruction.regions().size() * instruction.pointOffsetsMillis().length
+            : 0);
   }
 
-  private byte[] encodeSummary(long lastClosedPeriod) {
+  private void addLevels(long lastPeriod, long count) {
+    levelCountByLastPeriod.merge(lastPeriod, count, Long::sum);
+    levelCount += count;
+  }
+
+  private Summary createSummary(long lastClosedPeriod) {
     List<Chain> chains =
         chainByLastPeriod.tailMap(lastClosedPeriod, false).entrySet().stream()
             .map(chain -> new Chain(chain.getKey(), chain.getValue()))
             .toList();
-    return RecordCodec.of(Summary.class)
-        .encode(
-            new Summary(
-                periodSeconds, registryDigest, lastInstructionIndexes.toLongArray(), chains));
+    return new Summary(periodSeconds, registryDigest, lastInstructionIndexes.toLongArray(), chains);
   }
 }

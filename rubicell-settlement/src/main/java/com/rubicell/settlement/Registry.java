@@ -43,6 +43,7 @@ public final class Registry {
           DispatchEntryType.RULESET.getNumber());
 
   private final List<String> regionIds = new ArrayList<>();
+  private final LongArrayList regionCreationMillis = new LongArrayList();
   private final List<String> batteryIds = new ArrayList<>();
   private final IntArrayList initialRegionIndexes = new IntArrayList();
   private final IntArrayList shards = new IntArrayList();
@@ -68,10 +69,10 @@ public final class Registry {
     }
     switch (payload) {
       case Genesis first -> genesis = first;
-      case Enrolment enrolment -> applyEnrolment(enrolment);
+      case Enrolment enrolment -> applyEnrolment(header, enrolment);
       case BatteryMove move -> {
         checkFleetChange(header, move.effectivePeriod(), move.batteryIndexes());
-        addRegions(move.newRegionIds());
+        addRegions(header, move.newRegionIds());
         Arrays.stream(move.regionIndexes()).forEach(this::checkRegionIndex);
         movesByPeriod.computeIfAbsent(move.effectivePeriod(), _ -> new ArrayList<>()).add(move);
       }
@@ -120,6 +121,7 @@ public final class Registry {
     }
     return new PeriodFleet(
         regionIds,
+        regionCreationMillis.toLongArray(),
         batteryIds,
         regionIndexes,
         shards.toIntArray(),
@@ -140,9 +142,9 @@ public final class Registry {
     return runEnds;
   }
 
-  private void applyEnrolment(Enrolment enrolment) {
+  private void applyEnrolment(EntryHeader header, Enrolment enrolment) {
     Fields.requireEqual("firstBatteryIndex", enrolment.firstBatteryIndex(), batteryIds.size());
-    addRegions(enrolment.newRegionIds());
+    addRegions(header, enrolment.newRegionIds());
     for (Enrolment.Battery battery : enrolment.batteries()) {
       checkRegionIndex(battery.regionIndex());
       batteryIds.add(battery.batteryId());
@@ -164,7 +166,8 @@ public final class Registry {
     rulesetByPeriod.put(entry.effectivePeriod(), ruleset);
   }
 
-  private void addRegions(List<String> newRegionIds) {
+  private void addRegions(EntryHeader header, List<String> newRegionIds) {
+    newRegionIds.forEach(_ -> regionCreationMillis.add(header.timeMillis()));
     if (regionIds.addAll(newRegionIds) && new TreeSet<>(regionIds).size() < regionIds.size()) {
       throw new IllegalArgumentException("newRegionIds " + newRegionIds + " repeat a region id");
     }

@@ -21,6 +21,7 @@ import com.rubicell.settlement.Ruleset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -136,7 +137,10 @@ public final class SyntheticJournals {
     return firstIndex;
   }
 
-  /** Appends an instruction and returns its index. {@code regions} ascend by index. */
+  /**
+   * Appends an instruction that has no request digest, and returns its index. {@code regions}
+   * ascend by index.
+   */
   public long appendInstruction(
       String instructionId,
       long price,
@@ -154,6 +158,8 @@ public final class SyntheticJournals {
             Digest.ZERO,
             timeMillis,
             price,
+            false,
+            Optional.of(startMillis),
             startMillis,
             pointOffsetsMillis,
             totalWatts,

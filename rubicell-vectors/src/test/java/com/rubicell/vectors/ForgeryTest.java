@@ -6,6 +6,9 @@ import com.rubicell.attestation.SigningKey;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
@@ -18,12 +21,15 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -40,13 +46,35 @@ class ForgeryTest {
       new Ruleset.PayAsInstructed(PERIOD_SECONDS, 10_000, 0, 30);
   private static final SigningKey API_KEY = SigningKey.generate(new SecureRandom());
 
+  private static final long START_MILLIS = PERIOD * PERIOD_SECONDS * 1000;
+
+  /** The second is for every region, and its {@code start_at} has passed when it is journaled. */
+  private static final List<InstructionRequest> REQUESTS =
+      List.of(
+          InstructionRequest.createConstant(
+              "delivered", START_MILLIS, List.of("north"), PRICE, 1_000_000, 10),
+          new InstructionRequest(
+              "undelivered",
+              START_MILLIS + 30_000,
+              List.of(),
+              PRICE,
+              Optional.of(START_MILLIS),
+              new int[] {0, PERIOD_SECONDS * 1000},
+              new long[] {1_000_000, 1_000_000}));
+
   /** How a history differs from the honest one. */
-  private enum Variation {
+  enum Variation {
     NONE,
     LARGER_READING,
     DUPLICATE_IN_ANOTHER_SECOND,
     LENIENT_RULESET,
-    OMITTED_INSTRUCTION
+    OMITTED_INSTRUCTION,
+    HIGHER_PRICE,
+    HIGHER_POWER,
+    LONGER_DURATION,
+    LATER_START,
+    OTHER_REGION,
+    OMITTED_REGION
   }
 
   private record History(Path firstPeriod, Path secondPeriod, Path correction, Path receiptsFile) {
@@ -165,6 +193,21 @@ class ForgeryTest {
         honest.receiptsFile());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "HIGHER_PRICE,request digest",
+    "HIGHER_POWER,request digest",
+    "LONGER_DURATION,request digest",
+    "OTHER_REGION,request digest",
+    "LATER_START,start_ms",
+    "OMITTED_REGION,omits east"
+  })
+  void rejectsAnInstructionThatDiffersFromItsRequest(Variation variation, String expectedText)
+      throws IOException {
+    History history = publishHistory(variation);
+    assertResult(1, expectedText, history.firstPeriod(), "--receipts", history.receiptsFile());
+  }
+
   @Test
   void rejectsAReceiptThatNamesAnotherEntry() throws IOException {
     Path bundle = publishHistory(Variation.OMITTED_INSTRUCTION).firstPeriod();
@@ -176,7 +219,7 @@ class ForgeryTest {
         "Receipts: 1 found",
         bundle,
         "--receipts",
-        writeReceipt("delivered", instruction, Digest.ZERO));
+        writeReceipt("delivered", instruction, REQUESTS.getFirst().computeDigest()));
     for (Path receiptFile :
         List.of(
             writeReceipt("undelivered", consensusEntry, Digest.ZERO),
@@ -199,7 +242,7 @@ class ForgeryTest {
     Path root = directory.resolve(variation.name());
     var settler = new SyntheticSettler(root.resolve("store"), 1);
     var receipts = new ArrayList<String>();
-    List<String> instructionIds = List.of("delivered", "undelivered");
+
     var journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, PERIOD_SECONDS, PERIOD * PERIOD_SECONDS, 1),
@@ -210,22 +253,21 @@ class ForgeryTest {
                 Receipt receipt =
                     Receipt.sign(
                         BundleSigner.CLUSTER_ID,
-                        instructionIds.get(receipts.size()),
+                        REQUESTS.get(receipts.size()).instructionId(),
                         entry.header().index(),
                         entry.header().computeHash(),
-                        Digest.ZERO,
+                        REQUESTS.get(receipts.size()).computeDigest(),
                         API_KEY);
                 receipts.add(receipt.toJson().toString());
               }
             });
     journals.enrolBatteries("north", 0, 1, PERIOD * PERIOD_SECONDS);
+    journals.enrolBatteries("east", 0, 1, PERIOD * PERIOD_SECONDS);
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD));
-    long instructionIndex =
-        journals.appendConstantInstruction(instructionIds.get(0), 0, 1_000_000, 10, PRICE);
+    long instructionIndex = journals.appendEntry(createInstruction(REQUESTS.get(0), variation));
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD) + 30_000);
     if (variation != Variation.OMITTED_INSTRUCTION) {
-      journals.appendConstantInstruction(
-          instructionIds.get(1), 0, 1_000_000, PERIOD_SECONDS, PRICE);
+      journals.appendEntry(createInstruction(REQUESTS.get(1), variation));
     }
     int joules = variation == Variation.LARGER_READING ? 900_000 : 800_000;
     int repeatedSecond = variation == Variation.DUPLICATE_IN_ANOTHER_SECOND ? 1 : 0;
@@ -244,6 +286,33 @@ class ForgeryTest {
         bundles.get(1),
         bundles.get(2),
         Files.write(root.resolve("receipts.jsonl"), receipts));
+  }
+
+  /** Returns an entry that has the true digest of {@code request}, whatever its other fields. */
+  private static Instruction createInstruction(InstructionRequest request, Variation variation) {
+    long watts = request.totalWatts()[0] + (variation == Variation.HIGHER_POWER ? 1 : 0);
+    boolean requestsAllRegions = request.regionIds().isEmpty();
+    var regions = new ArrayList<RegionSplit>();
+    regions.add(
+        SyntheticJournals.splitLevels(
+            variation == Variation.OTHER_REGION && !requestsAllRegions ? 1 : 0, watts, watts));
+    if (requestsAllRegions && variation != Variation.OMITTED_REGION) {
+      regions.add(SyntheticJournals.splitLevels(1, 0, 0));
+    }
+    return new Instruction(
+        request.instructionId(),
+        "operator:example",
+        request.computeDigest(),
+        request.issuedAtMillis(),
+        request.price() + (variation == Variation.HIGHER_PRICE ? 1 : 0),
+        requestsAllRegions,
+        request.startAtMillis(),
+        request.issuedAtMillis() + (variation == Variation.LATER_START ? 1 : 0),
+        new int[] {
+          0, request.getDurationMillis() + (variation == Variation.LONGER_DURATION ? 1 : 0)
+        },
+        new long[] {watts, watts},
+        regions);
   }
 
   private Path writeReceipt(String instructionId, EntryHeader header, Digest requestDigest)

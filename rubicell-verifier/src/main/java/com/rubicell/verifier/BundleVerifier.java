@@ -68,7 +68,8 @@ public final class BundleVerifier {
     Statement statement = bundle.statement();
     trustVerifier.verifyBundle(directory, bundle.claims().getLast(), bundle.dispatchHeaders());
     if (trustVerifier.hasUncoveredReceipts()) {
-      replay.readDispatchEntries(bundle, trustVerifier::verifyReceiptsOfEntry);
+      replay.readDispatchEntries(
+          bundle, entry -> trustVerifier.verifyReceiptsOfEntry(entry, bundle.inputs().fleet()));
     }
     Digest rulesetDigest = statement.ruleset().digest();
     if (!pinnedRulesets.isEmpty() && !pinnedRulesets.contains(rulesetDigest)) {

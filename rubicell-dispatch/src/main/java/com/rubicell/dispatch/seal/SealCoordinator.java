@@ -22,6 +22,7 @@ import com.rubicell.settlement.CarriedState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -82,6 +83,11 @@ public final class SealCoordinator implements StateMachine {
     environment.registerHandler(CutResponse.class, Set.of(NodeRole.METERING), this::handleCut);
     environment.scheduleRepeating(POLL_INTERVAL_NANOS, this::pollSeal);
     environment.scheduleRepeating(ARCHIVE_NOTICE_INTERVAL_NANOS, this::sendArchivedPrefixes);
+  }
+
+  /** See {@link CarriedState#findExceededLimit}. */
+  public Optional<String> findExceededLimit(long millisUntilEnd) {
+    return carriedState.findExceededLimit(millisUntilEnd);
   }
 
   public long getLastSealNumber() {

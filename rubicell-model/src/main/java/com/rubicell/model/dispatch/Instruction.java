@@ -2,11 +2,14 @@ package com.rubicell.model.dispatch;
 
 import com.rubicell.protocol.Digest;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * An accepted instruction with all its setpoints. Power is linear between points. Constant power
  * has two equal points, and a cease is an instruction of 0 W.
  *
+ * @param requestsAllRegions whether the request named no region
+ * @param requestedStartMillis the request's {@code start_at}
  * @param startMillis the later of the requested start and the entry's time
  * @param pointOffsetsMillis each point's time after the start: 0 first, never decreasing, the end
  *     last. Equal times make a step.
@@ -19,6 +22,8 @@ public record Instruction(
     Digest requestDigest,
     long issuedAtMillis,
     long price,
+    boolean requestsAllRegions,
+    Optional<Long> requestedStartMillis,
     long startMillis,
     int[] pointOffsetsMillis,
     long[] totalWatts,
@@ -46,6 +51,26 @@ public record Instruction(
 
   public long getEndMillis() {
     return startMillis + pointOffsetsMillis[pointOffsetsMillis.length - 1];
+  }
+
+  /**
+   * Returns the request that this entry carries out. In an honest entry, its digest is {@link
+   * #requestDigest}.
+   *
+   * @param regionIds the ids of all regions, by region index
+   * @throws IllegalArgumentException if no valid request has these values
+   */
+  public InstructionRequest reconstructRequest(List<String> regionIds) {
+    return new InstructionRequest(
+        instructionId,
+        issuedAtMillis,
+        requestsAllRegions
+            ? List.of()
+            : regions.stream().map(split -> regionIds.get(split.regionIndex())).toList(),
+        price,
+        requestedStartMillis,
+        pointOffsetsMillis,
+        totalWatts);
   }
 
   /** Requires 2 to 64 offsets that start at 0, never decrease and end after 0. */

@@ -80,6 +80,10 @@ public record InstructionRequest(
         new long[] {watts, watts});
   }
 
+  public int getDurationMillis() {
+    return pointOffsetsMillis[pointOffsetsMillis.length - 1];
+  }
+
   /** Returns the SHA-256 of this record's {@link RecordCodec} encoding. */
   public Digest computeDigest() {
     return Digest.compute(RecordCodec.of(InstructionRequest.class).encode(this));

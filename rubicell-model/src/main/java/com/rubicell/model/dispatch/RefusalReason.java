@@ -13,7 +13,9 @@ public enum RefusalReason {
   ID_CONFLICT(true),
   NO_QUORUM(false),
   OVERLOADED(false),
-  INVALID(false);
+  INVALID(false),
+  /** Settlement could not carry the instruction beside the unexpired ones. */
+  TOO_MANY_UNEXPIRED(true);
 
   private final boolean isFinal;
 

@@ -6,6 +6,7 @@ import java.util.List;
  * The fleet in one period, as known at one seal. Holders never modify the arrays.
  *
  * @param regionIds by region index
+ * @param regionCreationMillis by region index, the time of the entry that first named the region
  * @param batteryIds by battery index, like the next four components
  * @param runEnds the first higher battery index with another region or shard, or the battery count
  * @param expectedReadingCounts the seconds of the period in which each battery was enrolled
@@ -13,6 +14,7 @@ import java.util.List;
  */
 public record PeriodFleet(
     List<String> regionIds,
+    long[] regionCreationMillis,
     List<String> batteryIds,
     int[] regionIndexes,
     int[] shards,

@@ -122,6 +122,8 @@ final class DispatchReplay {
         instruction.requestDigest(),
         instruction.issuedAtMillis(),
         instruction.price(),
+        instruction.requestsAllRegions(),
+        instruction.requestedStartMillis(),
         instruction.startMillis(),
         instruction.pointOffsetsMillis(),
         totalWatts,

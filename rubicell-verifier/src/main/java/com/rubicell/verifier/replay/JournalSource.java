@@ -65,7 +65,7 @@ final class JournalSource {
     String path = SealFiles.getCarriedStatePath(seal.number());
     CarriedInputs carried = reader.decodeFile(path, CarriedInputs::decode);
     // Nothing is treated as expired here, so the digest covers every input in the file.
-    Digest digest = Digest.compute(new CarriedState(carried).encode());
+    Digest digest = new CarriedState(carried).computeDigest(Long.MIN_VALUE);
     Digest expectedDigest = seal.carriedStateDigest();
     if (!digest.equals(expectedDigest)) {
       throw new VerificationException(

@@ -15,6 +15,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.period.PeriodFleet;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,9 +111,10 @@ public final class TrustVerifier {
 
   /**
    * Counts the receipts that name a chain-checked dispatch entry as found. The entry hash does not
-   * suffice: the operator cannot tell if a receipt carries the hash of an unrelated entry.
+   * suffice: the operator cannot tell if a receipt carries the hash of an unrelated or altered
+   * entry.
    */
-  public synchronized void verifyReceiptsOfEntry(Entry entry) {
+  public synchronized void verifyReceiptsOfEntry(Entry entry, PeriodFleet fleet) {
     compareReceiptsWithHeader(entry.header());
     for (Receipt receipt : uncoveredReceipts.getOrDefault(entry.header().index(), List.of())) {
       var instruction = (Instruction) DispatchEntry.decode(entry).orElseThrow();
@@ -120,6 +122,7 @@ public final class TrustVerifier {
           receipt, "instruction_id", receipt.instructionId(), instruction.instructionId());
       compareReceiptField(
           receipt, "request_digest", receipt.requestDigest(), instruction.requestDigest());
+      RequestCheck.checkInstruction(entry.header(), instruction, fleet);
     }
     uncoveredReceipts.remove(entry.header().index());
   }

@@ -12,6 +12,7 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.EpochChange;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.protocol.ClusterSettings;
@@ -114,6 +115,9 @@ final class DispatchLeader {
                 instructions.processSubmission(retry, responder);
             case DispatchRequest.Submit submission ->
                 submissions.addSubmission(submission, responder);
+            // Any other answer to a part states what is committed, and needs no confirmation.
+            case DispatchRequest.Append append when append.entry() instanceof FleetImportPart ->
+                commands.addCommand(source, append, confirmRejections(responder));
             // A command may be answered without an entry, which a deposed leader must not do.
             case DispatchRequest.Command command ->
                 log.awaitCurrentState(() -> commands.addCommand(source, command, responder));
@@ -128,6 +132,16 @@ final class DispatchLeader {
 
   void stop() {
     log.stop();
+  }
+
+  private Consumer<DispatchReply> confirmRejections(Consumer<DispatchReply> responder) {
+    return reply -> {
+      if (reply instanceof DispatchReply.Rejected) {
+        log.awaitCurrentState(() -> responder.accept(reply));
+      } else {
+        responder.accept(reply);
+      }
+    };
   }
 
   /**

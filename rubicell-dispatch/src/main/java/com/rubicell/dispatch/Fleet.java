@@ -6,27 +6,16 @@ import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RatingChange;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** The committed batteries and regions. */
 final class Fleet {
-
-  /**
-   * Rehashing one map of 2,000,000 ids would stall the node thread for longer than an election
-   * timeout.
-   */
-  private static final int ID_PARTITION_COUNT = 251;
-
-  private final List<Battery> batteries = new ArrayList<>();
-  private final List<Object2IntOpenHashMap<String>> indexByBatteryId =
-      Stream.generate(() -> new Object2IntOpenHashMap<String>()).limit(ID_PARTITION_COUNT).toList();
+  private final BatteryTable batteries;
   private final List<Region> regions = new ArrayList<>();
   private final Map<String, Integer> indexByRegionId = new TreeMap<>();
 
@@ -39,16 +28,17 @@ final class Fleet {
   record Snapshot(
       List<String> regionIds,
       List<byte[]> regionStates,
-      List<Battery> batteries,
+      BatteryTable.Snapshot batteries,
       List<PlannedChange> plannedChanges) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of());
+    static final Snapshot EMPTY =
+        new Snapshot(List.of(), List.of(), BatteryTable.Snapshot.EMPTY, List.of());
   }
 
   Fleet(Snapshot snapshot) {
     for (int i = 0; i < snapshot.regionIds().size(); i++) {
       addRegion(snapshot.regionIds().get(i), snapshot.regionStates().get(i));
     }
-    snapshot.batteries().forEach(this::addBattery);
+    batteries = new BatteryTable(snapshot.batteries(), this::updateRegion);
     plannedChanges.addAll(snapshot.plannedChanges());
   }
 
@@ -58,21 +48,21 @@ final class Fleet {
         regions.stream()
             .map(region -> Arrays.copyOf(region.getStates(), region.getOffsetCount()))
             .toList(),
-        new ArrayList<>(batteries),
+        batteries.captureSnapshot(),
         List.copyOf(plannedChanges));
   }
 
   int getBatteryCount() {
-    return batteries.size();
+    return batteries.getBatteryCount();
   }
 
   Battery getBattery(int batteryIndex) {
-    return batteries.get(batteryIndex);
+    return batteries.getBattery(batteryIndex);
   }
 
   /** Returns the battery's index, or -1. */
   int findBatteryIndex(String batteryId) {
-    return getIdPartition(batteryId).getOrDefault(batteryId, -1);
+    return batteries.findIndex(batteryId);
   }
 
   int getRegionCount() {
@@ -93,7 +83,8 @@ final class Fleet {
   }
 
   void applyEnrolment(Enrolment enrolment) {
-    Fields.requireEqual("firstBatteryIndex", enrolment.firstBatteryIndex(), batteries.size());
+    Fields.requireEqual(
+        "firstBatteryIndex", enrolment.firstBatteryIndex(), batteries.getBatteryCount());
     enrolment.newRegionIds().forEach(regionId -> addRegion(regionId, new byte[0]));
     for (Enrolment.Battery battery : enrolment.batteries()) {
       int regionIndex = battery.regionIndex();
@@ -166,7 +157,7 @@ final class Fleet {
   private void planChange(PlannedChange change) {
     for (int i = 0; i < change.batteryIndexes().length; i++) {
       int index = change.batteryIndexes()[i];
-      batteries.set(index, getBattery(index).withPlannedRegion(change.regionIndexes()[i]));
+      batteries.setBattery(index, getBattery(index).withPlannedRegion(change.regionIndexes()[i]));
     }
     plannedChanges.add(change);
   }
@@ -177,21 +168,20 @@ final class Fleet {
   }
 
   private void addBattery(Battery battery) {
-    getIdPartition(battery.batteryId()).put(battery.batteryId(), batteries.size());
-    batteries.add(battery);
-    putBattery(batteries.size() - 1, battery);
+    batteries.addBattery(battery);
+    updateRegion(battery);
   }
 
   private void putBattery(int batteryIndex, Battery battery) {
-    batteries.set(batteryIndex, battery);
+    batteries.setBattery(batteryIndex, battery);
+    updateRegion(battery);
+  }
+
+  private void updateRegion(Battery battery) {
     if (battery.retired()) {
       getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
     } else {
       getRegion(battery.regionIndex()).putBattery(battery);
     }
-  }
-
-  private Object2IntOpenHashMap<String> getIdPartition(String batteryId) {
-    return indexByBatteryId.get(Math.floorMod(batteryId.hashCode(), ID_PARTITION_COUNT));
   }
 }

@@ -11,9 +11,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +47,7 @@ final class MessageRouter {
     }
   }
 
-  private final Map<Integer, Route<?>> routes = new HashMap<>();
+  private final Map<Integer, Route<?>> routes = new ConcurrentHashMap<>();
 
   <M extends Message> void registerHandler(
       Class<M> type, Set<NodeRole> allowedSources, MessageHandler<M> handler) {

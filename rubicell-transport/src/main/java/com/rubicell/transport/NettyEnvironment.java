@@ -9,6 +9,7 @@ import com.rubicell.protocol.NodeRole;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class NettyEnvironment implements Environment {
   private final MessageRouter router = new MessageRouter();
   private final RandomGenerator random = new SecureRandom();
   private final PeerLinks links;
+  private final LinkThreads linkThreads;
   private final KeepaliveSender keepaliveSender;
   private volatile boolean isPartitioned;
   private volatile long wallClockOffsetMillis;
@@ -36,12 +38,14 @@ final class NettyEnvironment implements Environment {
       NodeId nodeId,
       EventLoop eventLoop,
       EventLoop keepaliveEventLoop,
+      EventLoopGroup linkGroup,
       BiFunction<EventLoop, BiConsumer<NodeId, ByteBuf>, PeerLinks> linksFactory,
       Consumer<Throwable> failureHandler) {
     this.nodeId = nodeId;
     this.eventLoop = eventLoop;
     this.failureHandler = failureHandler;
     this.links = linksFactory.apply(eventLoop, this::receiveFrame);
+    this.linkThreads = new LinkThreads(linkGroup, linksFactory, this::decodeFrame, this::execute);
     PeerLinks keepaliveLinks = linksFactory.apply(keepaliveEventLoop, (_, _) -> {});
     this.keepaliveSender =
         new KeepaliveSender(
@@ -54,7 +58,11 @@ final class NettyEnvironment implements Environment {
   }
 
   void acceptChannel(Channel channel) {
-    links.acceptChannel(channel);
+    if (eventLoop.equals(channel.eventLoop())) {
+      links.acceptChannel(channel);
+    } else {
+      linkThreads.acceptChannel(channel);
+    }
   }
 
   /** Drops all messages to and from other nodes while {@code isPartitioned} is true. */
@@ -94,6 +102,8 @@ final class NettyEnvironment implements Environment {
       ByteBuf frame = MessageRouter.encodeFrame(message);
       execute(router.decodeDelivery(nodeId, frame.skipBytes(Integer.BYTES)));
       frame.release();
+    } else if (!isPartitioned && LinkThreads.servesLink(nodeId, destination)) {
+      linkThreads.send(destination, message);
     } else if (!isPartitioned) {
       links.send(destination, message);
     }
@@ -132,9 +142,11 @@ final class NettyEnvironment implements Environment {
 
   private void receiveFrame(NodeId source, ByteBuf frame) {
     // A malformed frame throws before runTask, and closes its link instead of stopping the node.
-    if (!isPartitioned) {
-      runTask(router.decodeDelivery(source, frame));
-    }
+    runTask(decodeFrame(source, frame));
+  }
+
+  private Runnable decodeFrame(NodeId source, ByteBuf frame) {
+    return isPartitioned ? () -> {} : router.decodeDelivery(source, frame);
   }
 
   private void runTask(Runnable task) {

@@ -3,6 +3,7 @@ package com.rubicell.transport;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -12,6 +13,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -63,6 +65,8 @@ public final class NodeContext implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final EventLoopGroup nodeGroup = NettyTransport.createEventLoopGroup("node", 1);
   private final EventLoopGroup keepaliveGroup = NettyTransport.createEventLoopGroup("keepalive", 1);
+  private final EventLoopGroup linkGroup =
+      NettyTransport.createEventLoopGroup("links", LinkThreads.THREAD_COUNT);
   private final EventLoopGroup adminGroup = NettyTransport.createEventLoopGroup("admin", 1);
   private final ScheduledExecutorService backgroundExecutor =
       Executors.newScheduledThreadPool(
@@ -100,6 +104,7 @@ public final class NodeContext implements AutoCloseable {
             nodeId,
             nodeGroup.next(),
             keepaliveGroup.next(),
+            linkGroup,
             (eventLoop, frameConsumer) ->
                 new PeerLinks(
                     nodeId,
@@ -129,6 +134,12 @@ public final class NodeContext implements AutoCloseable {
     Topology topology = configuration.getTopology();
     NettyTransport.listen(
         nodeGroup, getListenAddress(topology.getPeerAddress(nodeId)), environment::acceptChannel);
+    if (nodeId.role() == NodeRole.DISPATCH) {
+      NettyTransport.listen(
+          new ServerBootstrap().group(adminGroup, linkGroup),
+          getListenAddress(topology.getLinkThreadAddress(nodeId)),
+          environment::acceptChannel);
+    }
     registerProcessMetrics();
     var adminServer =
         new AdminServer(
@@ -224,6 +235,7 @@ public final class NodeContext implements AutoCloseable {
         .shutdownGracefully(0, 1, TimeUnit.SECONDS)
         .awaitUninterruptibly(2, TimeUnit.SECONDS);
     adminGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    linkGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     nodeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     backgroundExecutor.shutdownNow();
     lockFile.close();

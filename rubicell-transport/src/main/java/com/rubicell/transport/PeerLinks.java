@@ -31,13 +31,14 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connections of one node to the others, used only on the node thread.
+ * The connections of one node to the others, used only on the thread of one event loop.
  *
  * <p>A node connects when it first sends, and either end sends on the newest connection of a lane.
  * A reply therefore needs no address, so new gateways and api nodes join without a change on the
@@ -65,6 +66,7 @@ final class PeerLinks {
   private final Map<LinkKey, Link> sendingLinks = new HashMap<>();
   private final Map<LinkKey, Long> reconnectDelaysMillis = new HashMap<>();
   private final Set<Link> openLinks = new HashSet<>();
+  private Consumer<NodeId> acceptListener = _ -> {};
   private long lastWarningNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
 
   /** {@code blockingExecutor} runs name look-ups and the expensive steps of TLS handshakes. */
@@ -87,6 +89,15 @@ final class PeerLinks {
     this.droppedFrames = meterRegistry.counter("rubicell.link.dropped.messages");
     revocations.addListener(
         () -> eventLoop.execute(() -> List.copyOf(openLinks).forEach(Link::closeIfRevoked)));
+  }
+
+  /** Sets the receiver of each peer whose {@link Lane#CONTROL} connection is accepted. */
+  void setAcceptListener(Consumer<NodeId> listener) {
+    acceptListener = listener;
+  }
+
+  void countDroppedMessage() {
+    droppedFrames.increment();
   }
 
   void acceptChannel(Channel channel) {
@@ -124,7 +135,11 @@ final class PeerLinks {
 
   private Link connectLink(LinkKey key) {
     Link link = new Link(key);
-    InetSocketAddress address = configuration.get().getTopology().getPeerAddress(key.peer());
+    Topology topology = configuration.get().getTopology();
+    InetSocketAddress address =
+        LinkThreads.servesLink(key.peer(), localNode)
+            ? topology.getLinkThreadAddress(key.peer())
+            : topology.getPeerAddress(key.peer());
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
@@ -223,6 +238,9 @@ final class PeerLinks {
         authenticatePeer(context.channel(), hello.source());
         key = new LinkKey(hello.source(), hello.lane());
         sendingLinks.put(key, this);
+        if (key.lane() == Lane.CONTROL) {
+          acceptListener.accept(key.peer());
+        }
       } else if (readyChannel != null) {
         frameConsumer.accept(key.peer(), frame);
       }

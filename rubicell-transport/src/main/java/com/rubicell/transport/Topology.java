@@ -75,6 +75,11 @@ public final class Topology {
     return InetSocketAddress.createUnresolved(getHost(node), computePort(node));
   }
 
+  /** Returns the unresolved address of a dispatch node's {@link LinkThreads}. */
+  InetSocketAddress getLinkThreadAddress(NodeId node) {
+    return InetSocketAddress.createUnresolved(getHost(node), computePort(node) + 2);
+  }
+
   /** Returns the address of the node's metrics, health and status endpoints. */
   public InetSocketAddress getAdminAddress(NodeId node) {
     return new InetSocketAddress(getHost(node), computePort(node) + 1);

@@ -95,6 +95,36 @@ class NodeContextTest {
   }
 
   @Test
+  void servesLaterGatewaysOnLinkThreadsInOrder() throws Exception {
+    NodeId replica = NodeId.parse("dispatch-0");
+    NodeId gateway = NodeId.of(NodeRole.GATEWAY, LinkThreads.FIRST_GATEWAY_INDEX);
+    Path file = directory.resolve("cluster.toml");
+    Files.writeString(
+        file,
+        Files.readString(file).replace("\"gateway-0\"", "\"gateway-0\", \"" + gateway + "\""));
+    startNode(
+        replica,
+        context ->
+            context
+                .getEnvironment()
+                .registerHandler(
+                    Echo.class, Set.of(NodeRole.GATEWAY), context.getEnvironment()::send));
+    startNode(
+        gateway,
+        context -> {
+          Environment environment = context.getEnvironment();
+          environment.registerHandler(
+              Echo.class, Set.of(NodeRole.DISPATCH), (_, echo) -> received.add(echo));
+          for (int length = 0; length < 50; length++) {
+            environment.send(replica, new Echo(new byte[length]));
+          }
+        });
+    for (int length = 0; length < 50; length++) {
+      assertEquals(length, ((Echo) received.take()).payload().length);
+    }
+  }
+
+  @Test
   void acceptsALinkOnlyFromTheNamedNode() throws Exception {
     for (AccessRole role : AccessRole.values()) {
       assertEquals(

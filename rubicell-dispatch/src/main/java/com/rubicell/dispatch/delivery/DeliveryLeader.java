@@ -127,12 +127,11 @@ final class DeliveryLeader {
 
   void handleReport(GatewayKey key, GatewayReport report) {
     GatewayFeed feed = feeds.get(key);
-    if (feed == null || !feed.acceptReport(report)) {
+    if (feed == null || !feed.acceptReport(report, availabilityCollector)) {
       return;
     }
     BitSet requestedRegions = new BitSet();
     for (GatewayReport.Roster roster : report.rosters()) {
-      availabilityCollector.invalidateRegion(roster.regionIndex());
       requestedRegions.set(roster.regionIndex(), roster.needsSetpoints());
     }
     report.results().forEach(deliveryCollector::addResult);

@@ -1,8 +1,9 @@
 package com.rubicell.dispatch.delivery;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -17,6 +18,7 @@ final class FeedState {
   private final NavigableMap<Integer, RegionSetpoints> setpointsByRegion = new TreeMap<>();
   private final ArrayDeque<BatteryChange> fleetChanges = new ArrayDeque<>();
   private long appliedIndex;
+  private long lastSetpointIndex;
   private long revocationIndex;
 
   /** The last fleet change that {@link #fleetChanges} no longer holds. */
@@ -30,11 +32,23 @@ final class FeedState {
     appliedIndex = index;
   }
 
-  Collection<RegionSetpoints> getCurrentSetpoints() {
-    return setpointsByRegion.values();
+  /**
+   * Returns the setpoints of entries after {@code index}, and those of {@code requestedRegions}.
+   */
+  List<RegionSetpoints> listSetpoints(long index, BitSet requestedRegions) {
+    List<RegionSetpoints> selected = new ArrayList<>();
+    if (index < lastSetpointIndex || !requestedRegions.isEmpty()) {
+      for (RegionSetpoints setpoints : setpointsByRegion.values()) {
+        if (setpoints.setpointIndex() > index || requestedRegions.get(setpoints.regionIndex())) {
+          selected.add(setpoints);
+        }
+      }
+    }
+    return selected;
   }
 
   void setCurrentSetpoints(RegionSetpoints setpoints) {
+    lastSetpointIndex = Math.max(lastSetpointIndex, setpoints.setpointIndex());
     setpointsByRegion.put(setpoints.regionIndex(), setpoints);
   }
 

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.model.column.ColumnSelector;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,7 +48,7 @@ final class GatewayFeed {
   private final FeedState state;
   private final DeliveryHost host;
   private final ParallelLoop parallelLoop;
-  private final Map<Integer, RegionRoster> rosters = new TreeMap<>();
+  private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
   private long sentIndex;
   private long updateSequence;
@@ -64,7 +65,7 @@ final class GatewayFeed {
   }
 
   /** Stores the report's rosters and summaries, or returns false if it is outdated. */
-  boolean acceptReport(GatewayReport report) {
+  boolean acceptReport(GatewayReport report, AvailabilityCollector availability) {
     if (report.feedId() != feedId || report.sequence() <= reportSequence) {
       return false;
     }
@@ -75,7 +76,12 @@ final class GatewayFeed {
         .entrySet()
         .removeIf(
             entry -> hasFinalResult(new DeliveryKey(entry.getKey(), entry.getValue().lastIndex())));
-    report.rosters().forEach(this::replaceRoster);
+    for (GatewayReport.Roster roster : report.rosters()) {
+      RegionRoster previous = getRoster(roster.regionIndex());
+      replaceRoster(roster);
+      availability.handleRosterChange(
+          roster.regionIndex(), previous, getRoster(roster.regionIndex()));
+    }
     return true;
   }
 
@@ -131,14 +137,7 @@ final class GatewayFeed {
       Optional<GatewayUpdate.ReportReceipt> receipt) {
     long previousIndex = sentIndex;
     sentIndex = state.getAppliedIndex();
-    List<RegionFeed> regions =
-        selectRegions(
-            state.getCurrentSetpoints().stream()
-                .filter(
-                    setpoints ->
-                        setpoints.setpointIndex() > previousIndex
-                            || requestedRegions.get(setpoints.regionIndex()))
-                .toList());
+    List<RegionFeed> regions = selectRegions(state.listSetpoints(previousIndex, requestedRegions));
     Optional<List<String>> revocations =
         state.getRevocationIndex() > previousIndex
             ? Optional.of(List.copyOf(host.getRevokedSerialNumbers()))

@@ -1,0 +1,113 @@
+package com.rubicell.transport;
+
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/**
+ * Threads that do the encoding, TLS and system calls of a dispatch node's links to many gateways,
+ * which would otherwise take most of the leader's node thread. The first gateways stay on the node
+ * thread, so that a small cluster never waits for a second thread. See journal/leader-thread.md.
+ */
+final class LinkThreads {
+  /** An odd count, so that the two lanes of consecutive gateways are spread over all threads. */
+  static final int THREAD_COUNT = 3;
+
+  static final int FIRST_GATEWAY_INDEX = 12;
+
+  /** Further messages are dropped while this many wait for a thread in one direction. */
+  private static final int MAX_QUEUED_MESSAGE_COUNT = 16_384;
+
+  private record Worker(EventLoop eventLoop, PeerLinks links) {}
+
+  private final List<Worker> workers = new ArrayList<>();
+  private final Map<NodeId, Worker> workerByPeer = new ConcurrentHashMap<>();
+  private final Semaphore receivePermits = new Semaphore(MAX_QUEUED_MESSAGE_COUNT);
+  private final Semaphore sendPermits = new Semaphore(MAX_QUEUED_MESSAGE_COUNT);
+  private final Executor nodeExecutor;
+
+  /** {@code frameDecoder} runs on these threads, and returns a task for {@code nodeExecutor}. */
+  LinkThreads(
+      EventLoopGroup group,
+      BiFunction<EventLoop, BiConsumer<NodeId, ByteBuf>, PeerLinks> linksFactory,
+      BiFunction<NodeId, ByteBuf, Runnable> frameDecoder,
+      Executor nodeExecutor) {
+    this.nodeExecutor = nodeExecutor;
+    for (EventExecutor executor : group) {
+      EventLoop eventLoop = (EventLoop) executor;
+      var worker =
+          new Worker(
+              eventLoop,
+              linksFactory.apply(
+                  eventLoop,
+                  (source, frame) ->
+                      queueTask(nodeExecutor, receivePermits, frameDecoder.apply(source, frame))));
+      worker.links().setAcceptListener(peer -> workerByPeer.put(peer, worker));
+      workers.add(worker);
+    }
+  }
+
+  /** Returns whether {@code owner} serves its links with {@code peer} on these threads. */
+  static boolean servesLink(NodeId owner, NodeId peer) {
+    return owner.role() == NodeRole.DISPATCH
+        && peer.role() == NodeRole.GATEWAY
+        && peer.index() >= FIRST_GATEWAY_INDEX;
+  }
+
+  /** Takes a channel that is registered with one of these threads. */
+  void acceptChannel(Channel channel) {
+    for (Worker worker : workers) {
+      if (worker.eventLoop().equals(channel.eventLoop())) {
+        worker.links().acceptChannel(channel);
+      }
+    }
+  }
+
+  void send(NodeId destination, Message message) {
+    Worker worker =
+        workerByPeer.getOrDefault(destination, workers.get(destination.index() % workers.size()));
+    queueTask(
+        worker.eventLoop(),
+        sendPermits,
+        () -> {
+          try {
+            worker.links().send(destination, message);
+          } catch (RuntimeException | Error e) {
+            nodeExecutor.execute(
+                () -> {
+                  throw e;
+                });
+          }
+        });
+  }
+
+  private void queueTask(Executor executor, Semaphore permits, Runnable task) {
+    if (!permits.tryAcquire()) {
+      workers.getFirst().links().countDroppedMessage();
+      return;
+    }
+    try {
+      executor.execute(
+          () -> {
+            permits.release();
+            task.run();
+          });
+    } catch (RejectedExecutionException expected) {
+      // The node is stopping.
+    }
+  }
+}

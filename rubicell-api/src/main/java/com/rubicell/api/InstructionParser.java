@@ -26,7 +26,8 @@ final class InstructionParser {
           "profile",
           "cease",
           "start_at",
-          "after");
+          "after",
+          "after_timeout_ms");
   private static final List<String> POINT_FIELDS = List.of("offset_ms", "power_w");
 
   private InstructionParser() {}
@@ -83,7 +84,12 @@ final class InstructionParser {
     Optional<String> afterId =
         fields.hasField("after") ? Optional.of(fields.getText("after")) : Optional.empty();
     afterId.ifPresent(id -> Fields.requireIdentifier("after", id));
-    return new DispatchRequest.Submit(caller, request, afterId);
+    long afterTimeoutMillis =
+        fields.hasField("after_timeout_ms")
+            ? fields.getInteger(
+                "after_timeout_ms", 0, DispatchRequest.Submit.MAX_AFTER_TIMEOUT_MILLIS)
+            : DispatchRequest.Submit.DEFAULT_AFTER_TIMEOUT_MILLIS;
+    return new DispatchRequest.Submit(caller, request, afterId, (int) afterTimeoutMillis);
   }
 
   private static long getPower(JsonFields fields) {

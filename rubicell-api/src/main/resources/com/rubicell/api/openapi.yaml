@@ -447,7 +447,8 @@ components:
               power_w: {$ref: "#/components/schemas/Power"}
         cease: {const: true}
         start_at: {type: string, format: date-time, description: At most 24 hours after issued_at. The default is on acceptance.}
-        after: {$ref: "#/components/schemas/Id", description: Wait up to 100 ms for this instruction to be journaled first.}
+        after: {$ref: "#/components/schemas/Id", description: Wait for this instruction to be journaled first.}
+        after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100}
     Acceptance:
       type: object
       required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, receipt]

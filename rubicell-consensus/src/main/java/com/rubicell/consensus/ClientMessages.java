@@ -25,6 +25,12 @@ public final class ClientMessages {
   public record LeaderNotice(int journalId, long term, boolean leading) implements Message {}
 
   /**
+   * Tells api nodes that the sender campaigns in {@code term} with a majority of pre-votes, so that
+   * they can resend their instructions during the election.
+   */
+  public record CandidateNotice(long term) implements Message {}
+
+  /**
    * A long poll for committed entries.
    *
    * @param payloadTypes the entry types whose payloads are sent; all types if absent

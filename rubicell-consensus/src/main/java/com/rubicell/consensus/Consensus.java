@@ -79,11 +79,11 @@ final class Consensus {
     recovery = new Recovery(state, fetcher, this::finishRecovery);
 
     applier = new Applier(state, disk, stateMachine, this::checkLeadershipEstablished);
-    election = new Election(state, applier, this::becomeLeader);
+    announcer = new LeaderAnnouncer(state);
+    election = new Election(state, applier, announcer, this::becomeLeader);
     snapshotTransfer = new SnapshotTransfer(state, disk, applier);
     repair = new LogRepair(state, applier);
     subscriptionServer = new SubscriptionServer(state);
-    announcer = new LeaderAnnouncer(state);
   }
 
   void start() {
@@ -318,7 +318,7 @@ final class Consensus {
 
   private void handleOffer(LeadershipOffer offer) {
     if (isCurrentTerm(offer)) {
-      election.startVote();
+      election.startVote("the leader has offered its leadership");
     }
   }
 
@@ -339,10 +339,13 @@ final class Consensus {
   }
 
   private void handleKeepalive(int peer, ReplicaKeepalive keepalive) {
-    if (keepalive.leading()
-        && isCurrentTerm(keepalive)
-        && state.getRole() != ReplicaRole.RECOVERING) {
+    if (!isCurrentTerm(keepalive) || state.getRole() == ReplicaRole.RECOVERING) {
+      return;
+    }
+    if (keepalive.leader() == peer) {
       followLeader(peer);
+    } else if (keepalive.leader() == state.self && leadership != null) {
+      leadership.recordResponse(peer);
     }
   }
 

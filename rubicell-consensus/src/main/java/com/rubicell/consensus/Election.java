@@ -30,6 +30,7 @@ final class Election {
 
   private final ReplicaState state;
   private final Applier applier;
+  private final LeaderAnnouncer announcer;
   private final Runnable victoryListener;
   private final Set<Integer> grants = new TreeSet<>();
   private Phase phase = Phase.IDLE;
@@ -42,9 +43,11 @@ final class Election {
   private boolean candidacyDisabled;
   private @Nullable Cancellable timer;
 
-  Election(ReplicaState state, Applier applier, Runnable victoryListener) {
+  Election(
+      ReplicaState state, Applier applier, LeaderAnnouncer announcer, Runnable victoryListener) {
     this.state = state;
     this.applier = applier;
+    this.announcer = announcer;
     this.victoryListener = victoryListener;
   }
 
@@ -120,7 +123,7 @@ final class Election {
   /**
    * Campaigns in the next term. The requests leave while the replica's own vote is being synced.
    */
-  void startVote() {
+  void startVote(String reason) {
     if (!canCampaign()) {
       return;
     }
@@ -129,7 +132,12 @@ final class Election {
     startPhase(Phase.VOTE);
     long voteNonce = nonce;
     state.log.runWhenDurable(() -> addGrant(state.self, voteNonce));
-    LOGGER.debug("Campaigning in term {}", state.getTerm());
+    announcer.announceCandidacy();
+    LOGGER.info(
+        "Campaigning in term {}, {} ms after the last message from a leader: {}",
+        state.getTerm(),
+        state.getMillisSinceLeaderContact(),
+        reason);
   }
 
   private void startPhase(Phase newPhase) {
@@ -196,6 +204,18 @@ final class Election {
     addGrant(peer, grant.nonce());
   }
 
+  private String describeTimeout() {
+    if (state.getTerm() > lastLeaderTerm) {
+      return "the previous election had no known winner";
+    }
+    if (lastLeader == ReplicaState.NO_REPLICA) {
+      return "no leader has been known since the start";
+    }
+    return lastLeader == state.self
+        ? "this replica has stepped down without a successor"
+        : "a majority receives no heartbeat or keepalive from the leader";
+  }
+
   private void addGrant(int replica, long grantNonce) {
     if (phase == Phase.IDLE || grantNonce != nonce) {
       return;
@@ -205,7 +225,7 @@ final class Election {
       return;
     }
     if (phase == Phase.PRE_VOTE) {
-      startVote();
+      startVote(describeTimeout());
     } else {
       recordLeader(state.self);
       victoryListener.run();

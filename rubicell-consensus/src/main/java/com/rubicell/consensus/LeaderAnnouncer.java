@@ -1,8 +1,10 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.ClientMessages.CandidateNotice;
 import com.rubicell.consensus.ClientMessages.LeaderNotice;
 import com.rubicell.consensus.ClientMessages.LeaderWatch;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -25,6 +27,14 @@ final class LeaderAnnouncer {
     watchNanosByNode.put(watcher, state.getRunningNanos());
     if (notice.leading()) {
       state.environment.send(watcher, notice);
+    }
+  }
+
+  void announceCandidacy() {
+    for (NodeId watcher : watchNanosByNode.keySet()) {
+      if (watcher.role() == NodeRole.API) {
+        state.environment.send(watcher, new CandidateNotice(state.getTerm()));
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -60,6 +61,11 @@ public final class LeaderTracker {
    */
   public Optional<NodeId> findLeader(int journalId) {
     return Optional.ofNullable(journals.get(journalId)).map(journal -> journal.leader);
+  }
+
+  /** Returns the term of the leader that {@link #findLeader} returns for a tracked journal. */
+  public long getTerm(int journalId) {
+    return Objects.requireNonNull(journals.get(journalId)).term;
   }
 
   private void sendWatch(int journalId, TrackedJournal journal) {

@@ -183,8 +183,13 @@ final class Leadership {
         peer -> true);
   }
 
-  void handleProgress(int peer, FollowerProgress progress) {
+  /** Counts {@code peer} toward check-quorum, but toward no commit or confirmation. */
+  void recordResponse(int peer) {
     responseNanos[peer] = state.getRunningNanos();
+  }
+
+  void handleProgress(int peer, FollowerProgress progress) {
+    recordResponse(peer);
     diskLow[peer] = progress.diskLow();
     recordMatchIndex(peer, progress.matchIndex());
     recordRound(peer, progress.round());

@@ -19,8 +19,12 @@ public sealed interface ReplicaMessage extends Message {
   /** Keeps the wall clocks of all replicas known to each other. */
   record ReplicaClockSample(SenderState sender) implements ReplicaMessage {}
 
-  /** Shows that the sender's process runs, although its node thread may be in a long task. */
-  record ReplicaKeepalive(SenderState sender, boolean leading) implements ReplicaMessage {
+  /**
+   * Shows that the sender's process runs, although its node thread may be in a long task.
+   *
+   * @param leader the index of the leader that it had last heard from in time, or -1
+   */
+  record ReplicaKeepalive(SenderState sender, int leader) implements ReplicaMessage {
     @Override
     public Lane getLane() {
       return Lane.KEEPALIVE;

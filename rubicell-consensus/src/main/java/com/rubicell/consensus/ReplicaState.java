@@ -19,7 +19,7 @@ final class ReplicaState {
   static final int NO_REPLICA = -1;
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaState.class);
 
-  /** The election timeouts for which followers tolerate a leader whose node thread is busy. */
+  /** The election timeouts for which followers tolerate a leader whose node thread is blocked. */
   private static final int KEEPALIVE_DURATION_FACTOR = 6;
 
   final Environment environment;
@@ -142,7 +142,9 @@ final class ReplicaState {
   void renewKeepalive() {
     environment.renewKeepalive(
         peers,
-        new ReplicaKeepalive(createSenderState(), role == ReplicaRole.LEADER),
+        new ReplicaKeepalive(
+            createSenderState(),
+            findLeader(options.electionTimeoutNanos()).map(NodeId::index).orElse(NO_REPLICA)),
         options.getHeartbeatIntervalNanos(),
         KEEPALIVE_DURATION_FACTOR * options.electionTimeoutNanos());
   }

@@ -77,6 +77,26 @@ class ElectionTest {
     assertTermIsStable();
   }
 
+  @Test
+  void leaderStaysWhileBusyFollowersSendKeepalives() {
+    cluster.runUntil(cluster::isConverged);
+    cluster.network.addFilter(
+        (source, destination, message) -> {
+          if (!(message instanceof ReplicaMessage.FollowerProgress progress)) {
+            return true;
+          }
+          cluster
+              .replicas
+              .get(source.index())
+              .getEnvironment()
+              .send(
+                  destination,
+                  new ReplicaMessage.ReplicaKeepalive(progress.sender(), destination.index()));
+          return false;
+        });
+    assertTermIsStable();
+  }
+
   private void assertTermIsStable() {
     cluster.runForMillis(2_000);
     assertEquals(List.of(leader), cluster.getLeaders());

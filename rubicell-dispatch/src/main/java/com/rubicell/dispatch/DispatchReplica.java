@@ -72,6 +72,7 @@ public final class DispatchReplica implements StateMachine {
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final SealCoordinator seals;
+  private final EarlyCallBuffer earlyCalls = new EarlyCallBuffer();
   private @Nullable DispatchLeader leader;
   private long leaderTerm;
 
@@ -149,6 +150,7 @@ public final class DispatchReplica implements StateMachine {
         new DispatchLeader(environment, settings, journal, state, delivery, seals, parallelLoop);
     delivery.onLeadershipGained();
     seals.handleLeadershipGained(term);
+    earlyCalls.drainCalls(term, leader::handleCall);
   }
 
   @Override
@@ -335,6 +337,8 @@ public final class DispatchReplica implements StateMachine {
         call.request() instanceof DispatchRequest.Command && call.term() != leaderTerm;
     if (leader != null && journal.isLeader() && !isStaleCommand) {
       leader.handleCall(source, call);
+    } else if (call.request() instanceof DispatchRequest.Submit && call.term() > leaderTerm) {
+      earlyCalls.addCall(source, call);
     }
   }
 

@@ -13,12 +13,10 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Orders submissions: first come, first served, except that one waits up to 100 ms for the id that
- * it names as {@code after}.
+ * Orders submissions: first come, first served, except that one waits, up to its timeout, for the
+ * id that it names as {@code after}.
  */
 final class SubmissionQueue {
-  private static final long HOLD_TIMEOUT_NANOS = 100_000_000;
-
   /** After this many setpoints, heartbeats and replication get a turn on the node thread. */
   private static final long SETPOINTS_PER_TURN = 100_000;
 
@@ -67,7 +65,7 @@ final class SubmissionQueue {
     heldByAfterId.computeIfAbsent(item.getAfterId(), _ -> new ArrayList<>()).add(item);
     heldById.putIfAbsent(item.getId(), item);
     log.schedule(
-        HOLD_TIMEOUT_NANOS,
+        submission.afterTimeoutMillis() * 1_000_000L,
         () -> {
           // Releasing the head of a chain of held submissions keeps the chain's order.
           while (item.isHeld) {

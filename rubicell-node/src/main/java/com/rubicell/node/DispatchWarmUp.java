@@ -39,9 +39,14 @@ import java.util.stream.IntStream;
  */
 final class DispatchWarmUp implements BatterySink {
   static final int INSTRUCTION_COUNT = 600;
-  private static final int INSTRUCTION_INTERVAL_MILLIS = 10;
-  private static final int REGION_COUNT = 4;
-  private static final int BATTERIES_PER_REGION = 250;
+  private static final int BURST_SIZE = 40;
+  private static final Duration INSTRUCTION_INTERVAL = Duration.ofMillis(2);
+
+  /** Long enough for the leader to close the deliveries and to check for re-splits. */
+  private static final Duration BURST_GAP = Duration.ofMillis(600);
+
+  private static final int REGION_COUNT = 5;
+  private static final int BATTERIES_PER_REGION = 400;
   private static final long BOOT_ID = 1;
   private static final String CALLER = "warm-up";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -79,24 +84,33 @@ final class DispatchWarmUp implements BatterySink {
     gateway =
         new GatewayDelivery(
             gatewayEnvironment, SETTINGS, new LeaderTracker(gatewayEnvironment, SETTINGS), this);
+    // This fleet is too small for the leader to use the loop.
+    parallelLoop.runIterations(REGION_COUNT, _ -> {});
   }
 
-  /** Dispatches through one failover, and returns the number of accepted instructions. */
+  /** Dispatches bursts with a failover in each, and returns the number of accepted instructions. */
   int runWorkload() {
     simulation.runUntil(client::hasQuorum, TIMEOUT);
     enrolFleet();
-    for (int number = 0; number < INSTRUCTION_COUNT; number++) {
-      submitInstruction(number);
-      if (number == INSTRUCTION_COUNT / 3) {
-        leaderTracker
-            .findLeader(JournalIds.DISPATCH)
-            .map(replicaEnvironments::get)
-            .ifPresent(SimulatedEnvironment::crash);
-      }
-      simulation.runFor(Duration.ofMillis(INSTRUCTION_INTERVAL_MILLIS));
+    for (int number = 0; number < INSTRUCTION_COUNT; number += BURST_SIZE) {
+      runBurst(number);
     }
-    simulation.runFor(Duration.ofMillis(2L * SETTINGS.deliveryWindowMillis()));
     return acceptedCount;
+  }
+
+  private void runBurst(int firstNumber) {
+    Optional<SimulatedEnvironment> leader =
+        leaderTracker.findLeader(JournalIds.DISPATCH).map(replicaEnvironments::get);
+    for (int i = 0; i < BURST_SIZE; i++) {
+      submitInstruction(firstNumber + i);
+      if (i == BURST_SIZE / 2) {
+        leader.ifPresent(SimulatedEnvironment::pause);
+      }
+      simulation.runFor(INSTRUCTION_INTERVAL);
+    }
+    simulation.runFor(BURST_GAP.dividedBy(2));
+    leader.ifPresent(SimulatedEnvironment::resume);
+    simulation.runFor(BURST_GAP.dividedBy(2));
   }
 
   private void enrolFleet() {
@@ -132,7 +146,7 @@ final class DispatchWarmUp implements BatterySink {
   private void submitInstruction(int number) {
     List<String> regionIds =
         IntStream.range(0, REGION_COUNT)
-            .filter(region -> number % 7 == 0 || region == number % REGION_COUNT)
+            .filter(region -> number % 17 == 0 || region == number % REGION_COUNT)
             .mapToObj(region -> "region-" + region)
             .toList();
     InstructionRequest request =

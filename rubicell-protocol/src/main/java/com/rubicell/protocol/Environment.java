@@ -31,7 +31,8 @@ public interface Environment {
   /**
    * Lets peers tell a busy node thread from a stopped process. Call it every {@code intervalNanos}.
    * When the calls stop, another thread sends {@code message}, which must use {@link
-   * Lane#KEEPALIVE}, at that interval for {@code durationNanos}. It may also send it occasionally
+   * Lane#KEEPALIVE}, at that interval, until the node thread has used no CPU for {@code
+   * durationNanos} or has been busy for eight times as long. It may also send it occasionally
    * before. The default does nothing, which suits an environment whose tasks take no time.
    */
   default void renewKeepalive(

@@ -17,19 +17,32 @@ class KeepaliveSenderTest {
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<NodeId> destinations = new ArrayList<>();
+  private long cpuNanos;
   private final KeepaliveSender sender =
-      new KeepaliveSender(channel.eventLoop(), (destination, _) -> destinations.add(destination));
+      new KeepaliveSender(
+          channel.eventLoop(), (destination, _) -> destinations.add(destination), _ -> cpuNanos);
 
   @Test
   void sendsAtEachIntervalOfAStallUntilTheDurationHasPassed() {
     channel.freezeTime();
-    sender.renewKeepalive(PEERS, new Keepalive(), 1, Long.MAX_VALUE);
+    sender.renewKeepalive(PEERS, new Keepalive(), 1, 4);
+    runIntervals(1);
+    assertEquals(0, destinations.size());
     runIntervals(3);
     assertEquals(3, destinations.size());
+    runIntervals(3);
+    assertEquals(3, destinations.size());
+  }
 
-    sender.renewKeepalive(PEERS, new Keepalive(), 1, 0);
-    runIntervals(3);
-    assertEquals(3, destinations.size());
+  @Test
+  void sendsForEightDurationsWhileTheNodeThreadUsesCpu() {
+    channel.freezeTime();
+    sender.renewKeepalive(PEERS, new Keepalive(), 1, 4);
+    for (int i = 0; i < 100; i++) {
+      cpuNanos++;
+      runIntervals(1);
+    }
+    assertEquals(30, destinations.size()); // At intervals 2 to 31.
   }
 
   private void runIntervals(int intervalCount) {

@@ -1,9 +1,8 @@
 package com.rubicell.client.operator;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Submits instructions in order. Each goes to two api nodes at once, so the failure of one costs no
@@ -14,8 +13,7 @@ public final class OperatorClient {
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(60);
 
   private final ApiClient apiClient;
-  private String previousId = "";
-  private CompletableFuture<?> previousResult = CompletableFuture.completedFuture("");
+  private @Nullable OrderedSubmission lastSubmission;
 
   public OperatorClient(ApiClient apiClient) {
     this.apiClient = apiClient;
@@ -44,25 +42,20 @@ public final class OperatorClient {
 
   /** Submits without blocking. The future never fails. Call it in the order of {@code issuedAt}. */
   public synchronized CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
-    ObjectNode json = instruction.toJson();
-    if (!previousResult.isDone() && !previousId.equals(instruction.instructionId())) {
-      json.put("after", previousId);
-    }
-    byte[] body = json.toString().getBytes(StandardCharsets.UTF_8);
-    CompletableFuture<InstructionResult> result =
-        new Submission(
-                apiClient.getEndpoints(),
-                endpoint ->
-                    apiClient.sendAsync(
-                        endpoint.resolve("/v1/instructions"),
-                        "POST",
-                        "application/json",
-                        body,
-                        ATTEMPT_TIMEOUT),
-                RESOLUTION_TIMEOUT)
-            .start();
-    previousId = instruction.instructionId();
-    previousResult = result;
+    var submission =
+        new OrderedSubmission(
+            instruction.toJson(),
+            apiClient.getEndpoints(),
+            (endpoint, body) ->
+                apiClient.sendAsync(
+                    endpoint.resolve("/v1/instructions"),
+                    "POST",
+                    "application/json",
+                    body,
+                    ATTEMPT_TIMEOUT),
+            RESOLUTION_TIMEOUT);
+    CompletableFuture<InstructionResult> result = submission.startAfter(lastSubmission);
+    lastSubmission = submission;
     return result;
   }
 }

@@ -26,27 +26,42 @@ final class Submission {
   private static final long RETRY_DELAY_MILLIS = 25;
 
   private final Function<URI, CompletableFuture<ApiResponse>> sender;
-  private final ArrayDeque<URI> idleEndpoints;
+  private final List<URI> endpoints;
+  private final ArrayDeque<URI> idleEndpoints = new ArrayDeque<>();
   private final long deadlineNanos;
   private final CompletableFuture<InstructionResult> result = new CompletableFuture<>();
   private int untriedEndpointCount;
   private int activeAttemptCount;
+  private boolean isStarted;
   private boolean mayBeForwarded;
   private @Nullable JsonNode lastServerAnswer;
 
   Submission(
       List<URI> endpoints, Function<URI, CompletableFuture<ApiResponse>> sender, Duration timeout) {
     this.sender = sender;
-    this.idleEndpoints = new ArrayDeque<>(endpoints);
-    this.untriedEndpointCount = endpoints.size();
+    this.endpoints = endpoints;
     this.deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
   synchronized CompletableFuture<InstructionResult> start() {
+    isStarted = true;
+    idleEndpoints.addAll(endpoints);
+    untriedEndpointCount += endpoints.size();
     for (int i = 0; i < PARALLEL_ATTEMPT_COUNT; i++) {
       startAttempt();
     }
     return result;
+  }
+
+  CompletableFuture<InstructionResult> getResult() {
+    return result;
+  }
+
+  /** Sends a started submission again without waiting for the attempts in progress. */
+  synchronized void repeatAttempts() {
+    if (isStarted) {
+      var _ = start();
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback receives both outcomes.

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.request;
 
 import com.rubicell.consensus.Admission;
+import com.rubicell.consensus.ClientMessages.CandidateNotice;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
@@ -74,6 +75,7 @@ public final class DispatchClient {
     private final Consumer<Optional<DispatchReply>> callback;
     private boolean wasSent;
     private long lastSendNanos;
+    private long lastSendTerm;
 
     Call(
         long requestId,
@@ -106,7 +108,12 @@ public final class DispatchClient {
           // A new term has forgotten the open calls, even if the same replica leads it.
           leader = null;
           sendProbe(newLeader);
+          resendInstructions(newLeader, leaderTracker.getTerm(JournalIds.DISPATCH));
         });
+    environment.registerHandler(
+        CandidateNotice.class,
+        Set.of(NodeRole.DISPATCH),
+        (candidate, notice) -> resendInstructions(candidate, notice.term()));
     long intervalNanos =
         environment.getNodeId().role() == NodeRole.API
             ? API_PROBE_INTERVAL_NANOS
@@ -166,10 +173,26 @@ public final class DispatchClient {
     if (leader != null
         && isReportValid()
         && (admission == Admission.OPEN || call.wasSent || !needsAdmission(call.request))) {
-      call.wasSent = true;
-      call.lastSendNanos = elapsedNanos;
-      environment.send(leader, new DispatchCall(call.requestId, leaderTerm, call.request));
+      transmitCall(call, leader, leaderTerm);
     }
+  }
+
+  /** An instruction that was sent can no longer be refused, so it need not wait for a report. */
+  private void resendInstructions(NodeId destination, long term) {
+    for (Call call : openCalls.values()) {
+      if (call.wasSent
+          && call.lastSendTerm < term
+          && call.request instanceof DispatchRequest.Submit) {
+        transmitCall(call, destination, term);
+      }
+    }
+  }
+
+  private void transmitCall(Call call, NodeId destination, long term) {
+    call.wasSent = true;
+    call.lastSendNanos = elapsedNanos;
+    call.lastSendTerm = term;
+    environment.send(destination, new DispatchCall(call.requestId, term, call.request));
   }
 
   /** Returns false for reads, and for archive progress, which is what frees a full disk. */
@@ -210,7 +233,11 @@ public final class DispatchClient {
     admission = report.admission();
     lastReportNanos = elapsedNanos;
     if (isChanged) {
-      openCalls.values().forEach(this::sendCall);
+      for (Call call : openCalls.values()) {
+        if (call.lastSendTerm != leaderTerm) {
+          sendCall(call);
+        }
+      }
     }
   }
 

@@ -10,7 +10,7 @@ public final class DispatchMessages {
 
   /**
    * A request. {@code requestId} is the same in each retransmission. {@code term} is that of the
-   * last {@link AdmissionReport}; a leader of another term drops a command.
+   * leader or candidate that it is sent to; a leader of another term drops a command.
    */
   public record DispatchCall(long requestId, long term, DispatchRequest request)
       implements Message {}

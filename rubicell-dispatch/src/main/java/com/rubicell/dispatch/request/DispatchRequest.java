@@ -16,9 +16,25 @@ public sealed interface DispatchRequest
    * Submits an instruction.
    *
    * @param afterId an id whose entry should precede this instruction's
+   * @param afterTimeoutMillis how long the leader waits for that entry
    */
-  record Submit(String caller, InstructionRequest instruction, Optional<String> afterId)
-      implements DispatchRequest {}
+  record Submit(
+      String caller,
+      InstructionRequest instruction,
+      Optional<String> afterId,
+      int afterTimeoutMillis)
+      implements DispatchRequest {
+    public static final int DEFAULT_AFTER_TIMEOUT_MILLIS = 100;
+    public static final int MAX_AFTER_TIMEOUT_MILLIS = 3000;
+
+    public Submit {
+      Fields.requireRange("after_timeout_ms", afterTimeoutMillis, 0, MAX_AFTER_TIMEOUT_MILLIS);
+    }
+
+    public Submit(String caller, InstructionRequest instruction, Optional<String> afterId) {
+      this(caller, instruction, afterId, DEFAULT_AFTER_TIMEOUT_MILLIS);
+    }
+  }
 
   /** A change other than an instruction, answered with {@link DispatchReply.CommandResult}. */
   sealed interface Command extends DispatchRequest permits Append, ChangeBatteries {}

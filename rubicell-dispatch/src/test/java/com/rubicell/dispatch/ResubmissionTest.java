@@ -1,0 +1,41 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import com.rubicell.consensus.ClientMessages.LeaderNotice;
+import com.rubicell.dispatch.request.DispatchReply.Accepted;
+import com.rubicell.dispatch.request.DispatchReply.Outcome;
+import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ResubmissionTest {
+  private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
+
+  @Test
+  void decidesInstructionsThatArrivedDuringTheElection() {
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(message instanceof LeaderNotice));
+    fixture.awaitLeader().environment().pause();
+    fixture.requireAccepted(fixture.createRequest("a", 1_000, "north"));
+  }
+
+  @Test
+  void holdsAnInstructionForASlowPredecessorUpToItsOwnTimeout() {
+    var first = fixture.createRequest("a", 1_000, "north");
+    fixture.runForMillis(10);
+    var secondOutcome = new CompletableFuture<Outcome>();
+    fixture.client.submitInstruction(
+        new Submit(
+            "operator:test", fixture.createRequest("b", 2_000, "north"), Optional.of("a"), 3_000),
+        secondOutcome::complete);
+    fixture.runForMillis(2_000);
+    assertFalse(secondOutcome.isDone());
+    fixture.requireAccepted(first);
+    assertInstanceOf(Accepted.class, fixture.awaitResult(secondOutcome));
+  }
+}

@@ -9,3 +9,4 @@
 | A malformed metering snapshot with a valid checksum could exhaust memory, or be padded with zeros. | Fuzzing. | Range checks on the battery index and the array size. |
 | After a long pause, the leader took the wall-clock times in queued messages as current, so journal time stood still 12 s in the past. A grant carried that time to a gateway, which refused valid readings. | Simulation, `P3_READING`, 1 of 15,000 seeds. | A clock sample that is much earlier than the last counts only when another confirms it a second later. |
 | During a dispatch outage that outlasted the leases, batteries went idle as they should. Their gateway marked them all as not delivering, so every instruction was refused for five minutes after the outage. | Simulation, `PROGRESS`, 1 of 15,000 seeds. | A gateway judges delivery only while the battery's lease is being renewed. |
+| A retired battery could not connect, so the readings that it had buffered while enrolled were lost. | Reading the code. The simulation exempted retired batteries from its check that every reading is answered. | A retired battery gets a session that only uploads, and later seconds are refused as `after_retirement`. The exemption is gone, and `StatementPublicationTest` follows such a reading into a verified correction. |

@@ -8,6 +8,8 @@ import com.rubicell.model.dispatch.BatteryRating;
  * @param moveIndex the entry at which its last move took effect, or 0
  * @param plannedRegionIndex its region once every journaled change has taken effect, or {@link
  *     #NO_REGION} if it will be retired
+ * @param retirementPeriod the first period of a retirement that is in effect, or {@link
+ *     #NOT_RETIRED}
  */
 record Battery(
     String batteryId,
@@ -19,7 +21,8 @@ record Battery(
     BatteryRating rating,
     long enrolledFromSecond,
     boolean excluded,
-    boolean retired) {
+    long retirementPeriod) {
+  static final long NOT_RETIRED = Long.MAX_VALUE;
   static final int NO_REGION = -1;
 
   Battery withPosition(int newRegionIndex, int newRegionOffset, long entryIndex) {
@@ -33,7 +36,7 @@ record Battery(
         rating,
         enrolledFromSecond,
         excluded,
-        retired);
+        retirementPeriod);
   }
 
   Battery withPlannedRegion(int newRegionIndex) {
@@ -47,7 +50,7 @@ record Battery(
         rating,
         enrolledFromSecond,
         excluded,
-        retired);
+        retirementPeriod);
   }
 
   Battery withRating(BatteryRating newRating) {
@@ -61,10 +64,23 @@ record Battery(
         newRating,
         enrolledFromSecond,
         excluded,
-        retired);
+        retirementPeriod);
   }
 
-  Battery withStatus(boolean isExcluded, boolean isRetired) {
+  boolean retired() {
+    return retirementPeriod != NOT_RETIRED;
+  }
+
+  Battery withExclusion(boolean isExcluded) {
+    return withStatus(isExcluded, retirementPeriod);
+  }
+
+  /** As in settlement, the earliest of several retirements counts. */
+  Battery withRetirement(long effectivePeriod) {
+    return withStatus(false, Math.min(retirementPeriod, effectivePeriod));
+  }
+
+  private Battery withStatus(boolean isExcluded, long newRetirementPeriod) {
     return new Battery(
         batteryId,
         regionIndex,
@@ -75,6 +91,6 @@ record Battery(
         rating,
         enrolledFromSecond,
         isExcluded,
-        isRetired);
+        newRetirementPeriod);
   }
 }

@@ -77,7 +77,7 @@ final class DispatchState implements DeliveryHost, SealContext {
   @Override
   public Optional<BatteryEnrolment> findBattery(String batteryId) {
     int index = fleet.findBatteryIndex(batteryId);
-    if (index < 0 || fleet.getBattery(index).retired()) {
+    if (index < 0) {
       return Optional.empty();
     }
     Battery battery = fleet.getBattery(index);
@@ -92,6 +92,9 @@ final class DispatchState implements DeliveryHost, SealContext {
             rating.maxDischargeWatts(),
             rating.capacityWattHours(),
             battery.enrolledFromSecond(),
+            battery.retired()
+                ? battery.retirementPeriod() * periodMillis / 1000
+                : BatteryEnrolment.NOT_RETIRED,
             rating.hubId()));
   }
 

@@ -99,7 +99,7 @@ final class Fleet {
               battery.rating(),
               enrolment.enrolledFromSecond(),
               false,
-              false));
+              Battery.NOT_RETIRED));
     }
   }
 
@@ -113,7 +113,7 @@ final class Fleet {
   void applyExclusion(BatteryExclusion exclusion) {
     for (int index : exclusion.batteryIndexes()) {
       Battery battery = getBattery(index);
-      putBattery(index, battery.withStatus(exclusion.excluded(), battery.retired()));
+      putBattery(index, battery.withExclusion(exclusion.excluded()));
     }
   }
 
@@ -143,7 +143,7 @@ final class Fleet {
       int regionIndex = change.regionIndexes()[i];
       Battery battery = getBattery(index);
       if (regionIndex == Battery.NO_REGION) {
-        putBattery(index, battery.withStatus(false, true));
+        putBattery(index, battery.withRetirement(change.effectivePeriod()));
       } else if (regionIndex != battery.regionIndex()) {
         getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
         putBattery(

@@ -13,6 +13,9 @@ public interface EnrolmentView {
   /** Returns the first Unix second for which the battery may report. */
   long getEnrolledSecond(int batteryIndex);
 
+  /** Returns the first Unix second for which it may no longer report, or {@code Long.MAX_VALUE}. */
+  long getRetirementSecond(int batteryIndex);
+
   /** Returns the largest import power, as a magnitude. */
   int getMaxChargeWatts(int batteryIndex);
 

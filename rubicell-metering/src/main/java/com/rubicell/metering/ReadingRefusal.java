@@ -8,6 +8,8 @@ public enum ReadingRefusal {
   IN_FUTURE,
   /** Its second precedes the battery's enrolment or the start of settlement. */
   BEFORE_ENROLMENT,
+  /** The battery was retired before its second. */
+  AFTER_RETIREMENT,
 
   /** Its second is more than 28 months old. */
   PAST_CORRECTION_HORIZON,

@@ -32,6 +32,9 @@ final class ReadingValidator {
       return ReadingRefusal.BEFORE_ENROLMENT;
     }
 
+    if (second >= enrolment.getRetirementSecond(batteryIndex)) {
+      return ReadingRefusal.AFTER_RETIREMENT;
+    }
     if (second < journalSecond - CORRECTION_HORIZON_SECONDS) {
       return ReadingRefusal.PAST_CORRECTION_HORIZON;
     }

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 final class MeteringFixture implements EnrolmentView, UploadListener {
   static final int PERIOD_SECONDS = 1800;
   static final long START_SECOND = Simulation.START_TIME_MILLIS / 1000;
+  static final int RETIRED_BATTERY_INDEX = 100_000;
   static final long ENROLLED_SECOND = START_SECOND - Duration.ofDays(1000).toSeconds();
 
   static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -138,6 +139,11 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   @Override
   public long getEnrolledSecond(int batteryIndex) {
     return ENROLLED_SECOND;
+  }
+
+  @Override
+  public long getRetirementSecond(int batteryIndex) {
+    return batteryIndex == RETIRED_BATTERY_INDEX ? START_SECOND : Long.MAX_VALUE;
   }
 
   @Override

@@ -69,6 +69,16 @@ class MeteringTest {
   }
 
   @Test
+  void acceptsReadingsOfRetiredBatteryUntilItsRetirement() {
+    var lastValid = new Reading(MeteringFixture.RETIRED_BATTERY_INDEX, START_SECOND - 1, 7);
+    fixture.commitReadings(
+        List.of(new Reading(MeteringFixture.RETIRED_BATTERY_INDEX, START_SECOND, 7), lastValid));
+
+    assertEquals(List.of(ReadingRefusal.AFTER_RETIREMENT), fixture.refusals);
+    assertEquals(List.of(lastValid), fixture.readJournal(0));
+  }
+
+  @Test
   void acknowledgesNeitherOriginalNorDuplicateWithoutMajority() {
     fixture.commitReadings(createReadings(0, START_SECOND - 9, 1));
     MessageFilter noReplication = (source, destination, _) -> source.role() != destination.role();

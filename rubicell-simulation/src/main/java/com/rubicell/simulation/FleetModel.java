@@ -11,14 +11,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** The fleet as the dispatch journal defines it, computed independently of the state machine. */
@@ -32,7 +30,7 @@ final class FleetModel {
   private final List<String> batteryIds = new ArrayList<>();
   private final Map<String, Battery> batteryById = new HashMap<>();
   private final Map<Integer, Integer> sizeByRegion = new HashMap<>();
-  private final Set<String> retiredIds = new HashSet<>();
+  private final Map<String, Long> retirementSecondById = new HashMap<>();
   private final Queue<BatteryMove> pendingMoves = new ArrayDeque<>();
 
   FleetModel(ClusterSettings settings, CommittedJournals journals) {
@@ -46,7 +44,11 @@ final class FleetModel {
   }
 
   boolean hasRetirement(String batteryId) {
-    return retiredIds.contains(batteryId);
+    return retirementSecondById.containsKey(batteryId);
+  }
+
+  boolean isRetiredAt(String batteryId, long second) {
+    return second >= retirementSecondById.getOrDefault(batteryId, Long.MAX_VALUE);
   }
 
   List<BatteryMove> listPendingMoves() {
@@ -88,7 +90,10 @@ final class FleetModel {
     } else if (payload instanceof BatteryRetirement retirement) {
       Arrays.stream(retirement.batteryIndexes())
           .mapToObj(this::getBatteryId)
-          .forEach(retiredIds::add);
+          .forEach(
+              batteryId ->
+                  retirementSecondById.merge(
+                      batteryId, retirement.effectivePeriod() * periodMillis / 1000, Math::min));
       pendingMoves.add(
           new BatteryMove(
               retirement.caller(),

@@ -33,6 +33,10 @@ final class ReadingChecker {
     validReadings.add(reading);
   }
 
+  boolean isAfterRetirement(Reading reading) {
+    return fleet.isRetiredAt(reading.batteryId(), reading.second());
+  }
+
   void checkAcknowledgement(Reading reading) {
     context.statistics().incrementCount("readings acknowledged");
     Check.P3_READING.require(

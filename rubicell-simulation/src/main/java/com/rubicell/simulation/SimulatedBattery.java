@@ -203,6 +203,8 @@ final class SimulatedBattery {
     Check.P3_READING.require(
         reading == null
             || reading.energyJoules() == INVALID_JOULES
+            || (reason == ReadingRefusal.AFTER_RETIREMENT
+                && readingChecker.isAfterRetirement(reading))
             || (reason == ReadingRefusal.IN_FUTURE && skewSeconds > 0),
         () -> "the valid " + reading + " was refused as " + reason);
   }

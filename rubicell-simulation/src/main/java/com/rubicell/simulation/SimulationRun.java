@@ -109,7 +109,10 @@ final class SimulationRun {
         faults,
         "batteries with unacknowledged readings",
         () ->
-            cluster.listBatteriesInService(battery -> battery.hasBufferedReadingBefore(endSecond)));
+            cluster.batteries.stream()
+                .filter(battery -> battery.hasBufferedReadingBefore(endSecond))
+                .map(battery -> battery.batteryId)
+                .toList());
     int[] lastIndexes =
         IntStream.range(0, cluster.getJournalCount())
             .map(journalId -> cluster.journals.getEntries(journalId).size())

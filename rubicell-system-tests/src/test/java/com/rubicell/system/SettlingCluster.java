@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * A cluster with two simulated batteries and periods of 2 s, seen by an operator and an auditor.
  */
 final class SettlingCluster implements AutoCloseable {
-  private static final int PERIOD_SECONDS = 2;
+  static final int PERIOD_SECONDS = 2;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   final LocalCluster cluster;
@@ -211,8 +211,7 @@ final class SettlingCluster implements AutoCloseable {
   }
 
   /** Polls {@code probe}, whose I/O errors are expected while nodes restart. */
-  private static <T> T waitForValue(String description, Callable<Optional<T>> probe)
-      throws Exception {
+  static <T> T waitForValue(String description, Callable<Optional<T>> probe) throws Exception {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     IOException lastError = null;
     while (System.nanoTime() - deadlineNanos < 0) {

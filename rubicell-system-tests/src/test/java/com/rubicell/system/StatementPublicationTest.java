@@ -19,6 +19,7 @@ import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.settlement.statement.Statement;
 import com.rubicell.testkit.ExternalPrograms;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.ByteArrayInputStream;
@@ -29,8 +30,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -109,6 +112,63 @@ class StatementPublicationTest {
       }
     }
     fixture.verifyBundles(output).requireSuccess();
+  }
+
+  @Test
+  void correctsAStatementWithTheBacklogOfARetiredBattery(@TempDir Path battery) throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("mosquitto_pub"), "mosquitto_pub is not on PATH");
+    Path fleetFile =
+        Files.writeString(
+            battery.resolve("fleet.csv"),
+            "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh\nold,south,900,900,900\n");
+    TestCluster.runCommand(cluster, "fleet", "import", fleetFile).requireSuccess();
+    long period = Instant.now().getEpochSecond() / SettlingCluster.PERIOD_SECONDS + 1;
+    TestCluster.runCommand(
+            cluster, "certificate", "issue", "--role=battery", "--name=old", "--output", battery)
+        .requireSuccess();
+    SettlingCluster.waitForValue(
+        "a statement of period " + period,
+        () -> fixture.statements.listStatements(period, period).stream().findAny());
+    TestCluster.runCommand(cluster, "fleet", "retire", "old").requireSuccess();
+    SettlingCluster.waitForValue(
+        "the retirement",
+        () ->
+            Optional.of(fixture.apiClient.getJson("/v1/batteries/old").get("retired"))
+                .filter(JsonNode::asBoolean));
+
+    String backlog =
+        """
+        [{"type": "reading", "second": %d, "energy_j": 250, "instruction_index": 0},
+         {"type": "reading", "second": %d, "energy_j": 7, "instruction_index": 0}]
+        """
+            .formatted(period * SettlingCluster.PERIOD_SECONDS, Instant.now().getEpochSecond() + 1);
+    String command =
+        "mosquitto_pub -V 5 -h 127.0.0.1 --cafile ca.pem --cert certificate.pem --key key.pem"
+            + " -q 1 -t v1/json/backlog -m \"$0\" -p "
+            + cluster.getDirectory().getGatewayAddresses().getFirst().getPort();
+    CommandResult.runProcess(
+        new ProcessBuilder("sh", "-c", command, backlog).directory(battery.toFile()));
+
+    StatementSummary correction =
+        SettlingCluster.waitForValue(
+            "a correction with the retired battery's reading",
+            () -> {
+              StatementSummary latest = fixture.statements.listStatements(period, period).getLast();
+              return Statement.parse(fixture.statements.getStatement(period, latest.revision()))
+                  .regions()
+                  .stream()
+                  .filter(
+                      region ->
+                          region.regionId().equals("south") && region.energy().meteredJ() == 250)
+                  .findAny()
+                  .map(_ -> latest);
+            });
+    assertTrue(correction.revision() > 0);
+    fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
+    fixture.waitForStatus(
+        NodeId.parse("gateway-0"),
+        "readings_refused_after_retirement",
+        count -> count.asInt() == 1);
   }
 
   @Test

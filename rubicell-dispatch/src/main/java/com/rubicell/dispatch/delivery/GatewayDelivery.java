@@ -111,6 +111,11 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   @Override
+  public long getRetirementSecond(int batteryIndex) {
+    return getEnrolment(batteryIndex).retirementSecond();
+  }
+
+  @Override
   public int getMaxChargeWatts(int batteryIndex) {
     return getEnrolment(batteryIndex).maxChargeWatts();
   }
@@ -129,8 +134,8 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   /**
-   * Calls {@code callback} later with the battery's enrolment, or with nothing if it is unknown or
-   * retired. The lookup is retried until a leader answers, and only once {@link #isReady}.
+   * Calls {@code callback} later with the battery's enrolment, or with nothing if it is unknown.
+   * The lookup is retried until a leader answers, and only once {@link #isReady}.
    *
    * @return false, without a callback, if too many lookups are waiting
    */
@@ -151,7 +156,11 @@ public final class GatewayDelivery implements EnrolmentView {
     BatterySession session =
         new BatterySession(enrolment, handle, getRegion(enrolment.regionIndex()));
     sessionsByBattery[batteryIndex] = session;
-    session.region.addSession(session);
+    // A retired battery's session only uploads readings.
+    session.isAttached = !enrolment.isRetired();
+    if (session.isAttached) {
+      session.region.addSession(session);
+    }
     return session;
   }
 
@@ -161,7 +170,10 @@ public final class GatewayDelivery implements EnrolmentView {
       session.isAttached = false;
       session.abandonAttempts(Long.MAX_VALUE);
       session.region.removeSession(session);
-      sessionsByBattery[session.getEnrolment().batteryIndex()] = null;
+    }
+    int batteryIndex = session.getEnrolment().batteryIndex();
+    if (session.equals(findSession(batteryIndex))) {
+      sessionsByBattery[batteryIndex] = null;
     }
   }
 
@@ -186,6 +198,9 @@ public final class GatewayDelivery implements EnrolmentView {
 
   /** Records a live reading, for the region's metered power and the detection of non-delivery. */
   public void recordReading(BatterySession session, long second, int joules) {
+    if (!session.isAttached) {
+      return;
+    }
     session.meteredWatts = joules;
     if (sender.mayLeaseHaveExpired(session)) {
       session.monitor.includePower(0);

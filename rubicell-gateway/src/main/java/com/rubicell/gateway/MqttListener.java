@@ -17,8 +17,10 @@ import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** Accepts connections and completes their TLS handshakes, then gives them to the node thread. */
@@ -77,11 +79,25 @@ public final class MqttListener implements AutoCloseable {
     Optional<SslHandler> tls = tlsContext.map(context -> context.get().newHandler(channel.alloc()));
     tls.ifPresent(
         handler -> handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    // This listener precedes the handoff's, so the certificate is parsed on the handshake thread.
+    var certificate = new AtomicReference<X509Certificate>();
+    tls.ifPresent(
+        handler ->
+            handler
+                .handshakeFuture()
+                .addListener(
+                    handshake -> {
+                      if (handshake.isSuccess()) {
+                        certificate.set(copyPeerCertificate(handler));
+                      }
+                    }));
     StreamHandoff.startHandoff(
             channel,
             tls.orElse(null),
             nodeLoop,
-            stream -> gateway.acceptStream(stream, tls.map(MqttListener::copyPeerCertificate)))
+            stream ->
+                gateway.acceptStream(
+                    stream, tls.map(_ -> Objects.requireNonNull(certificate.get()))))
         .addListener(
             handoff -> {
               if (!handoff.isSuccess()) {

@@ -1,9 +1,14 @@
 package com.rubicell.simulator.fleet;
 
+import com.rubicell.transport.BulkCertificateIssuer;
 import com.rubicell.transport.CertificateAuthority;
 import com.rubicell.transport.Identity;
+import com.rubicell.transport.Pem;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.PemPrivateKey;
+import io.netty.handler.ssl.PemX509Certificate;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -11,12 +16,12 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
@@ -30,19 +35,25 @@ import org.jspecify.annotations.Nullable;
  * start-up time, and saves the gateway nothing: every handshake is a full one.
  */
 final class FleetCredentials {
-  private final CertificateAuthority authority;
-  private final KeyPair keyPair = CertificateAuthority.generateKeyPair();
+  private final BulkCertificateIssuer issuer;
+  private final PrivateKey privateKey;
   private final Map<String, X509Certificate> certificatesByAlias = new ConcurrentHashMap<>();
   private final Map<SSLEngine, String> aliasesByEngine = new ConcurrentHashMap<>();
   private final SslContext context;
 
   FleetCredentials(Path authorityDirectory) throws IOException {
-    authority = CertificateAuthority.load(authorityDirectory);
+    CertificateAuthority authority = CertificateAuthority.load(authorityDirectory);
+    KeyPair keyPair = CertificateAuthority.generateKeyPair();
+    issuer = new BulkCertificateIssuer(authorityDirectory, keyPair.getPublic());
+    privateKey =
+        PemPrivateKey.valueOf(
+            Pem.formatPrivateKey(keyPair.getPrivate()).getBytes(StandardCharsets.US_ASCII));
     context =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.OPENSSL)
             .keyManager(new EngineKeyManager())
-            .trustManager(authority.getCertificate())
+            .trustManager(new CachingTrustManager(authority.getCertificate()))
+            .option(OpenSslContextOption.USE_TASKS, false)
             .endpointIdentificationAlgorithm("HTTPS")
             .build();
     // A resumed session would carry the identity of another battery.
@@ -52,7 +63,10 @@ final class FleetCredentials {
   SslHandler createHandler(Identity identity, InetSocketAddress gateway) {
     String alias = identity.toString();
     certificatesByAlias.computeIfAbsent(
-        alias, _ -> authority.issueCertificate(identity, keyPair.getPublic(), List.of()));
+        alias,
+        _ ->
+            PemX509Certificate.valueOf(
+                issuer.issueCertificate(identity).getBytes(StandardCharsets.US_ASCII)));
     SslHandler handler =
         context.newHandler(ByteBufAllocator.DEFAULT, gateway.getHostString(), gateway.getPort());
     aliasesByEngine.put(handler.engine(), alias);
@@ -75,7 +89,7 @@ final class FleetCredentials {
 
     @Override
     public PrivateKey getPrivateKey(String alias) {
-      return keyPair.getPrivate();
+      return privateKey;
     }
 
     @Override

@@ -48,12 +48,13 @@ public final class FleetSimulator implements AutoCloseable {
   private FleetSimulator(FleetOptions options, Supplier<BatteryRecorder> recorders)
       throws IOException {
     this.options = options;
+    // This comes first, because it installs the security provider that signs the certificates.
+    handshakeGroup = HandshakeThreads.createGroup(options.threadCount());
     credentials =
         options.authorityDirectory().isPresent()
             ? new FleetCredentials(options.authorityDirectory().get())
             : null;
     batteryGroup = NettyTransport.createEventLoopGroup("battery", options.threadCount());
-    handshakeGroup = HandshakeThreads.createGroup(options.threadCount());
     var random = new SplittableRandom(options.seed() + options.firstRow());
     for (int count = 0; count < options.threadCount(); count++) {
       threads.add(new FleetThread(batteryGroup.next(), recorders.get(), random.split()));

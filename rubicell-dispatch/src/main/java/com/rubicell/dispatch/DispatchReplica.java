@@ -103,7 +103,7 @@ public final class DispatchReplica implements StateMachine {
     this.parallelLoop = parallelLoop;
     this.revocationListener = revocationListener;
     state = new DispatchState(settings);
-    delivery = new DeliveryCoordinator(environment, settings, journal, state, parallelLoop);
+    delivery = new DeliveryCoordinator(environment, settings, journal, state);
     seals = new SealCoordinator(environment, settings, journal, state);
 
     environment.registerHandler(

@@ -40,8 +40,10 @@ final class Schedule {
           IntColumn.countValues(split.columns().getFirst()),
           split.columnIndexes(),
           () -> {
-            if (selectors.isEmpty()) {
-              split.columns().forEach(column -> selectors.add(IntColumn.createSelector(column)));
+            synchronized (selectors) {
+              if (selectors.isEmpty()) {
+                split.columns().forEach(column -> selectors.add(IntColumn.createSelector(column)));
+              }
             }
             return selectors;
           });

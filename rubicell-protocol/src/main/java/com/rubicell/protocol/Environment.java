@@ -2,6 +2,7 @@ package com.rubicell.protocol;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,6 +28,14 @@ public interface Environment {
 
   /** Sends without blocking. The message may be lost, duplicated, delayed or reordered. */
   void send(NodeId destination, Message message);
+
+  /**
+   * As {@link #send}, for a {@link Lane#BULK} message that is expensive to build. {@code builder}
+   * may run later on another thread, or never, so it must read only immutable data.
+   */
+  default void sendDeferred(NodeId destination, Supplier<Message> builder) {
+    send(destination, builder.get());
+  }
 
   /**
    * Lets peers tell a busy node thread from a stopped process. Call it every {@code intervalNanos}.

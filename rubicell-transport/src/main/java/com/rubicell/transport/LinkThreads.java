@@ -1,8 +1,10 @@
 package com.rubicell.transport;
 
+import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.transport.PeerLinks.LinkKey;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -17,11 +19,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
- * Threads that do the encoding, TLS and system calls of a dispatch node's links to many gateways,
- * which would otherwise take most of the leader's node thread. The first gateways stay on the node
- * thread, so that a small cluster never waits for a second thread. See journal/leader-thread.md.
+ * Threads that do the encoding, TLS and system calls of a dispatch node's links to gateways, which
+ * would otherwise take most of the leader's node thread. The {@link Lane#CONTROL} links of the
+ * first gateways stay on the node thread, so that a small cluster's barrier never waits for a
+ * second thread. See journal/leader-thread.md.
  */
 final class LinkThreads {
   /** An odd count, so that the two lanes of consecutive gateways are spread over all threads. */
@@ -35,7 +39,7 @@ final class LinkThreads {
   private record Worker(EventLoop eventLoop, PeerLinks links) {}
 
   private final List<Worker> workers = new ArrayList<>();
-  private final Map<NodeId, Worker> workerByPeer = new ConcurrentHashMap<>();
+  private final Map<LinkKey, Worker> workerByLink = new ConcurrentHashMap<>();
   private final Semaphore receivePermits = new Semaphore(MAX_QUEUED_MESSAGE_COUNT);
   private final Semaphore sendPermits = new Semaphore(MAX_QUEUED_MESSAGE_COUNT);
   private final Executor nodeExecutor;
@@ -56,16 +60,16 @@ final class LinkThreads {
                   eventLoop,
                   (source, frame) ->
                       queueTask(nodeExecutor, receivePermits, frameDecoder.apply(source, frame))));
-      worker.links().setAcceptListener(peer -> workerByPeer.put(peer, worker));
+      worker.links().setAcceptListener(key -> workerByLink.put(key, worker));
       workers.add(worker);
     }
   }
 
   /** Returns whether {@code owner} serves its links with {@code peer} on these threads. */
-  static boolean servesLink(NodeId owner, NodeId peer) {
+  static boolean servesLink(NodeId owner, NodeId peer, Lane lane) {
     return owner.role() == NodeRole.DISPATCH
         && peer.role() == NodeRole.GATEWAY
-        && peer.index() >= FIRST_GATEWAY_INDEX;
+        && (lane == Lane.BULK || peer.index() >= FIRST_GATEWAY_INDEX);
   }
 
   /** Takes a channel that is registered with one of these threads. */
@@ -77,15 +81,16 @@ final class LinkThreads {
     }
   }
 
-  void send(NodeId destination, Message message) {
+  void send(NodeId destination, Lane lane, Supplier<Message> builder) {
     Worker worker =
-        workerByPeer.getOrDefault(destination, workers.get(destination.index() % workers.size()));
+        workerByLink.getOrDefault(
+            new LinkKey(destination, lane), workers.get(destination.index() % workers.size()));
     queueTask(
         worker.eventLoop(),
         sendPermits,
         () -> {
           try {
-            worker.links().send(destination, message);
+            worker.links().send(destination, builder.get());
           } catch (RuntimeException | Error e) {
             nodeExecutor.execute(
                 () -> {

@@ -2,6 +2,7 @@ package com.rubicell.transport;
 
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageHandler;
 import com.rubicell.protocol.NodeId;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The production {@link Environment}: one Netty event loop, the system clocks and TCP links. */
@@ -102,10 +104,19 @@ final class NettyEnvironment implements Environment {
       ByteBuf frame = MessageRouter.encodeFrame(message);
       execute(router.decodeDelivery(nodeId, frame.skipBytes(Integer.BYTES)));
       frame.release();
-    } else if (!isPartitioned && LinkThreads.servesLink(nodeId, destination)) {
-      linkThreads.send(destination, message);
+    } else if (!isPartitioned && LinkThreads.servesLink(nodeId, destination, message.getLane())) {
+      linkThreads.send(destination, message.getLane(), () -> message);
     } else if (!isPartitioned) {
       links.send(destination, message);
+    }
+  }
+
+  @Override
+  public void sendDeferred(NodeId destination, Supplier<Message> builder) {
+    if (!isPartitioned && LinkThreads.servesLink(nodeId, destination, Lane.BULK)) {
+      linkThreads.send(destination, Lane.BULK, builder);
+    } else {
+      send(destination, builder.get());
     }
   }
 

@@ -53,7 +53,7 @@ final class PeerLinks {
   private static final WriteBufferWaterMark QUEUE_LIMIT =
       new WriteBufferWaterMark(16 << 20, 32 << 20);
 
-  private record LinkKey(NodeId peer, Lane lane) {}
+  record LinkKey(NodeId peer, Lane lane) {}
 
   private final NodeId localNode;
   private final Supplier<ClusterConfiguration> configuration;
@@ -66,7 +66,7 @@ final class PeerLinks {
   private final Map<LinkKey, Link> sendingLinks = new HashMap<>();
   private final Map<LinkKey, Long> reconnectDelaysMillis = new HashMap<>();
   private final Set<Link> openLinks = new HashSet<>();
-  private Consumer<NodeId> acceptListener = _ -> {};
+  private Consumer<LinkKey> acceptListener = _ -> {};
   private long lastWarningNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
 
   /** {@code blockingExecutor} runs name look-ups and the expensive steps of TLS handshakes. */
@@ -91,8 +91,8 @@ final class PeerLinks {
         () -> eventLoop.execute(() -> List.copyOf(openLinks).forEach(Link::closeIfRevoked)));
   }
 
-  /** Sets the receiver of each peer whose {@link Lane#CONTROL} connection is accepted. */
-  void setAcceptListener(Consumer<NodeId> listener) {
+  /** Sets the receiver of the peer and lane of each accepted connection. */
+  void setAcceptListener(Consumer<LinkKey> listener) {
     acceptListener = listener;
   }
 
@@ -116,7 +116,8 @@ final class PeerLinks {
       return;
     }
     link.send(message);
-    if (message.getLane() == Lane.CONTROL) {
+    if (message.getLane() == Lane.CONTROL
+        && !LinkThreads.servesLink(localNode, destination, Lane.BULK)) {
       // An idle BULK link is reopened too, so that the first payload after a failover waits for no
       // handshake.
       findOrConnectLink(new LinkKey(destination, Lane.BULK));
@@ -137,7 +138,7 @@ final class PeerLinks {
     Link link = new Link(key);
     Topology topology = configuration.get().getTopology();
     InetSocketAddress address =
-        LinkThreads.servesLink(key.peer(), localNode)
+        LinkThreads.servesLink(key.peer(), localNode, key.lane())
             ? topology.getLinkThreadAddress(key.peer())
             : topology.getPeerAddress(key.peer());
     Bootstrap bootstrap =
@@ -238,9 +239,7 @@ final class PeerLinks {
         authenticatePeer(context.channel(), hello.source());
         key = new LinkKey(hello.source(), hello.lane());
         sendingLinks.put(key, this);
-        if (key.lane() == Lane.CONTROL) {
-          acceptListener.accept(key.peer());
-        }
+        acceptListener.accept(key);
       } else if (readyChannel != null) {
         frameConsumer.accept(key.peer(), frame);
       }

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -40,6 +41,13 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class NodeContextTest {
   record Echo(byte[] payload) implements Message {}
+
+  record BulkEcho(int length) implements Message {
+    @Override
+    public Lane getLane() {
+      return Lane.BULK;
+    }
+  }
 
   record ReplicaOnly() implements Message {}
 
@@ -95,7 +103,7 @@ class NodeContextTest {
   }
 
   @Test
-  void servesLaterGatewaysOnLinkThreadsInOrder() throws Exception {
+  void servesBothLanesOfALaterGatewayOnLinkThreads() throws Exception {
     NodeId replica = NodeId.parse("dispatch-0");
     NodeId gateway = NodeId.of(NodeRole.GATEWAY, LinkThreads.FIRST_GATEWAY_INDEX);
     Path file = directory.resolve("cluster.toml");
@@ -108,20 +116,27 @@ class NodeContextTest {
             context
                 .getEnvironment()
                 .registerHandler(
-                    Echo.class, Set.of(NodeRole.GATEWAY), context.getEnvironment()::send));
-    startNode(
-        gateway,
-        context -> {
-          Environment environment = context.getEnvironment();
+                    Echo.class,
+                    Set.of(NodeRole.GATEWAY),
+                    (source, echo) ->
+                        context
+                            .getEnvironment()
+                            .sendDeferred(source, () -> new BulkEcho(echo.payload().length))));
+    Environment environment = startNode(gateway, _ -> {}).getEnvironment();
+    environment.execute(
+        () -> {
           environment.registerHandler(
-              Echo.class, Set.of(NodeRole.DISPATCH), (_, echo) -> received.add(echo));
+              BulkEcho.class, Set.of(NodeRole.DISPATCH), (_, echo) -> received.add(echo));
           for (int length = 0; length < 50; length++) {
             environment.send(replica, new Echo(new byte[length]));
           }
         });
-    for (int length = 0; length < 50; length++) {
-      assertEquals(length, ((Echo) received.take()).payload().length);
+    // Both ends open the bulk link at once, so the first replies may be reordered.
+    var lengths = new BitSet();
+    for (int i = 0; i < 50; i++) {
+      lengths.set(((BulkEcho) received.take()).length());
     }
+    assertEquals(50, lengths.nextClearBit(0));
   }
 
   @Test

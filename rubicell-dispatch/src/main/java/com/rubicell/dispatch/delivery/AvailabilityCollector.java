@@ -24,14 +24,18 @@ final class AvailabilityCollector {
    */
   private static final int MAX_BATTERIES_PER_TICK = 300_000;
 
-  /** Finding one battery in one roster takes about as long as merging this many. */
-  private static final int SEARCH_COST = 30;
+  /**
+   * A region's best reported states.
+   *
+   * @param sharedOffsets the batteries that more than one roster lists
+   */
+  private record MergedRosters(byte[] states, BitSet sharedOffsets) {}
 
   private final DeliveryHost host;
   private final BitSet changedRegions = new BitSet();
 
-  /** In regions that are not in {@link #changedRegions}, only these offsets can differ. */
-  private final Map<Integer, BitSet> changedOffsetsByRegion = new TreeMap<>();
+  /** Lacks the regions whose rosters must be merged again. */
+  private final Map<Integer, MergedRosters> mergedByRegion = new TreeMap<>();
 
   private int nextRegionIndex;
 
@@ -41,11 +45,12 @@ final class AvailabilityCollector {
   }
 
   void handleRosterChange(int regionIndex, RegionRoster previous, RegionRoster current) {
-    if (!Arrays.equals(previous.packedOffsets(), current.packedOffsets())) {
-      changedRegions.set(regionIndex);
+    changedRegions.set(regionIndex);
+    MergedRosters merged = mergedByRegion.get(regionIndex);
+    if (merged == null || !Arrays.equals(previous.packedOffsets(), current.packedOffsets())) {
+      mergedByRegion.remove(regionIndex);
       return;
     }
-    BitSet offsets = changedOffsetsByRegion.computeIfAbsent(regionIndex, _ -> new BitSet());
     int rowCount = current.states().length;
     for (int row = 0; row < rowCount; row++) {
       int equalCount =
@@ -54,11 +59,17 @@ final class AvailabilityCollector {
         return;
       }
       row += equalCount;
-      offsets.set(current.offsets()[row]);
+      int offset = current.offsets()[row];
+      if (offset >= merged.states().length || merged.sharedOffsets().get(offset)) {
+        mergedByRegion.remove(regionIndex);
+        return;
+      }
+      merged.states()[offset] = current.states()[row];
     }
   }
 
   void invalidateAllRegions() {
+    mergedByRegion.clear();
     changedRegions.set(0, host.getRegionCount());
   }
 
@@ -71,56 +82,40 @@ final class AvailabilityCollector {
     for (int i = 0; i < regionCount && comparedCount < MAX_BATTERIES_PER_TICK; i++) {
       int regionIndex = nextRegionIndex;
       nextRegionIndex = (regionIndex + 1) % regionCount;
-      BitSet offsets = changedOffsetsByRegion.remove(regionIndex);
-      if (offsets == null && !changedRegions.get(regionIndex)) {
-        continue;
+      if (changedRegions.get(regionIndex)) {
+        changedRegions.set(regionIndex, !areRostersComplete);
+        MergedRosters merged = mergedByRegion.get(regionIndex);
+        if (merged == null) {
+          merged = mergeRosters(regionIndex, feeds);
+          mergedByRegion.put(regionIndex, merged);
+          comparedCount += merged.states().length;
+        }
+        Optional<RegionAvailability> change =
+            findChanges(regionIndex, merged.states(), areRostersComplete);
+        change.ifPresent(changes::add);
+        comparedCount += change.map(found -> found.offsets().length).orElse(0);
       }
-      int batteryCount = host.getBatteryCount(regionIndex);
-      long searchCost =
-          offsets == null ? 0 : (long) SEARCH_COST * offsets.cardinality() * feeds.size();
-      byte[] states;
-      if (offsets == null || changedRegions.get(regionIndex) || searchCost > batteryCount) {
-        comparedCount += batteryCount;
-        states = mergeRosters(regionIndex, feeds);
-      } else {
-        comparedCount += (int) searchCost;
-        states = searchRosters(regionIndex, offsets, feeds);
-      }
-      changedRegions.set(regionIndex, !areRostersComplete);
-      findChanges(regionIndex, states, areRostersComplete).ifPresent(changes::add);
     }
     return changes.isEmpty() ? Optional.empty() : Optional.of(new AvailabilityEntry(changes));
   }
 
-  private byte[] mergeRosters(int regionIndex, Collection<GatewayFeed> feeds) {
+  private MergedRosters mergeRosters(int regionIndex, Collection<GatewayFeed> feeds) {
     byte[] states = new byte[host.getBatteryCount(regionIndex)];
+    boolean[] isListed = new boolean[states.length];
+    BitSet sharedOffsets = new BitSet();
     for (GatewayFeed feed : feeds) {
       RegionRoster roster = feed.getRoster(regionIndex);
       int[] offsets = roster.offsets();
       for (int i = 0; i < offsets.length && offsets[i] < states.length; i++) {
-        states[offsets[i]] = (byte) Math.max(states[offsets[i]], roster.states()[i]);
-      }
-    }
-    return states;
-  }
-
-  /** Returns the journaled states, with the best reported state at each of {@code offsets}. */
-  private byte[] searchRosters(int regionIndex, BitSet offsets, Collection<GatewayFeed> feeds) {
-    byte[] states =
-        Arrays.copyOf(host.getAvailability(regionIndex), host.getBatteryCount(regionIndex));
-    for (int offset = offsets.previousSetBit(states.length - 1);
-        offset >= 0;
-        offset = offsets.previousSetBit(offset - 1)) {
-      states[offset] = RegionAvailability.OFFLINE;
-      for (GatewayFeed feed : feeds) {
-        RegionRoster roster = feed.getRoster(regionIndex);
-        int row = Arrays.binarySearch(roster.offsets(), offset);
-        if (row >= 0) {
-          states[offset] = (byte) Math.max(states[offset], roster.states()[row]);
+        int offset = offsets[i];
+        if (isListed[offset]) {
+          sharedOffsets.set(offset);
         }
+        isListed[offset] = true;
+        states[offset] = (byte) Math.max(states[offset], roster.states()[i]);
       }
     }
-    return states;
+    return new MergedRosters(states, sharedOffsets);
   }
 
   /** A battery that no roster lists is offline only if every gateway's roster is known. */

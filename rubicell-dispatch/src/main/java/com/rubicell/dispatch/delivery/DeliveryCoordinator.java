@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.consensus.ReplicatedJournal;
-import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
@@ -26,7 +25,6 @@ public final class DeliveryCoordinator {
   private final ClusterSettings settings;
   private final ReplicatedJournal journal;
   private final DeliveryHost host;
-  private final ParallelLoop parallelLoop;
   private final FeedState feedState = new FeedState();
   private final DeliveryLedger ledger;
   private final AcknowledgementBarrier barrier;
@@ -37,13 +35,11 @@ public final class DeliveryCoordinator {
       Environment environment,
       ClusterSettings settings,
       ReplicatedJournal journal,
-      DeliveryHost host,
-      ParallelLoop parallelLoop) {
+      DeliveryHost host) {
     this.environment = environment;
     this.settings = settings;
     this.journal = journal;
     this.host = host;
-    this.parallelLoop = parallelLoop;
     this.ledger = new DeliveryLedger(host);
     this.barrier = new AcknowledgementBarrier(environment, settings);
     Set<NodeRole> sources = Set.of(NodeRole.GATEWAY);
@@ -105,8 +101,7 @@ public final class DeliveryCoordinator {
   }
 
   public void onLeadershipGained() {
-    leader =
-        new DeliveryLeader(environment, settings, journal, host, feedState, ledger, parallelLoop);
+    leader = new DeliveryLeader(environment, settings, journal, host, feedState, ledger);
     for (GatewayKey key : barrier.getRegisteredGateways()) {
       leader.handleRegistrationApplied(key, true);
     }

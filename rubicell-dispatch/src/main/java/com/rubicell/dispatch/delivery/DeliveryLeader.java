@@ -2,7 +2,6 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
-import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.protocol.Cancellable;
@@ -36,6 +35,9 @@ final class DeliveryLeader {
   /** Grant requests that arrive within this time share one round of leadership confirmation. */
   private static final long GRANT_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
+  /** Rounds of updates are this far apart for each gateway, which bounds their message rate. */
+  private static final long UPDATE_SPACING_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
+
   /** Requests that may be granted once {@code commitIndex} is applied. */
   private record ConfirmedRequests(
       long commitIndex, Map<GatewayKey, Long> requestMillisByGateway) {}
@@ -43,7 +45,6 @@ final class DeliveryLeader {
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final DeliveryHost host;
-  private final ParallelLoop parallelLoop;
   private final FeedState state;
   private final DeliveryLedger ledger;
   private final DeliveryCollector deliveryCollector;
@@ -54,6 +55,7 @@ final class DeliveryLeader {
   private final ArrayDeque<ConfirmedRequests> confirmedRequests = new ArrayDeque<>();
   private Map<GatewayKey, Long> unconfirmedRequests = new TreeMap<>();
   private long lastAppendedIndex;
+  private long nextUpdateNanos;
   private boolean isUpdateScheduled;
   private boolean isStopped;
 
@@ -63,18 +65,17 @@ final class DeliveryLeader {
       ReplicatedJournal journal,
       DeliveryHost host,
       FeedState state,
-      DeliveryLedger ledger,
-      ParallelLoop parallelLoop) {
+      DeliveryLedger ledger) {
     this.environment = environment;
     this.journal = journal;
     this.host = host;
-    this.parallelLoop = parallelLoop;
     this.state = state;
     this.ledger = ledger;
     this.deliveryCollector = new DeliveryCollector(host, ledger);
     this.availabilityCollector = new AvailabilityCollector(host);
     this.silenceTimeoutTicks =
         Math.max(MIN_SILENCE_TIMEOUT_MILLIS, 2 * settings.deliveryWindowMillis()) / TICK_MILLIS + 1;
+    this.nextUpdateNanos = environment.getMonotonicNanos();
     this.tickTimer =
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
   }
@@ -96,7 +97,12 @@ final class DeliveryLeader {
   void scheduleUpdates() {
     if (!isUpdateScheduled) {
       isUpdateScheduled = true;
-      environment.execute(this::sendUpdates);
+      long delayNanos = nextUpdateNanos - environment.getMonotonicNanos();
+      if (delayNanos > 0) {
+        environment.schedule(delayNanos, this::sendUpdates);
+      } else {
+        environment.execute(this::sendUpdates);
+      }
     }
   }
 
@@ -138,9 +144,10 @@ final class DeliveryLeader {
     var receipt =
         new GatewayUpdate.ReportReceipt(
             report.sequence(), ledger.computeClosedBelowIndexes(state.getAppliedIndex()));
-    environment.send(
-        key.getNodeId(),
-        feed.createUpdate(requestedRegions, Optional.empty(), Optional.of(receipt)));
+    feed.unsentReceipt = Optional.of(receipt);
+    if (!requestedRegions.isEmpty()) {
+      feed.sendUpdate(requestedRegions, Optional.empty());
+    }
   }
 
   List<RegionTelemetry> getRegionTelemetry() {
@@ -159,18 +166,17 @@ final class DeliveryLeader {
   }
 
   private GatewayFeed getFeed(GatewayKey key) {
-    return feeds.computeIfAbsent(key, _ -> new GatewayFeed(key, state, host, parallelLoop));
+    return feeds.computeIfAbsent(key, _ -> new GatewayFeed(key, state, host, environment));
   }
 
   private void sendUpdates() {
     isUpdateScheduled = false;
+    nextUpdateNanos = environment.getMonotonicNanos() + feeds.size() * UPDATE_SPACING_NANOS;
     for (GatewayFeed feed : feeds.values()) {
       if (!isStopped
           && feed.registration == GatewayFeed.Registration.REGISTERED
           && feed.isBehind()) {
-        environment.send(
-            feed.key.getNodeId(),
-            feed.createUpdate(new BitSet(), Optional.empty(), Optional.empty()));
+        feed.sendUpdate(new BitSet(), Optional.empty());
       }
     }
   }
@@ -192,8 +198,7 @@ final class DeliveryLeader {
     GatewayFeed feed = feeds.get(key);
     if (feed != null && feed.registration == GatewayFeed.Registration.REGISTERED) {
       var grant = new GatewayUpdate.Grant(requestMillis, journal.getNextEntryTimeMillis());
-      environment.send(
-          key.getNodeId(), feed.createUpdate(new BitSet(), Optional.of(grant), Optional.empty()));
+      feed.sendUpdate(new BitSet(), Optional.of(grant));
     }
   }
 

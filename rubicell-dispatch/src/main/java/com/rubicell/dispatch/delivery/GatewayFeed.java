@@ -1,7 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
-import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.model.column.ColumnSelector;
+import com.rubicell.protocol.Environment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What the leader knows about one gateway incarnation, and the updates that it builds for it. */
@@ -32,9 +33,6 @@ final class GatewayFeed {
   private static final RegionRoster EMPTY_ROSTER =
       new RegionRoster(PackedOffsets.encode(new BitSet()), new int[0], new byte[0]);
 
-  /** Below this, waking other threads costs more than it saves. */
-  private static final int MIN_PARALLEL_BATTERY_COUNT = 500_000;
-
   final GatewayKey key;
   Registration registration = Registration.DEREGISTERED;
 
@@ -44,10 +42,13 @@ final class GatewayFeed {
    */
   int silentTickCount;
 
+  /** Travels with the next update, which is at the latest the next grant. */
+  Optional<GatewayUpdate.ReportReceipt> unsentReceipt = Optional.empty();
+
   private final long feedId;
   private final FeedState state;
   private final DeliveryHost host;
-  private final ParallelLoop parallelLoop;
+  private final Environment environment;
   private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
   private long sentIndex;
@@ -56,11 +57,11 @@ final class GatewayFeed {
   private long reportedIndex;
   private List<GatewayReport.RegionSummary> summaries = List.of();
 
-  GatewayFeed(GatewayKey key, FeedState state, DeliveryHost host, ParallelLoop parallelLoop) {
+  GatewayFeed(GatewayKey key, FeedState state, DeliveryHost host, Environment environment) {
     this.key = key;
     this.state = state;
     this.host = host;
-    this.parallelLoop = parallelLoop;
+    this.environment = environment;
     this.feedId = state.getAppliedIndex();
   }
 
@@ -130,29 +131,39 @@ final class GatewayFeed {
     sentIndex = Math.min(sentIndex, index);
   }
 
-  /** Builds the next update, which also repeats the setpoints of {@code requestedRegions}. */
-  GatewayUpdate createUpdate(
-      BitSet requestedRegions,
-      Optional<GatewayUpdate.Grant> grant,
-      Optional<GatewayUpdate.ReportReceipt> receipt) {
+  /** Sends the next update, which also repeats the setpoints of {@code requestedRegions}. */
+  void sendUpdate(BitSet requestedRegions, Optional<GatewayUpdate.Grant> grant) {
     long previousIndex = sentIndex;
-    sentIndex = state.getAppliedIndex();
-    List<RegionFeed> regions = selectRegions(state.listSetpoints(previousIndex, requestedRegions));
+    long index = state.getAppliedIndex();
+    long sequence = ++updateSequence;
+    List<Supplier<RegionFeed>> regions = new ArrayList<>();
+    for (RegionSetpoints setpoints : state.listSetpoints(previousIndex, requestedRegions)) {
+      RegionRoster roster = getRoster(setpoints.regionIndex());
+      regions.add(() -> selectSetpoints(setpoints, roster));
+    }
     Optional<List<String>> revocations =
         state.getRevocationIndex() > previousIndex
             ? Optional.of(List.copyOf(host.getRevokedSerialNumbers()))
             : Optional.empty();
-    return new GatewayUpdate(
-        key.incarnation(),
-        feedId,
-        ++updateSequence,
-        previousIndex,
-        sentIndex,
-        regions,
-        revocations,
-        state.findEnrolmentChangesAfter(previousIndex),
-        grant,
-        receipt);
+    Optional<GatewayUpdate.EnrolmentChanges> changes =
+        state.findEnrolmentChangesAfter(previousIndex);
+    Optional<GatewayUpdate.ReportReceipt> receipt = unsentReceipt;
+    unsentReceipt = Optional.empty();
+    sentIndex = index;
+    environment.sendDeferred(
+        key.getNodeId(),
+        () ->
+            new GatewayUpdate(
+                key.incarnation(),
+                feedId,
+                sequence,
+                previousIndex,
+                index,
+                regions.stream().map(Supplier::get).toList(),
+                revocations,
+                changes,
+                grant,
+                receipt));
   }
 
   private void replaceRoster(GatewayReport.Roster roster) {
@@ -169,21 +180,7 @@ final class GatewayFeed {
     rosters.put(regionIndex, new RegionRoster(roster.offsets(), offsets, roster.states()));
   }
 
-  private List<RegionFeed> selectRegions(List<RegionSetpoints> regions) {
-    RegionFeed[] feeds = new RegionFeed[regions.size()];
-    boolean isLarge =
-        feeds.length > 1
-            && regions.stream()
-                    .mapToLong(region -> getRoster(region.regionIndex()).offsets().length)
-                    .sum()
-                >= MIN_PARALLEL_BATTERY_COUNT;
-    (isLarge ? parallelLoop : ParallelLoop.SEQUENTIAL)
-        .runIterations(feeds.length, i -> feeds[i] = selectSetpoints(regions.get(i)));
-    return List.of(feeds);
-  }
-
-  private RegionFeed selectSetpoints(RegionSetpoints setpoints) {
-    RegionRoster roster = getRoster(setpoints.regionIndex());
+  private static RegionFeed selectSetpoints(RegionSetpoints setpoints, RegionRoster roster) {
     int[] offsets = roster.offsets();
     int position = Arrays.binarySearch(offsets, setpoints.batteryCount());
     int selectedCount = position >= 0 ? position : -position - 1;

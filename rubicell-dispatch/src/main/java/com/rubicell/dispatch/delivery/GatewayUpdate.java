@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import java.util.List;
 import java.util.Optional;
@@ -44,4 +45,9 @@ public record GatewayUpdate(
    * @param closedBelowByRegion the final outcomes of entries below this index are committed
    */
   public record ReportReceipt(long reportSequence, long[] closedBelowByRegion) {}
+
+  @Override
+  public Lane getLane() {
+    return Lane.BULK;
+  }
 }

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * @param startMillis the journal time of the first point
  * @param pointOffsetsMillis each point's time after the start; the last is the end
  * @param columnIndexByPoint the column that holds each point's watts by battery offset
- * @param columns gives the columns, which only a leader needs to unpack
+ * @param columns gives the columns, which only a leader needs to unpack. Any thread may call it.
  */
 public record RegionSetpoints(
     int regionIndex,

@@ -3,7 +3,6 @@ package com.rubicell.dispatch.delivery;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.StateMachine;
-import com.rubicell.dispatch.ParallelLoop;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -66,9 +65,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
             DeliveryCluster.SETTINGS,
             ReplicaOptions.createDefault(DeliveryCluster.SETTINGS, JournalIds.DISPATCH),
             disk);
-    coordinator =
-        new DeliveryCoordinator(
-            environment, DeliveryCluster.SETTINGS, journal, this, ParallelLoop.SEQUENTIAL);
+    coordinator = new DeliveryCoordinator(environment, DeliveryCluster.SETTINGS, journal, this);
     journal.start(this);
   }
 

@@ -459,7 +459,7 @@ components:
         index: {type: integer, format: int64}
         start_at: {type: string, format: date-time}
         end_at: {type: string, format: date-time}
-        barrier_wait_us: {type: integer, format: int64}
+        barrier_wait_us: {type: integer, format: int64, description: "From the commit to this answer, up to about one delivery window."}
         receipt: {$ref: "#/components/schemas/Receipt"}
     Receipt:
       type: object

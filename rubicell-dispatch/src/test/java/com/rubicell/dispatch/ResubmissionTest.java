@@ -2,11 +2,13 @@ package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.ClientMessages.LeaderNotice;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.protocol.NodeRole;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,21 @@ class ResubmissionTest {
         .addFilter((_, _, message) -> !(message instanceof LeaderNotice));
     fixture.awaitLeader().environment().pause();
     fixture.requireAccepted(fixture.createRequest("a", 1_000, "north"));
+  }
+
+  @Test
+  void reportsTheBarrierWaitSinceTheCommitAfterAFailover() {
+    fixture.simulation.getNetwork().addFilter((source, _, _) -> source.role() != NodeRole.GATEWAY);
+    long startNanos = fixture.simulation.getElapsedNanos();
+    var outcome =
+        fixture.startSubmission(fixture.createRequest("b", 2_000, "north"), Optional.empty());
+    fixture.runForMillis(50);
+    fixture.awaitLeader().environment().pause();
+    Accepted accepted = assertInstanceOf(Accepted.class, fixture.awaitResult(outcome));
+    long commitMicros =
+        (fixture.simulation.getElapsedNanos() - startNanos) / 1000 - accepted.barrierWaitMicros();
+    assertTrue(accepted.barrierWaitMicros() > 100_000, accepted::toString);
+    assertTrue(commitMicros > 0 && commitMicros < 20_000, "commitMicros=" + commitMicros);
   }
 
   @Test

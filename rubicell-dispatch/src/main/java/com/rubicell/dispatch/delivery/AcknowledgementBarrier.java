@@ -121,15 +121,20 @@ final class AcknowledgementBarrier {
     }
   }
 
-  /** Calls {@code onPassed} with the microseconds waited. {@code entryIndex} must be committed. */
+  /**
+   * Calls {@code onPassed} with the microseconds since this replica learned that {@code entryIndex}
+   * is committed. They include up to one grant lifetime before this call, which an instruction that
+   * is resent after a failover has spent at the previous leader's barrier.
+   */
   void awaitEntry(long entryIndex, int[] regionIndexes, LongConsumer onPassed) {
     long nowNanos = environment.getMonotonicNanos();
     BitSet regions = new BitSet();
     Arrays.stream(regionIndexes).forEach(regions::set);
-    Waiter waiter = new Waiter(entryIndex, regions, nowNanos, onPassed);
     long remainingNanos = computeRemainingNanos(entryIndex, nowNanos);
+    long elapsedNanos = Math.clamp(grantExpiryNanos - remainingNanos, 0, grantExpiryNanos);
+    Waiter waiter = new Waiter(entryIndex, regions, nowNanos - elapsedNanos, onPassed);
     if (remainingNanos <= 0 || isCleared(waiter)) {
-      onPassed.accept(0);
+      onPassed.accept(TimeUnit.NANOSECONDS.toMicros(elapsedNanos));
       return;
     }
     waiters.add(waiter);

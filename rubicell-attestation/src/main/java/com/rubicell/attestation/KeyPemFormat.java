@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.HexFormat;
 import org.bouncycastle.util.Arrays;
-import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 
@@ -39,7 +38,9 @@ enum KeyPemFormat {
     PemObject block;
     try (var reader = new PemReader(new StringReader(pem))) {
       block = reader.readPemObject();
-    } catch (IOException | DecoderException e) {
+    } catch (IOException | IllegalStateException e) {
+      // Naming the subclass DecoderException would make an AOT cache open its signed jar before
+      // main.
       throw new AttestationException("the " + label + " block is not valid PEM", e);
     }
     if (block == null || !block.getType().equals(label)) {

@@ -1,20 +1,23 @@
 package com.rubicell.attestation;
 
 import com.rubicell.protocol.Digest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.bouncycastle.util.Arrays;
 
 /** The RFC 6962 hash functions, and the text format that frontiers and proofs share. */
 final class MerkleHashes {
   private MerkleHashes() {}
 
   static Digest hashLeaf(byte[] leaf) {
-    return Digest.compute(Arrays.prepend(leaf, (byte) 0x00));
+    return Digest.compute(ByteBuffer.allocate(1 + leaf.length).put((byte) 0x00).put(leaf).array());
   }
 
   static Digest hashChildren(Digest left, Digest right) {
-    return Digest.compute(Arrays.concatenate(new byte[] {0x01}, left.toBytes(), right.toBytes()));
+    ByteBuffer node = ByteBuffer.allocate(1 + 2 * Digest.BYTES).put((byte) 0x01);
+    left.writeTo(node);
+    right.writeTo(node);
+    return Digest.compute(node.array());
   }
 
   /** Returns {@code firstLine}, then one base64 hash per line. */

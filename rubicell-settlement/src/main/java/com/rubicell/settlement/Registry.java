@@ -14,6 +14,7 @@ import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.period.PeriodFleet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,24 @@ public final class Registry {
   /** Returns the registry digest after the entry with {@code header}. It starts at zero. */
   public static Digest extendDigest(Digest registryDigest, EntryHeader header) {
     return CarriedState.extendChain(registryDigest, header.encode());
+  }
+
+  /** Returns a registry to which further entries can be applied without changing this one. */
+  public Registry copy() {
+    var copy = new Registry();
+    copy.regionIds.addAll(regionIds);
+    copy.regionCreationMillis.addAll(regionCreationMillis);
+    copy.batteryIds.addAll(batteryIds);
+    copy.initialRegionIndexes.addAll(initialRegionIndexes);
+    copy.shards.addAll(shards);
+    copy.enrolledFromSeconds.addAll(enrolledFromSeconds);
+    movesByPeriod.forEach(
+        (period, moves) -> copy.movesByPeriod.put(period, new ArrayList<>(moves)));
+    copy.retirements.addAll(retirements);
+    copy.rulesetByPeriod.putAll(rulesetByPeriod);
+    copy.genesis = genesis;
+    copy.indexesSortedById = sortBatteries();
+    return copy;
   }
 
   public void applyPayload(EntryHeader header, DispatchEntry payload) {
@@ -125,21 +144,28 @@ public final class Registry {
         batteryIds,
         regionIndexes,
         shards.toIntArray(),
-        findRunEnds(regionIndexes),
+        assignPartitionKeys(regionIndexes),
         expectedCounts,
         sortBatteries());
   }
 
-  private int[] findRunEnds(int[] regionIndexes) {
-    int[] runEnds = new int[regionIndexes.length];
-    for (int next = runEnds.length; next > 0; next--) {
-      boolean continuesRun =
-          next < runEnds.length
-              && regionIndexes[next] == regionIndexes[next - 1]
-              && shards.getInt(next) == shards.getInt(next - 1);
-      runEnds[next - 1] = continuesRun ? runEnds[next] : next;
+  private int[] assignPartitionKeys(int[] regionIndexes) {
+    var keyByRegionAndShard = new Long2IntOpenHashMap();
+    int[] keys = new int[regionIndexes.length];
+    long previousPair = -1;
+    int key = 0;
+    for (int battery = 0; battery < keys.length; battery++) {
+      long pair =
+          ((long) regionIndexes[battery] << Integer.SIZE)
+              | Integer.toUnsignedLong(shards.getInt(battery));
+      if (pair != previousPair) {
+        keyByRegionAndShard.putIfAbsent(pair, battery);
+        key = keyByRegionAndShard.get(pair);
+        previousPair = pair;
+      }
+      keys[battery] = key;
     }
-    return runEnds;
+    return keys;
   }
 
   private void applyEnrolment(EntryHeader header, Enrolment enrolment) {

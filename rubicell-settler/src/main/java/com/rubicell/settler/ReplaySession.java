@@ -3,16 +3,16 @@ package com.rubicell.settler;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
+import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.PreparedSeal;
 import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.store.RangeSpool;
-import io.micrometer.core.instrument.Timer;
+import com.rubicell.verifier.trust.DispatchTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,7 +22,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replays and publishes each seal after the catalog's last complete one, on the replay thread.
@@ -32,7 +35,9 @@ final class ReplaySession {
   /** Bounds the work that waits for a quorum, and how long new periods may postpone corrections. */
   static final int MAX_OPEN_SEALS = 8;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplaySession.class);
   private static final long POLL_INTERVAL_MILLIS = 25;
+  private static final long UNSEALED_REPLAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A seal with the corrections that are not yet computed and the publications in progress. */
   private record OpenSeal(
@@ -47,24 +52,26 @@ final class ReplaySession {
   private final EntryFeed feed;
   private final Publisher publisher;
   private final JournalWriter journalWriter;
-  private final Timer publicationTimer;
+  private final PublicationDelays delays;
   private final RangeSpool spool;
   private final Deque<OpenSeal> openSeals = new ArrayDeque<>();
   private MerkleFrontier frontier;
   private int subscribedJournalCount;
+  private long lastUnsealedReplayNanos = System.nanoTime();
 
   ReplaySession(
       StatementStore store,
       EntryFeed feed,
       Publisher publisher,
       JournalWriter journalWriter,
-      Timer publicationTimer)
+      PublicationDelays delays)
       throws IOException {
     this.store = store;
     this.feed = feed;
     this.publisher = publisher;
     this.journalWriter = journalWriter;
-    this.publicationTimer = publicationTimer;
+    this.delays = delays;
+    store.getSettlement().discardUnsealedReplay();
     long sealNumber = store.getCatalog().getLastCompleteSeal();
     Optional<SealManifest> manifest = store.getCatalog().findManifest(sealNumber);
     frontier =
@@ -91,8 +98,24 @@ final class ReplaySession {
       }
       // A new seal comes first, so revision 0 waits for at most one correction.
       if (!openNextSeal() && !settleNextCorrection() && entries.isEmpty()) {
+        replayUnsealedEntries();
         Thread.sleep(POLL_INTERVAL_MILLIS);
       }
+    }
+  }
+
+  private void replayUnsealedEntries() throws IOException {
+    if (openSeals.isEmpty()
+        && System.nanoTime() - lastUnsealedReplayNanos >= UNSEALED_REPLAY_INTERVAL_NANOS) {
+      try {
+        store.getSettlement().replayUnsealedEntries(spool);
+      } catch (VerificationException | IllegalArgumentException | ArithmeticException e) {
+        LOGGER.warn(
+            "seal {} will be replayed from its first entry: {}",
+            spool.getLastSealNumber() + 1,
+            e.getMessage());
+      }
+      lastUnsealedReplayNanos = System.nanoTime();
     }
   }
 
@@ -105,7 +128,7 @@ final class ReplaySession {
   }
 
   private boolean openNextSeal() throws IOException {
-    Timer.Sample publicationTime = Timer.start();
+
     Optional<RangeSpool.SealedRange> range =
         openSeals.size() < MAX_OPEN_SEALS ? spool.completeNextSeal() : Optional.empty();
     if (range.isEmpty()) {
@@ -114,9 +137,7 @@ final class ReplaySession {
     long sealNumber = range.get().seal().number();
     PreparedSeal prepared = store.getSettlement().prepareSeal(sealNumber);
     MerkleFrontier startFrontier = frontier;
-    frontier =
-        frontier.appendLeaves(
-            prepared.dispatchHeaders().stream().map(EntryHeader::computeHash).toList());
+    frontier = DispatchTree.extend(frontier, prepared.dispatchHeaders()).end();
     var seal =
         new OpenSeal(sealNumber, new ArrayDeque<>(prepared.revisedPeriods()), new ArrayList<>());
     openSeals.add(seal);
@@ -128,7 +149,9 @@ final class ReplaySession {
         .add(publisher.publishSeal(sealNumber, cutIndexes, startFrontier, frontier, files));
     for (long period : prepared.closedPeriods()) {
       seal.publications()
-          .add(settlePeriod(seal, period).thenRun(() -> publicationTime.stop(publicationTimer)));
+          .add(
+              settlePeriod(seal, period)
+                  .thenRun(() -> delays.recordPublication(prepared.timeMillis())));
     }
     return true;
   }

@@ -22,7 +22,6 @@ import com.rubicell.settler.signing.KeyRing;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +53,7 @@ public final class Settler {
   private final StatementStore store;
   private final Archiver archiver;
   private final Publisher publisher;
-  private final Timer publicationTimer;
+  private final PublicationDelays publicationDelays;
   private final Map<String, RetryLoop> loopsByName = new TreeMap<>();
   private final Set<TrustedKey> announcedKeys = new HashSet<>();
   private volatile KeyRing keyRing;
@@ -95,7 +94,8 @@ public final class Settler {
     publisher =
         new Publisher(
             environment, context.getSettings().clusterId(), peers, () -> keyRing, catalog);
-    publicationTimer = context.getMeterRegistry().timer("rubicell.settler.publication");
+    publicationDelays =
+        new PublicationDelays(context.getMeterRegistry().timer("rubicell.settler.publication"));
   }
 
   /** Starts a settler that runs until {@code context} is closed. Call it on the node thread. */
@@ -136,6 +136,7 @@ public final class Settler {
     var details = new TreeMap<String, Object>();
     details.put("complete_seal", catalog.getLastCompleteSeal());
     details.put("archived_seal", archiver.getLastArchivedSeal());
+    details.put("seal_to_statement_ms", publicationDelays.listRecentMillis());
     List<String> disagreeingPeers = publisher.listDisagreeingPeers();
     if (!disagreeingPeers.isEmpty()) {
       details.put("disagreeing_peers", disagreeingPeers);
@@ -162,7 +163,7 @@ public final class Settler {
     }
     store.markCaughtUp();
     try (var feed = new EntryFeed(environment, subscriber)) {
-      new ReplaySession(store, feed, publisher, journalWriter, publicationTimer)
+      new ReplaySession(store, feed, publisher, journalWriter, publicationDelays)
           .runSession(1 + context.getSettings().meteringShardCount());
     } finally {
       publisher.cancelPublications();

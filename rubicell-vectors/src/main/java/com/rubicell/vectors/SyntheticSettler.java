@@ -3,12 +3,12 @@ package com.rubicell.vectors;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.verifier.bundle.BundleFile;
 import com.rubicell.verifier.replay.PreparedSeal;
 import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.replay.StoreSettlement;
 import com.rubicell.verifier.store.RangeSpool;
+import com.rubicell.verifier.trust.DispatchTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,6 +37,11 @@ public final class SyntheticSettler {
     }
   }
 
+  /** See {@link StoreSettlement#replayUnsealedEntries}. */
+  public void replayUnsealedEntries() throws IOException {
+    settlement.replayUnsealedEntries(spool);
+  }
+
   /**
    * Returns the revisions of the seals appended since the last call, each seal's revision 0 first.
    */
@@ -45,11 +50,7 @@ public final class SyntheticSettler {
     while (spool.completeNextSeal().isPresent()) {
       long sealNumber = treeBySeal.size();
       PreparedSeal prepared = settlement.prepareSeal(sealNumber);
-      treeBySeal.add(
-          treeBySeal
-              .getLast()
-              .appendLeaves(
-                  prepared.dispatchHeaders().stream().map(EntryHeader::computeHash).toList()));
+      treeBySeal.add(DispatchTree.extend(treeBySeal.getLast(), prepared.dispatchHeaders()).end());
       for (List<Long> periods : List.of(prepared.closedPeriods(), prepared.revisedPeriods())) {
         for (long period : periods) {
           statements.add(settlement.settlePeriod(sealNumber, period));

@@ -8,8 +8,10 @@ import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.BundleReplay;
+import com.rubicell.verifier.replay.RegistryCache;
 import com.rubicell.verifier.replay.ReplayedBundle;
 import com.rubicell.verifier.replay.SealedRanges;
+import com.rubicell.verifier.replay.WorkerPool;
 import com.rubicell.verifier.trust.TrustInputs;
 import com.rubicell.verifier.trust.TrustVerifier;
 import com.rubicell.verifier.trust.TrustVerifier.ReceiptCounts;
@@ -21,6 +23,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Verifies bundles one by one, then against each other. Call {@link #verifyBundle} in any order,
@@ -28,12 +32,13 @@ import java.util.TreeSet;
  * AttestationException}.
  */
 public final class BundleVerifier {
-  private final TrustVerifier trustVerifier;
+  private final Supplier<TrustVerifier> trustVerifierSupplier;
   private final List<Digest> pinnedRulesets;
   private final int threadCount;
   private final NavigableMap<Long, SealedRanges> sealByNumber = new TreeMap<>();
   private final NavigableMap<Long, VerifiedPeriod> latestByPeriod = new TreeMap<>();
   private final List<StatementDigest> journaledDigests = new ArrayList<>();
+  private final RegistryCache registryCache = new RegistryCache();
   private int periodSeconds;
 
   /** The latest verified revision of a period, with the claims of all revisions up to it. */
@@ -49,7 +54,15 @@ public final class BundleVerifier {
    * @param pinnedRulesets the digests of the agreed rulesets; if empty, any journaled one passes
    */
   public BundleVerifier(TrustVerifier trustVerifier, List<Digest> pinnedRulesets, int threadCount) {
-    this.trustVerifier = trustVerifier;
+    this(() -> trustVerifier, pinnedRulesets, threadCount);
+  }
+
+  /**
+   * The replay does not wait for {@code trustVerifierSupplier}, which always returns one instance.
+   */
+  public BundleVerifier(
+      Supplier<TrustVerifier> trustVerifierSupplier, List<Digest> pinnedRulesets, int threadCount) {
+    this.trustVerifierSupplier = trustVerifierSupplier;
     this.pinnedRulesets = List.copyOf(pinnedRulesets);
     this.threadCount = threadCount;
   }
@@ -63,10 +76,22 @@ public final class BundleVerifier {
   }
 
   public ReplayedBundle verifyBundle(Path directory) {
-    var replay = new BundleReplay(directory, threadCount);
-    ReplayedBundle bundle = replay.replayStatement();
+    var replay = new BundleReplay(directory, threadCount, registryCache);
+    var signedContent = new CompletableFuture<Supplier<TrustVerifier.SignedContent>>();
+    ReplayedBundle bundle =
+        replay.replayStatement(
+            headers ->
+                signedContent.complete(
+                    new WorkerPool(threadCount)
+                        .startTask(
+                            () ->
+                                trustVerifierSupplier
+                                    .get()
+                                    .readSignedContent(directory, headers))));
+    TrustVerifier trustVerifier = trustVerifierSupplier.get();
     Statement statement = bundle.statement();
-    trustVerifier.verifyBundle(directory, bundle.claims().getLast(), bundle.dispatchHeaders());
+    trustVerifier.verifyBundle(
+        directory, bundle.claims().getLast(), bundle.dispatchHeaders(), signedContent.join().get());
     if (trustVerifier.hasUncoveredReceipts()) {
       replay.readDispatchEntries(
           bundle, entry -> trustVerifier.verifyReceiptsOfEntry(entry, bundle.inputs().fleet()));
@@ -91,7 +116,7 @@ public final class BundleVerifier {
   public Summary finish() {
     checkSealsForWithheldRevisions();
     journaledDigests.forEach(this::checkJournaledDigest);
-    return new Summary(List.copyOf(latestByPeriod.values()), trustVerifier.finish());
+    return new Summary(List.copyOf(latestByPeriod.values()), trustVerifierSupplier.get().finish());
   }
 
   private void recordSeal(SealedRanges sealedRanges) {

@@ -1,7 +1,13 @@
 package com.rubicell.verifier;
 
 import com.rubicell.verifier.command.ExplainBundleCommand;
+import com.rubicell.verifier.command.Verification;
 import com.rubicell.verifier.command.VerifyBundlesCommand;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -17,11 +23,19 @@ import picocli.CommandLine.Command;
 public final class VerifierMain {
   private VerifierMain() {}
 
-  public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+  public static void main(String[] arguments) throws IOException {
+    Optional<Verification> verification = Verification.matchArguments(List.of(arguments));
+    System.exit(
+        verification.isPresent()
+            ? verification.get().verifyBundles(createWriter(System.out), createWriter(System.err))
+            : createCommandLine().execute(arguments));
   }
 
   public static CommandLine createCommandLine() {
     return new CommandLine(new VerifierMain()).setExpandAtFiles(false);
+  }
+
+  private static PrintWriter createWriter(PrintStream stream) {
+    return new PrintWriter(stream, true, stream.charset());
   }
 }

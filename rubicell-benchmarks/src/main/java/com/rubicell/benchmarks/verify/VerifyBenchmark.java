@@ -64,7 +64,15 @@ public final class VerifyBenchmark implements Callable<Integer> {
           database,
           "CREATE TABLE readings (battery INTEGER, second_offset SMALLINT, energy INTEGER, instruction BIGINT)");
       try (DuckDBAppender appender = database.createAppender("readings")) {
-        replay.readReadings(bundle, (header, batch) -> appendBatch(appender, header, batch));
+        // One thread keeps the journal order.
+        new BundleReplay(bundleDirectory, 1)
+            .selectReadings(
+                bundle,
+                (header, batch) -> {
+                  appendBatch(appender, header, batch);
+                  return List.of(EntryHeader.BYTES + header.payloadLength());
+                },
+                entryBytes -> meteringBytes += entryBytes);
       }
       printSize("metering entries with headers", meteringBytes, statement);
       try (Stream<Path> files = Files.walk(bundleDirectory)) {
@@ -86,7 +94,7 @@ public final class VerifyBenchmark implements Callable<Integer> {
   }
 
   private void appendBatch(DuckDBAppender appender, EntryHeader header, ReadingBatch batch) {
-    meteringBytes += EntryHeader.BYTES + header.payloadLength();
+
     try {
       for (int group = 0; group < batch.getGroupCount(); group++) {
         for (int i = batch.getGroupStart(group); i < batch.getGroupEnd(group); i++) {
@@ -151,7 +159,11 @@ public final class VerifyBenchmark implements Callable<Integer> {
 
   private boolean verifyBundle() throws IOException, InterruptedException {
     return new ProcessBuilder(
-                "bin/rubicell", "verify", bundleDirectory.toString(), "--trust=" + trustFile)
+                "bin/rubicell",
+                "verify",
+                bundleDirectory.toString(),
+                "--trust",
+                trustFile.toString())
             .inheritIO()
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start()

@@ -89,7 +89,7 @@ public final class IntColumn {
       return new ColumnSelector(reader.dictionary, decode(column));
     }
     int[] codes = new int[reader.valueCount];
-    PackedBlocks.readValues(reader.input, codes, 0, codes.length);
+    reader.blocks.readValues(reader.input, codes, 0, codes.length);
     return new ColumnSelector(reader.dictionary, codes);
   }
 
@@ -101,14 +101,10 @@ public final class IntColumn {
   /** Returns the exact sum of the values, in memory that does not grow with their count. */
   public static long sumValues(byte[] column) {
     var reader = new Reader(column);
-    int[] block = new int[PackedBlocks.BLOCK_SIZE];
+    int[] buffer = new int[PackedBlocks.BLOCK_SIZE];
     long sum = 0;
-    for (int remaining = reader.valueCount; remaining > 0; remaining -= block.length) {
-      int blockSize = Math.min(remaining, block.length);
-      reader.readValues(block, blockSize);
-      for (int i = 0; i < blockSize; i++) {
-        sum += block[i];
-      }
+    for (int remaining = reader.valueCount; remaining > 0; remaining -= buffer.length) {
+      sum += reader.sumValues(buffer, Math.min(remaining, buffer.length));
     }
     reader.requireEnd();
     return sum;
@@ -148,6 +144,7 @@ public final class IntColumn {
   }
 
   private static final class Reader {
+    private final BlockDecoder blocks = new BlockDecoder();
     private final ByteBuffer input;
     private final int valueCount;
     private final int transform;
@@ -159,12 +156,12 @@ public final class IntColumn {
       valueCount = readCount(input, "column value count");
       transform = (int) Varints.readVarint(input, "column transform", DICTIONARY);
       dictionary = new int[transform == DICTIONARY ? readCount(input, "dictionary size") : 0];
-      PackedBlocks.readValues(input, dictionary, 0, dictionary.length);
+      blocks.readValues(input, dictionary, 0, dictionary.length);
     }
 
     /** Reads the next {@code count} values: whole blocks, or all that remain. */
     void readValues(int[] values, int count) {
-      PackedBlocks.readValues(input, values, 0, count);
+      blocks.readValues(input, values, 0, count);
       if (transform == DELTA) {
         for (int i = 0; i < count; i++) {
           previousValue += values[i];
@@ -172,14 +169,34 @@ public final class IntColumn {
         }
       } else if (transform == DICTIONARY) {
         for (int i = 0; i < count; i++) {
-          int code = values[i];
-          if (code < 0 || code >= dictionary.length) {
-            throw new FormatException(
-                "dictionary code must be in [0, " + dictionary.length + "), but was " + code);
-          }
-          values[i] = dictionary[code];
+          values[i] = lookUpCode(values[i]);
         }
       }
+    }
+
+    /** Returns the sum of what {@link #readValues} would read. Overwrites {@code buffer}. */
+    long sumValues(int[] buffer, int count) {
+      long sum = 0;
+      if (transform == DICTIONARY) {
+        blocks.readValues(input, buffer, 0, count);
+        for (int i = 0; i < count; i++) {
+          sum += lookUpCode(buffer[i]);
+        }
+      } else {
+        readValues(buffer, count);
+        for (int i = 0; i < count; i++) {
+          sum += buffer[i];
+        }
+      }
+      return sum;
+    }
+
+    private int lookUpCode(int code) {
+      if (code < 0 || code >= dictionary.length) {
+        throw new FormatException(
+            "dictionary code must be in [0, " + dictionary.length + "), but was " + code);
+      }
+      return dictionary[code];
     }
 
     void requireEnd() {

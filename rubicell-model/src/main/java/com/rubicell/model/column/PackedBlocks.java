@@ -1,6 +1,5 @@
 package com.rubicell.model.column;
 
-import com.rubicell.protocol.FormatException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -8,7 +7,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Packs 32-bit integers in blocks of 128, for a reader that knows their count.
+ * Packs 32-bit integers in blocks of 128, for a {@link BlockDecoder} that knows their count.
  *
  * <p>A block stores each value's distance from the block's minimum. The low {@code width} bits are
  * bit-packed. If it is shorter overall, the remaining high bits follow in unary, which is a Rice
@@ -19,14 +18,10 @@ import java.util.Arrays;
 public final class PackedBlocks {
   static final int BLOCK_SIZE = 128;
 
-  private static final int UNARY_FLAG = 0x80;
+  static final int UNARY_FLAG = 0x80;
   private static final int MAX_HEADER_BYTES = 6;
-  private static final int MAX_UNARY_BYTES = 512;
 
-  /** Four values of this width fit in a 64-bit load at any bit offset within a byte. */
-  private static final int MAX_QUAD_WIDTH = 14;
-
-  private static final VarHandle LONG_VIEW =
+  static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private PackedBlocks() {}
@@ -42,13 +37,6 @@ public final class PackedBlocks {
   public static void writeValues(ByteBuffer output, int[] values, int start, int end) {
     for (int blockStart = start; blockStart < end; blockStart += BLOCK_SIZE) {
       writeBlock(output, values, blockStart, Math.min(end, blockStart + BLOCK_SIZE));
-    }
-  }
-
-  /** Fills {@code values[start, end)}, or throws {@link FormatException}. */
-  public static void readValues(ByteBuffer input, int[] values, int start, int end) {
-    for (int blockStart = start; blockStart < end; blockStart += BLOCK_SIZE) {
-      readBlock(input, values, blockStart, Math.min(end, blockStart + BLOCK_SIZE));
     }
   }
 
@@ -147,94 +135,7 @@ public final class PackedBlocks {
     output.position(position + toByteCount(bitCount));
   }
 
-  private static void readBlock(ByteBuffer input, int[] values, int start, int end) {
-    requireBytes(input, 1);
-    int mode = Byte.toUnsignedInt(input.get());
-    int width = mode & ~UNARY_FLAG;
-    boolean hasUnary = mode >= UNARY_FLAG;
-    if (width > (hasUnary ? 31 : 32)) {
-      throw new FormatException("block mode must be 0 to 32 or 128 to 159, but was " + mode);
-    }
-    int zigzagBase = (int) Varints.readVarint(input, "block base", 0xffff_ffffL);
-    int base = (zigzagBase >>> 1) ^ -(zigzagBase & 1);
-    if (width == 0) {
-      Arrays.fill(values, start, end, base);
-    } else {
-      readLowBits(input, values, start, end, base, width);
-    }
-    if (hasUnary) {
-      addHighBits(input, values, start, end, width);
-    }
-  }
-
-  private static void readLowBits(
-      ByteBuffer input, int[] values, int start, int end, int base, int width) {
-    int byteCount = toByteCount((end - start) * width);
-    requireBytes(input, byteCount);
-    byte[] bytes = input.array();
-    int position = input.position();
-    long mask = (1L << width) - 1;
-    int i = start;
-    int bitIndex = 0;
-    if (width <= MAX_QUAD_WIDTH) {
-      for (; i < end - 3; i += 4, bitIndex += 4 * width) {
-        long word = loadWord(bytes, position + (bitIndex >>> 3)) >>> (bitIndex & 7);
-        values[i] = base + (int) (word & mask);
-        values[i + 1] = base + (int) ((word >>> width) & mask);
-        values[i + 2] = base + (int) ((word >>> (2 * width)) & mask);
-        values[i + 3] = base + (int) ((word >>> (3 * width)) & mask);
-      }
-    }
-    for (; i < end; i++, bitIndex += width) {
-      long word = loadWord(bytes, position + (bitIndex >>> 3));
-      values[i] = base + (int) ((word >>> (bitIndex & 7)) & mask);
-    }
-    input.position(position + byteCount);
-  }
-
-  private static void addHighBits(ByteBuffer input, int[] values, int start, int end, int width) {
-    byte[] bytes = input.array();
-    int position = input.position();
-    int bitLimit = Math.min(input.remaining(), MAX_UNARY_BYTES) * Byte.SIZE;
-    int valueIndex = start;
-    int nextBitIndex = 0;
-    for (int wordStart = 0; valueIndex < end && wordStart < bitLimit; wordStart += Long.SIZE) {
-      long word = loadWord(bytes, position + (wordStart >>> 3));
-      int wordEnd = Math.min(end, valueIndex + Long.bitCount(word));
-      for (; valueIndex < wordEnd; valueIndex++) {
-        int bitIndex = wordStart + Long.numberOfTrailingZeros(word);
-        values[valueIndex] += (bitIndex - nextBitIndex) << width;
-        nextBitIndex = bitIndex + 1;
-        word &= word - 1;
-      }
-    }
-    if (valueIndex < end || nextBitIndex > bitLimit) {
-      throw new FormatException(
-          "the unary part of a block is truncated or longer than " + MAX_UNARY_BYTES + " bytes");
-    }
-    input.position(position + toByteCount(nextBitIndex));
-  }
-
-  /** Loads 8 little-endian bytes, of which those past the end of the array are zero. */
-  private static long loadWord(byte[] bytes, int position) {
-    if (position <= bytes.length - Long.BYTES) {
-      return (long) LONG_VIEW.get(bytes, position);
-    }
-    long word = 0;
-    for (int i = bytes.length - 1; i >= position; i--) {
-      word = (word << Byte.SIZE) | Byte.toUnsignedLong(bytes[i]);
-    }
-    return word;
-  }
-
-  private static void requireBytes(ByteBuffer input, int byteCount) {
-    if (input.remaining() < byteCount) {
-      throw new FormatException(
-          "a block needs " + byteCount + " more bytes, but only " + input.remaining() + " remain");
-    }
-  }
-
-  private static int toByteCount(int bitCount) {
+  static int toByteCount(int bitCount) {
     return (bitCount + 7) >>> 3;
   }
 }

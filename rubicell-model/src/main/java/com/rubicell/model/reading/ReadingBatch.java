@@ -1,6 +1,6 @@
 package com.rubicell.model.reading;
 
-import com.rubicell.model.column.PackedBlocks;
+import com.rubicell.model.column.BlockDecoder;
 import com.rubicell.model.column.Varints;
 import com.rubicell.protocol.FormatException;
 import java.nio.ByteBuffer;
@@ -22,6 +22,7 @@ public final class ReadingBatch {
   /** The instruction index of a reading that follows no instruction. */
   public static final long NO_INSTRUCTION = 0;
 
+  private final BlockDecoder blocks = new BlockDecoder();
   private int readingCount;
   private int groupCount;
   private int[] batteryIndexes = new int[0];
@@ -54,9 +55,9 @@ public final class ReadingBatch {
       if (end == start) {
         throw new FormatException("group " + group + " has no readings");
       }
-      PackedBlocks.readValues(input, batteryIndexes, start, end);
-      PackedBlocks.readValues(input, secondOffsets, start, end);
-      PackedBlocks.readValues(input, energyJoules, start, end);
+      blocks.readValues(input, batteryIndexes, start, end);
+      blocks.readValues(input, secondOffsets, start, end);
+      blocks.readValues(input, energyJoules, start, end);
       resolveDeltas(start, end, periodSeconds);
       instructionIndexes[group] = instructionIndex;
       groupStarts[group + 1] = end;

@@ -21,7 +21,8 @@ public final class Attribution {
   Attribution(PeriodInterval interval, List<List<RegionInstruction>> schedules, int graceSeconds) {
     int lineCount = 1 + schedules.stream().mapToInt(List::size).sum();
     linesByRegion = new Long2IntOpenHashMap[schedules.size()];
-    firstLineByRegion = new int[schedules.size()];
+    firstLineByRegion = new int[schedules.size() + 1];
+    firstLineByRegion[schedules.size()] = lineCount;
     startSecondByLine = new int[lineCount];
     endSecondByLine = new int[lineCount];
     long graceMillis = (long) graceSeconds * PeriodInterval.MILLIS_PER_SECOND;
@@ -54,6 +55,14 @@ public final class Attribution {
 
   int getLineCount() {
     return startSecondByLine.length;
+  }
+
+  int getRegionCount() {
+    return linesByRegion.length;
+  }
+
+  int getLineCount(int regionIndex) {
+    return firstLineByRegion[regionIndex + 1] - firstLineByRegion[regionIndex];
   }
 
   int getFirstLine(int regionIndex) {

@@ -1,5 +1,6 @@
 package com.rubicell.settlement.period;
 
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement.Energy;
 import java.nio.charset.StandardCharsets;
 
@@ -7,7 +8,7 @@ import java.nio.charset.StandardCharsets;
  * The per-battery totals of a revision. A statement holds the digest of these bytes, so they are
  * fixed by docs/spec/statements.md and not left to the quoting choices of a CSV library.
  */
-public final class BatteryTotalsCsv {
+public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
   public static final String FILE_NAME = "batteries.csv";
 
   private static final String HEADER =
@@ -15,16 +16,15 @@ public final class BatteryTotalsCsv {
           + "invalid_reference_j\n";
   private static final int TYPICAL_ROW_BYTES = 64;
 
-  private BatteryTotalsCsv() {}
-
-  public static byte[] encodeTotals(PeriodFleet fleet, ReadingTotals totals) {
+  public static BatteryTotalsCsv encodeTotals(PeriodFleet fleet, ReadingTotals totals) {
     var csv = new StringBuilder(fleet.getBatteryCount() * TYPICAL_ROW_BYTES).append(HEADER);
     for (int battery : fleet.indexesSortedById()) {
       if (totals.getReadingCount(battery) > 0 || fleet.expectedReadingCounts()[battery] > 0) {
         appendRow(csv, fleet, totals, battery);
       }
     }
-    return csv.toString().getBytes(StandardCharsets.UTF_8);
+    byte[] bytes = csv.toString().getBytes(StandardCharsets.UTF_8);
+    return new BatteryTotalsCsv(bytes, Digest.compute(bytes));
   }
 
   private static void appendRow(

@@ -11,6 +11,7 @@ import java.util.List;
  * another.
  */
 public final class CountedReadings {
+  private static final int BLOCK_SECONDS = Integer.SIZE;
   private static final int[] UNUSED_BLOCK = new int[0];
 
   private final int[][] masksByBlock;
@@ -18,18 +19,13 @@ public final class CountedReadings {
 
   public CountedReadings(int periodSeconds, int batteryCount) {
     this.batteryCount = batteryCount;
-    masksByBlock = new int[Math.ceilDiv(periodSeconds, Integer.SIZE)][];
+    masksByBlock = new int[Math.ceilDiv(periodSeconds, BLOCK_SECONDS)][];
     Arrays.fill(masksByBlock, UNUSED_BLOCK);
   }
 
   /** Returns false if the pair was already present. */
   public boolean add(int batteryIndex, int secondOffset) {
-    int block = secondOffset >>> 5;
-    int[] masks = masksByBlock[block];
-    if (masks.length == 0) {
-      masks = new int[batteryCount];
-      masksByBlock[block] = masks;
-    }
+    int[] masks = getMasks(secondOffset);
     int mask = masks[batteryIndex];
     int bit = 1 << secondOffset;
     masks[batteryIndex] = mask | bit;
@@ -37,29 +33,36 @@ public final class CountedReadings {
   }
 
   /**
-   * Adds the pairs of two columns from {@code start}, and returns the offset of the first that it
-   * did not add. That is {@code start} only if the first pair is present. It stops at a pair that
-   * is present, needs a new block, or has a battery outside {@code [batteries[start], endBattery)}.
+   * Adds the pairs of two columns until one is present, and returns its offset or {@code end}. The
+   * seconds lie in {@code [minSecond, maxSecond]}, which spans at most two blocks.
    */
-  int addWhileAbsent(int[] batteries, int[] seconds, int start, int end, int endBattery) {
-    int startBattery = batteries[start];
-    if (!add(startBattery, seconds[start])) {
-      return start;
+  int addWhileAbsent(
+      int[] batteries, int[] seconds, int start, int end, int minSecond, int maxSecond) {
+    int[] masks = getMasks(minSecond);
+    int offset = start;
+    if (minSecond / BLOCK_SECONDS != maxSecond / BLOCK_SECONDS) {
+      while (offset < end && add(batteries[offset], seconds[offset])) {
+        offset++;
+      }
+      return offset;
     }
-    int offset = start + 1;
     for (; offset < end; offset++) {
-      int battery = batteries[offset];
-      int bit = 1 << seconds[offset];
-      int[] masks = masksByBlock[seconds[offset] >>> 5];
-      if (battery < startBattery
-          || battery >= endBattery
-          || battery >= masks.length
-          || (masks[battery] & bit) != 0) {
+      int mask = masks[batteries[offset]];
+      int newMask = mask | (1 << seconds[offset]);
+      if (newMask == mask) {
         break;
       }
-      masks[battery] |= bit;
+      masks[batteries[offset]] = newMask;
     }
     return offset;
+  }
+
+  private int[] getMasks(int secondOffset) {
+    int block = secondOffset / BLOCK_SECONDS;
+    if (masksByBlock[block].length == 0) {
+      masksByBlock[block] = new int[batteryCount];
+    }
+    return masksByBlock[block];
   }
 
   boolean intersects(CountedReadings other) {
@@ -76,13 +79,19 @@ public final class CountedReadings {
     return false;
   }
 
-  /** Adds the pairs of {@code other}, which must not be used afterwards. */
+  /**
+   * Adds the pairs of {@code other}, a set for the same or a smaller fleet that is not used
+   * afterwards.
+   */
   void addAll(CountedReadings other) {
     for (int block = 0; block < masksByBlock.length; block++) {
       int[] masks = masksByBlock[block];
       int[] otherMasks = other.masksByBlock[block];
-      if (masks.length == 0) {
-        masksByBlock[block] = otherMasks;
+      if (masks.length == 0 && otherMasks.length > 0) {
+        masksByBlock[block] =
+            otherMasks.length == batteryCount
+                ? otherMasks
+                : Arrays.copyOf(otherMasks, batteryCount);
       } else {
         for (int i = 0; i < otherMasks.length; i++) {
           masks[i] |= otherMasks[i];

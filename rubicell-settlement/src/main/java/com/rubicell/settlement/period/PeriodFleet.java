@@ -8,7 +8,7 @@ import java.util.List;
  * @param regionIds by region index
  * @param regionCreationMillis by region index, the time of the entry that first named the region
  * @param batteryIds by battery index, like the next four components
- * @param runEnds the first higher battery index with another region or shard, or the battery count
+ * @param partitionKeys equal for batteries with the same region and the same shard
  * @param expectedReadingCounts the seconds of the period in which each battery was enrolled
  * @param indexesSortedById the battery indexes in ascending order of id
  */
@@ -18,7 +18,7 @@ public record PeriodFleet(
     List<String> batteryIds,
     int[] regionIndexes,
     int[] shards,
-    int[] runEnds,
+    int[] partitionKeys,
     int[] expectedReadingCounts,
     int[] indexesSortedById) {
 

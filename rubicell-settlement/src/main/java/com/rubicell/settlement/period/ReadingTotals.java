@@ -18,6 +18,9 @@ public final class ReadingTotals {
   /** A battery's reading count shares a word with its energy, so a reading touches one word. */
   private static final int COUNT_BITS = 16;
 
+  /** The most distinct seconds for which a vectorized pass each beats one scalar pass. */
+  private static final int MAX_PASS_COUNT = 8;
+
   private final PeriodFleet fleet;
   private final Attribution attribution;
   private final int periodSeconds;
@@ -90,6 +93,27 @@ public final class ReadingTotals {
     return true;
   }
 
+  /**
+   * Returns these totals for {@code laterInputs}, which only add batteries, regions and
+   * instructions that change the class of no reading so far. This instance must not be used
+   * afterwards.
+   */
+  public ReadingTotals transferTo(PeriodInputs laterInputs) {
+    var totals = new ReadingTotals(laterInputs);
+    totals.countedReadings.addAll(countedReadings);
+    totals.addSums(listSums(), duplicateCount);
+    Arrays.fill(totals.deliveredJoulesByLine, 0);
+    for (int region = 0; region < attribution.getRegionCount(); region++) {
+      System.arraycopy(
+          deliveredJoulesByLine,
+          attribution.getFirstLine(region),
+          totals.deliveredJoulesByLine,
+          totals.attribution.getFirstLine(region),
+          attribution.getLineCount(region));
+    }
+    return totals;
+  }
+
   long getDuplicateCount() {
     return duplicateCount;
   }
@@ -116,63 +140,129 @@ public final class ReadingTotals {
   }
 
   /**
-   * Adds readings from {@code start} while their batteries stay in one run of the fleet, so that
-   * shard, region and line are looked up once. Returns the next offset.
+   * Adds the readings from {@code start} that have one region, and returns the next offset.
+   *
+   * <p>A live run has a few nearby seconds and one class. It is summed in separate small loops,
+   * which together take half the time of one fused loop.
    */
   private int addRun(int shard, ReadingBatch batch, long instructionIndex, int start, int limit) {
     int[] batteries = batch.getBatteryIndexes();
-    int firstBattery = batteries[start];
-    if (firstBattery >= fleet.getBatteryCount() || fleet.shards()[firstBattery] != shard) {
-      throw createEnrolmentError(shard, firstBattery, start);
-    }
     int[] seconds = batch.getSecondOffsets();
     int[] energies = batch.getEnergyJoules();
-    int end =
-        countedReadings.addWhileAbsent(
-            batteries, seconds, start, limit, fleet.runEnds()[firstBattery]);
-    if (end == start) {
-      duplicateCount++;
-      return start + 1;
+    if (batteries[start] >= fleet.getBatteryCount() || fleet.shards()[batteries[start]] != shard) {
+      throw createEnrolmentError(shard, batteries[start], start);
     }
-    int region = fleet.regionIndexes()[firstBattery];
+    int region = fleet.regionIndexes()[batteries[start]];
     int line = attribution.findLine(region, instructionIndex);
-    for (int offset = start; offset < end; offset++) {
-      if (line != Attribution.NO_LINE) {
-        offset = addWhileAttributed(batch, region, line, offset, end);
-      }
-      if (offset < end) {
-        long joules = energies[offset];
-        joulesAndCountByBattery[batteries[offset]] += (joules << COUNT_BITS) + 1;
-        (instructionIndex == ReadingBatch.NO_INSTRUCTION
-                    ? uninstructedJoulesByBattery
-                    : invalidJoulesByBattery)
-                [batteries[offset]] +=
-            joules;
-      }
+    long[] unattributedJoules =
+        instructionIndex == ReadingBatch.NO_INSTRUCTION
+            ? uninstructedJoulesByBattery
+            : invalidJoulesByBattery;
+    int runEnd = findRunEnd(fleet.partitionKeys(), batteries, start, limit);
+
+    int windowStart = seconds[start] - Integer.SIZE / 2;
+    int secondsMask = maskSeconds(seconds, start, runEnd, windowStart);
+    int attributedMask =
+        secondsMask
+            & maskBitsBelow(attribution.getEndSecond(line) - windowStart)
+            & ~maskBitsBelow(attribution.getStartSecond(line) - windowStart);
+    if (secondsMask == 0
+        || Integer.bitCount(secondsMask) > MAX_PASS_COUNT
+        || (attributedMask != 0 && attributedMask != secondsMask)) {
+      addEachReading(batch, start, runEnd, region, line, unattributedJoules);
+      return runEnd;
     }
-    return end;
+
+    int minSecond = windowStart + Integer.numberOfTrailingZeros(secondsMask);
+    int maxSecond = windowStart + Integer.SIZE - 1 - Integer.numberOfLeadingZeros(secondsMask);
+    int offset = start;
+    while (offset < runEnd) {
+      int end =
+          countedReadings.addWhileAbsent(batteries, seconds, offset, runEnd, minSecond, maxSecond);
+      addEnergiesAndCounts(batteries, energies, offset, end, joulesAndCountByBattery);
+      if (attributedMask == 0) {
+        addEnergies(batteries, energies, offset, end, unattributedJoules);
+      }
+      for (int mask = attributedMask; mask != 0; mask &= mask - 1) {
+        int second = windowStart + Integer.numberOfTrailingZeros(mask);
+        addAttributed(region, line, second, sumSecond(seconds, energies, offset, end, second));
+      }
+      duplicateCount += end < runEnd ? 1 : 0;
+      offset = end + 1;
+    }
+    return runEnd;
   }
 
-  /** Sums counted readings until one is not attributed to {@code line}, and returns its offset. */
-  private int addWhileAttributed(ReadingBatch batch, int region, int line, int start, int end) {
-    int[] batteries = batch.getBatteryIndexes();
-    int[] seconds = batch.getSecondOffsets();
-    int[] energies = batch.getEnergyJoules();
-    int startSecond = attribution.getStartSecond(line);
-    int endSecond = attribution.getEndSecond(line);
-    int regionStart = region * periodSeconds;
-    long deliveredJoules = 0;
-    int offset = start;
-    for (;
-        offset < end && seconds[offset] >= startSecond && seconds[offset] < endSecond;
-        offset++) {
-      long joules = energies[offset];
-      joulesAndCountByBattery[batteries[offset]] += (joules << COUNT_BITS) + 1;
-      attributedJoulesByRegionAndSecond[regionStart + seconds[offset]] += joules;
-      deliveredJoules += joules;
+  private void addEachReading(
+      ReadingBatch batch, int start, int end, int region, int line, long[] unattributedJoules) {
+    for (int offset = start; offset < end; offset++) {
+      int battery = batch.getBatteryIndexes()[offset];
+      int second = batch.getSecondOffsets()[offset];
+      long joules = batch.getEnergyJoules()[offset];
+      if (!countedReadings.add(battery, second)) {
+        duplicateCount++;
+        continue;
+      }
+      joulesAndCountByBattery[battery] += (joules << COUNT_BITS) + 1;
+      if (second >= attribution.getStartSecond(line) && second < attribution.getEndSecond(line)) {
+        addAttributed(region, line, second, joules);
+      } else {
+        unattributedJoules[battery] += joules;
+      }
     }
-    deliveredJoulesByLine[line] = Math.addExact(deliveredJoulesByLine[line], deliveredJoules);
+  }
+
+  private void addAttributed(int region, int line, int second, long joules) {
+    attributedJoulesByRegionAndSecond[region * periodSeconds + second] += joules;
+    deliveredJoulesByLine[line] = Math.addExact(deliveredJoulesByLine[line], joules);
+  }
+
+  private static int findRunEnd(int[] keys, int[] batteries, int start, int limit) {
+    int key = keys[batteries[start]];
+    int offset = start + 1;
+    while (offset < limit && batteries[offset] < keys.length && keys[batteries[offset]] == key) {
+      offset++;
+    }
     return offset;
+  }
+
+  /** Returns a bit for each second from {@code windowStart}, or 0 if one is outside those 32. */
+  private static int maskSeconds(int[] seconds, int start, int end, int windowStart) {
+    int mask = 0;
+    int distanceBits = 0;
+    for (int offset = start; offset < end; offset++) {
+      int distance = seconds[offset] - windowStart;
+      mask |= 1 << distance;
+      distanceBits |= distance;
+    }
+    return (distanceBits & -Integer.SIZE) == 0 ? mask : 0;
+  }
+
+  private static int maskBitsBelow(int bitIndex) {
+    return (int) ((1L << Math.clamp(bitIndex, 0, Integer.SIZE)) - 1);
+  }
+
+  private static void addEnergiesAndCounts(
+      int[] batteries, int[] energies, int start, int end, long[] totals) {
+    for (int offset = start; offset < end; offset++) {
+      totals[batteries[offset]] += ((long) energies[offset] << COUNT_BITS) + 1;
+    }
+  }
+
+  private static long sumSecond(int[] seconds, int[] energies, int start, int end, int second) {
+    long joules = 0;
+    for (int offset = start; offset < end; offset++) {
+      int equalityMask = ((seconds[offset] ^ second) - 1) >> 31;
+      joules += energies[offset] & equalityMask;
+    }
+    return joules;
+  }
+
+  private static void addEnergies(
+      int[] batteries, int[] energies, int start, int end, long[] joulesByBattery) {
+    for (int offset = start; offset < end; offset++) {
+      joulesByBattery[batteries[offset]] += energies[offset];
+    }
   }
 
   private static FormatException createEnrolmentError(int shard, int batteryIndex, int offset) {

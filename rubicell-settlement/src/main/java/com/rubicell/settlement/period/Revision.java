@@ -7,7 +7,8 @@ import com.rubicell.settlement.statement.Statement.RegionTotals;
 import java.util.List;
 
 /** A statement with the bytes of its two files. */
-public record Revision(Statement statement, byte[] statementJson, byte[] batteriesCsv) {
+public record Revision(
+    Statement statement, byte[] statementJson, Digest statementDigest, byte[] batteriesCsv) {
 
   /** What the next revision of the period needs from this one. */
   public record Summary(
@@ -16,7 +17,7 @@ public record Revision(Statement statement, byte[] statementJson, byte[] batteri
   public Summary createSummary() {
     return new Summary(
         statement.revision(),
-        Digest.compute(statementJson),
+        statementDigest,
         statement.ranges(),
         statement.regions().stream().map(Revision::extractTotals).toList());
   }

@@ -8,6 +8,7 @@ import com.rubicell.settlement.algorithm.GbBalancingAlgorithm;
 import com.rubicell.settlement.algorithm.PayAsInstructedAlgorithm;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.RegionInstruction;
+import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
@@ -39,6 +40,8 @@ public final class StatementBuilder {
   private final long[] expectedByRegion;
   private final Energy[] energyByRegion;
 
+  private record EncodedRegion(Region region, byte[] json) {}
+
   private StatementBuilder(PeriodInputs inputs, List<Entry> marketEntries, ReadingTotals totals) {
     this.inputs = inputs;
     this.totals = totals;
@@ -68,22 +71,30 @@ public final class StatementBuilder {
       PeriodInputs inputs,
       List<Entry> marketEntries,
       ReadingTotals totals,
-      Supplier<byte[]> csvSupplier,
+      Supplier<BatteryTotalsCsv> csvSupplier,
       Statement.SealReference seal,
       List<JournalRange> newRanges,
-      Optional<Revision.Summary> previous) {
+      Optional<Revision.Summary> previous,
+      ParallelMapper mapper) {
     var builder = new StatementBuilder(inputs, marketEntries, totals);
-    List<Region> regions =
-        IntStream.range(0, inputs.fleet().regionIds().size())
-            .mapToObj(builder::settleRegion)
-            .sorted(Comparator.comparing(Region::regionId))
-            .toList();
+    List<String> regionIds = inputs.fleet().regionIds();
+    List<EncodedRegion> encodedRegions =
+        mapper.mapInParallel(
+            IntStream.range(0, regionIds.size())
+                .boxed()
+                .sorted(Comparator.comparing(regionIds::get))
+                .toList(),
+            regionIndex -> {
+              Region region = builder.settleRegion(regionIndex);
+              return new EncodedRegion(region, CanonicalJson.encodeValue(region));
+            });
+    List<Region> regions = encodedRegions.stream().map(EncodedRegion::region).toList();
     var ranges = new ArrayList<>(previous.map(Revision.Summary::ranges).orElse(List.of()));
     ranges.addAll(newRanges);
     long counted = sumValues(regions, Region::readingsCounted);
     long expected = sumValues(regions, Region::readingsExpected);
     long completeness = expected == 0 ? BASIS_POINTS : counted * BASIS_POINTS / expected;
-    byte[] batteriesCsv = csvSupplier.get();
+    BatteryTotalsCsv batteriesCsv = csvSupplier.get();
     PeriodInterval interval = inputs.interval();
     long startSecond = interval.getStartSecond();
     Ruleset ruleset = inputs.ruleset();
@@ -103,12 +114,14 @@ public final class StatementBuilder {
             JournalRange.computeHash(ranges),
             new Statement.Readings(counted, expected, totals.getDuplicateCount(), completeness),
             regions.stream().map(Region::energy).reduce(Energy.ZERO, Energy::add),
-            Digest.compute(batteriesCsv),
+            batteriesCsv.digest(),
             regions,
             sumValues(regions, Region::netPence),
             ruleset instanceof Ruleset.GbBalancing gb ? builder.selectSystemPrice(gb) : null,
             previous.map(summary -> computeCorrection(summary, regions)).orElse(null));
-    return new Revision(statement, statement.toCanonicalJson(), batteriesCsv);
+    byte[] json =
+        statement.toCanonicalJson(encodedRegions.stream().map(EncodedRegion::json).toList());
+    return new Revision(statement, json, Digest.compute(json), batteriesCsv.bytes());
   }
 
   private Region settleRegion(int region) {

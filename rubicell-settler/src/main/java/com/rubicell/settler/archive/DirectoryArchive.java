@@ -3,7 +3,6 @@ package com.rubicell.settler.archive;
 import com.rubicell.model.statement.RelativePaths;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -44,7 +43,7 @@ public record DirectoryArchive(Path rootDirectory) implements Archive {
       try (FileChannel channel =
           FileChannel.open(
               temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        StoredFile actual = StoredFile.copyStream(path, content, Channels.newOutputStream(channel));
+        StoredFile actual = StoredFile.copyStream(path, content, new SyncingOutputStream(channel));
         if (expected.isPresent() && !expected.get().equals(actual)) {
           throw new IOException("expected " + expected.get() + ", but read " + actual);
         }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -106,6 +107,7 @@ public final class Benchmark implements AutoCloseable {
                 progress)
             .auditRun(directory.getHistory(), directory.getBundles());
     report.setAll(serverFigures);
+    report.set("seal_to_statement_ms", summarizePublicationDelays());
     ArrayNode stoppedNodes = report.putArray("stopped_nodes");
     cluster
         .getProcesses()
@@ -199,6 +201,22 @@ public final class Benchmark implements AutoCloseable {
       fault.nodes().stream().map(Object::toString).forEach(figures.putArray("nodes")::add);
       figures.setAll(HistoryChecker.summarizeAnswers(affected));
     }
+  }
+
+  /** Summarizes every settler's recent times from a seal to a signed revision 0. */
+  private ObjectNode summarizePublicationDelays() {
+    long[] delaysMillis =
+        cluster.fetchStatus(cluster.getSettings().getSettlers()).reports().values().stream()
+            .flatMap(status -> status.path("seal_to_statement_ms").valueStream())
+            .mapToLong(JsonNode::asLong)
+            .sorted()
+            .toArray();
+    ObjectNode summary = JsonNodeFactory.instance.objectNode();
+    return delaysMillis.length == 0
+        ? summary
+        : summary
+            .put("p50", delaysMillis[delaysMillis.length / 2])
+            .put("max", delaysMillis[delaysMillis.length - 1]);
   }
 
   /** Each election, won or not, increments its journal's term. */

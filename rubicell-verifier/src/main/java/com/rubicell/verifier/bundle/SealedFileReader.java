@@ -71,8 +71,13 @@ public final class SealedFileReader {
    * Applies {@code decoder} to the whole file, and reports its rejection as a fault of the file.
    */
   public <T> T decodeFile(String path, Function<byte[], T> decoder) {
+    return decodeBytes(path, readBytes(path), decoder);
+  }
+
+  /** Like {@link #decodeFile}, for the {@code bytes} that were read from {@code path}. */
+  public static <T> T decodeBytes(String path, byte[] bytes, Function<byte[], T> decoder) {
     try {
-      return decoder.apply(readBytes(path));
+      return decoder.apply(bytes);
     } catch (FormatException | IllegalArgumentException | ArithmeticException e) {
       throw new VerificationException(path, String.valueOf(e.getMessage()), e);
     }
@@ -143,17 +148,30 @@ public final class SealedFileReader {
    */
   public List<PayloadChunk> splitPayloads(
       JournalRange range, List<EntryHeader> headers, long period, long chunkBytes) {
+    return splitPayloads(range, headers, period, chunkBytes, 0);
+  }
+
+  /** Divides only the payloads of the entries above {@code afterIndex}. */
+  public List<PayloadChunk> splitPayloads(
+      JournalRange range,
+      List<EntryHeader> headers,
+      long period,
+      long chunkBytes,
+      long afterIndex) {
     String path = SealFiles.getPayloadsPath(range.seal(), range.journal(), period);
     var chunks = new ArrayList<PayloadChunk>();
     long fileOffset = 0;
     for (EntryHeader header : headers) {
-      if (header.period() == period) {
+      if (header.period() != period) {
+        continue;
+      }
+      if (header.index() > afterIndex) {
         if (chunks.isEmpty() || fileOffset - chunks.getLast().fileOffset() >= chunkBytes) {
           chunks.add(new PayloadChunk(path, fileOffset, new ArrayList<>()));
         }
         chunks.getLast().headers().add(header);
-        fileOffset += header.payloadLength();
       }
+      fileOffset += header.payloadLength();
     }
     try {
       if (fileOffset > 0) {

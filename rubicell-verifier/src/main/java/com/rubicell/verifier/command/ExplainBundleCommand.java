@@ -49,7 +49,7 @@ public class ExplainBundleCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), bundleDirectory + " is not a directory");
     }
     try {
-      var replay = new BundleReplay(bundleDirectory, VerifyBundlesCommand.getDefaultThreadCount());
+      var replay = new BundleReplay(bundleDirectory, Verification.getDefaultThreadCount());
       printExplanation(new StatementExplanation(replay, regionId, instructionId, batteryId));
       return 0;
     } catch (VerificationException e) {

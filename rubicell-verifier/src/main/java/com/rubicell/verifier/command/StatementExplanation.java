@@ -42,8 +42,9 @@ final class StatementExplanation {
       int battery,
       int secondOffset,
       int joules,
-      long instructionIndex,
-      boolean isDuplicate) {}
+      long instructionIndex) {}
+
+  private record ClassifiedReading(Reading reading, boolean isDuplicate) {}
 
   /** Throws an {@link IllegalArgumentException} for an id that the bundle does not know. */
   StatementExplanation(
@@ -171,8 +172,9 @@ final class StatementExplanation {
     long[] deliveredJoules = new long[fleet.getBatteryCount()];
     long[] invalidJoules = new long[fleet.getBatteryCount()];
     readSelectedReadings(
-        reading -> {
-          if (!reading.isDuplicate()) {
+        classified -> {
+          Reading reading = classified.reading();
+          if (!classified.isDuplicate()) {
             readingCounts[reading.battery()]++;
             (isAttributed(reading) ? deliveredJoules : invalidJoules)[reading.battery()] +=
                 reading.joules();
@@ -196,9 +198,9 @@ final class StatementExplanation {
 
   /** Lists the selected battery's readings by time, each duplicate after the one that counted. */
   Table listReadings() {
-    var readings = new ArrayList<Reading>();
+    var readings = new ArrayList<ClassifiedReading>();
     readSelectedReadings(readings::add);
-    readings.sort(Comparator.comparingInt(Reading::secondOffset));
+    readings.sort(Comparator.comparingInt(classified -> classified.reading().secondOffset()));
     var table =
         new Table(
             "time",
@@ -209,11 +211,12 @@ final class StatementExplanation {
             "journal",
             "entry_index",
             "offset");
-    for (Reading reading : readings) {
+    for (ClassifiedReading classified : readings) {
+      Reading reading = classified.reading();
       table.addRow(
           Instant.ofEpochMilli(bundle.inputs().interval().toMillis(reading.secondOffset())),
           reading.joules(),
-          classifyReading(reading),
+          classified.isDuplicate() ? "duplicate" : classifyReading(reading),
           instructionIdByIndex.getOrDefault(reading.instructionIndex(), ""),
           reading.instructionIndex(),
           reading.entry().journalId(),
@@ -223,31 +226,45 @@ final class StatementExplanation {
     return table;
   }
 
-  private void readSelectedReadings(Consumer<Reading> consumer) {
+  private void readSelectedReadings(Consumer<ClassifiedReading> consumer) {
     var counted = new CountedReadings(bundle.statement().periodSeconds(), fleet.getBatteryCount());
-    replay.readReadings(
+    replay.selectReadings(
         bundle,
-        (entry, batch) -> {
-          for (int group = 0; group < batch.getGroupCount(); group++) {
-            long instructionIndex = batch.getInstructionIndex(group);
-            for (int offset = batch.getGroupStart(group);
-                offset < batch.getGroupEnd(group);
-                offset++) {
-              int battery = batch.getBatteryIndexes()[offset];
-              if (isSelected(selectedBattery, battery)
-                  && isSelected(selectedRegion, fleet.regionIndexes()[battery])) {
-                int second = batch.getSecondOffsets()[offset];
-                boolean isDuplicate = !counted.add(battery, second);
-                if (isSelected(selectedInstruction, instructionIndex)) {
-                  int joules = batch.getEnergyJoules()[offset];
-                  consumer.accept(
-                      new Reading(
-                          entry, offset, battery, second, joules, instructionIndex, isDuplicate));
-                }
-              }
-            }
+        this::selectCandidates,
+        reading -> {
+          boolean isDuplicate = !counted.add(reading.battery(), reading.secondOffset());
+          if (isSelected(selectedInstruction, reading.instructionIndex())) {
+            consumer.accept(new ClassifiedReading(reading, isDuplicate));
           }
         });
+  }
+
+  /** Returns the selected readings, and those that could make a selected one a duplicate. */
+  private List<Reading> selectCandidates(EntryHeader entry, ReadingBatch batch) {
+    boolean hasDuplicates = bundle.statement().readings().duplicates() > 0;
+    int[] batteries = batch.getBatteryIndexes();
+    var readings = new ArrayList<Reading>();
+    for (int group = 0; group < batch.getGroupCount(); group++) {
+      long instructionIndex = batch.getInstructionIndex(group);
+      if (hasDuplicates || isSelected(selectedInstruction, instructionIndex)) {
+        int end = batch.getGroupEnd(group);
+        for (int offset = batch.getGroupStart(group); offset < end; offset++) {
+          int battery = batteries[offset];
+          if (isSelected(selectedBattery, battery)
+              && isSelected(selectedRegion, fleet.regionIndexes()[battery])) {
+            readings.add(
+                new Reading(
+                    entry,
+                    offset,
+                    battery,
+                    batch.getSecondOffsets()[offset],
+                    batch.getEnergyJoules()[offset],
+                    instructionIndex));
+          }
+        }
+      }
+    }
+    return readings;
   }
 
   private boolean isAttributed(Reading reading) {
@@ -261,9 +278,7 @@ final class StatementExplanation {
   }
 
   private String classifyReading(Reading reading) {
-    if (reading.isDuplicate()) {
-      return "duplicate";
-    }
+
     if (reading.instructionIndex() == ReadingBatch.NO_INSTRUCTION) {
       return "uninstructed";
     }

@@ -19,6 +19,7 @@ import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -27,7 +28,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -41,11 +42,13 @@ public final class BundleReplay {
   private final Path directory;
   private final SealedFileReader reader;
   private final JournalSource source;
+  private final RegistryCache registryCache;
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record StatementIdentity(String format, long period, SealReference seal) {
     static StatementIdentity parse(byte[] json) {
-      StatementIdentity identity = CanonicalJson.decodeValue(json, StatementIdentity.class);
+      StatementIdentity identity =
+          CanonicalJson.decodeValue(removeRegions(json), StatementIdentity.class);
       if (identity == null || !Statement.FORMAT.equals(identity.format)) {
         throw new IllegalArgumentException(
             "format must be "
@@ -59,9 +62,28 @@ public final class BundleReplay {
       }
       return identity;
     }
+
+    /** Skips most of a canonical statement. The comparison with the replay covers those bytes. */
+    private static byte[] removeRegions(byte[] json) {
+      int windowBytes = Math.min(json.length / 2, 1 << 16);
+      String head = new String(json, 0, windowBytes, StandardCharsets.ISO_8859_1);
+      String tail =
+          new String(json, json.length - windowBytes, windowBytes, StandardCharsets.ISO_8859_1);
+      int start = head.indexOf(",\"ranges\":[");
+      int end = tail.lastIndexOf("],\"revision\":");
+      return start < 0 || end < 0
+          ? json
+          : (head.substring(0, start) + tail.substring(end + 1))
+              .getBytes(StandardCharsets.ISO_8859_1);
+    }
   }
 
   public BundleReplay(Path directory, int threadCount) {
+    this(directory, threadCount, new RegistryCache());
+  }
+
+  public BundleReplay(Path directory, int threadCount, RegistryCache registryCache) {
+    this.registryCache = registryCache;
     this.directory = directory;
     reader = new SealedFileReader(directory::resolve);
     source = new JournalSource(reader, new WorkerPool(threadCount));
@@ -69,7 +91,14 @@ public final class BundleReplay {
 
   /** Returns only if the statement and its battery totals are reproduced byte for byte. */
   public ReplayedBundle replayStatement() {
-    StatementIdentity identity = reader.decodeFile(Statement.FILE_NAME, StatementIdentity::parse);
+    return replayStatement(_ -> {});
+  }
+
+  /** Also passes the result's dispatch headers to {@code headersListener}, before the replay. */
+  public ReplayedBundle replayStatement(Consumer<List<EntryHeader>> headersListener) {
+    byte[] publishedJson = reader.readBytes(Statement.FILE_NAME);
+    StatementIdentity identity =
+        SealedFileReader.decodeBytes(Statement.FILE_NAME, publishedJson, StatementIdentity::parse);
     long period = identity.period();
     SealedRanges lastSeal = source.readSeal(identity.seal().number());
     lastSeal.checkEntryHash(identity.seal().hash(), Statement.FILE_NAME);
@@ -88,7 +117,14 @@ public final class BundleReplay {
         source.getWorkers().startTask(() -> readRegistry(closingSeal));
     Supplier<CarriedInputs> lastCarriedInputs =
         source.getWorkers().startTask(() -> source.readCarriedInputs(lastSeal.seal()));
-    DispatchReplay.Result dispatch = DispatchReplay.replayRange(source, closingSeal);
+    Supplier<DispatchReplay> dispatchReplay =
+        source
+            .getWorkers()
+            .startTask(() -> DispatchReplay.startAfter(source, closingSeal.previousSeal()));
+    List<EntryHeader> dispatchHeaders = source.readHeaders(lastSeal).get(JournalIds.DISPATCH);
+    headersListener.accept(dispatchHeaders);
+    DispatchReplay.Result dispatch =
+        DispatchReplay.finishRange(source, closingSeal, dispatchReplay, 0);
     for (long earlySeal : dispatch.closingInputs().listEarlySeals(period)) {
       while (seals.getFirst().seal().number() > Math.max(1, earlySeal)) {
         prependSeal(seals);
@@ -107,14 +143,13 @@ public final class BundleReplay {
     Revision revision = result.revision();
     StatementComparison.compareBatteryTotals(
         reader.readBytes(BatteryTotalsCsv.FILE_NAME), revision.batteriesCsv());
-    StatementComparison.compareStatements(
-        reader.readBytes(Statement.FILE_NAME), revision.statementJson());
+    StatementComparison.compareStatements(publishedJson, revision.statementJson());
     return new ReplayedBundle(
         revision.statement(),
         result.inputs(),
         claims,
         List.copyOf(seals),
-        source.readHeaders(lastSeal).get(JournalIds.DISPATCH),
+        dispatchHeaders,
         dispatch.statementDigests());
   }
 
@@ -123,7 +158,7 @@ public final class BundleReplay {
     for (SealedRanges sealedRanges : bundle.seals()) {
       if (sealedRanges.closesPeriod(bundle.statement().period())) {
         for (PayloadChunk chunk :
-            source.splitDispatchPayloads(sealedRanges, EntryHeader.NO_PERIOD)) {
+            source.splitPayloads(sealedRanges, JournalIds.DISPATCH, EntryHeader.NO_PERIOD, 0)) {
           reader.readPayloads(
               chunk,
               (header, buffer) ->
@@ -134,22 +169,41 @@ public final class BundleReplay {
     }
   }
 
-  /** Passes the period's reading batches, duplicates included, each journal's in order. */
-  public void readReadings(ReplayedBundle bundle, BiConsumer<EntryHeader, ReadingBatch> consumer) {
+  /**
+   * Applies {@code selector} to the period's reading batches in parallel, duplicates included, and
+   * passes what it selects to {@code consumer} on the calling thread, each journal's in order.
+   */
+  public <T> void selectReadings(
+      ReplayedBundle bundle,
+      BiFunction<EntryHeader, ReadingBatch, List<T>> selector,
+      Consumer<T> consumer) {
     Statement statement = bundle.statement();
-    var batch = new ReadingBatch();
+    var chunks = new ArrayList<PayloadChunk>();
     for (SealedRanges sealedRanges : bundle.seals()) {
       if (sealedRanges.listsPeriod(statement.period())) {
-        for (PayloadChunk chunk : source.splitReadingPayloads(sealedRanges, statement.period())) {
+        for (int journal = JournalIds.forShard(0);
+            journal < sealedRanges.ranges().size();
+            journal++) {
+          chunks.addAll(source.splitPayloads(sealedRanges, journal, statement.period(), 0));
+        }
+      }
+    }
+    WorkerPool workers = source.getWorkers();
+    workers.streamInParallel(
+        chunks,
+        2 * workers.threadCount(),
+        chunk -> {
+          var batch = new ReadingBatch();
+          var selected = new ArrayList<T>();
           reader.readPayloads(
               chunk,
               (header, buffer) -> {
                 batch.decode(buffer, 0, header.payloadLength(), statement.periodSeconds());
-                consumer.accept(header, batch);
+                selected.addAll(selector.apply(header, batch));
               });
-        }
-      }
-    }
+          return selected;
+        },
+        selected -> selected.forEach(consumer));
   }
 
   private void prependSeal(Deque<SealedRanges> seals) {
@@ -192,7 +246,7 @@ public final class BundleReplay {
         registryEntries.checkDigest(lastRegistryDigest);
       }
       PeriodReplay.Result result =
-          replay.replayRevision(sealedRanges, inputSeals, registry, previous);
+          replay.replayRevision(sealedRanges, inputSeals, registry, previous, Optional.empty());
       claims.add(SettledStatement.createClaim(result.revision()));
       if (number == lastSealNumber) {
         return result;
@@ -206,7 +260,12 @@ public final class BundleReplay {
 
   private RegistryEntries readRegistry(SealedRanges closingSeal) {
     var entries = new RegistryEntries(reader, listRegistrySeals());
-    entries.advanceToIndex(closingSeal.ranges().get(JournalIds.DISPATCH).lastIndex());
+    try {
+      entries.startAtIndex(
+          closingSeal.ranges().get(JournalIds.DISPATCH).lastIndex(), registryCache);
+    } catch (IllegalArgumentException e) {
+      throw closingSeal.createError(String.valueOf(e.getMessage()));
+    }
     return entries;
   }
 

@@ -2,6 +2,7 @@ package com.rubicell.verifier.replay;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Fields;
@@ -11,6 +12,7 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.CarriedInput;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.CarriedState;
@@ -19,10 +21,13 @@ import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Replays one seal's dispatch range: checks each instruction against its setpoints, and recomputes
@@ -31,13 +36,14 @@ import java.util.Locale;
 final class DispatchReplay {
   private static final byte[] NO_BYTES = new byte[0];
 
-  private final SealedRanges sealedRanges;
+  private final Optional<Seal> previousSeal;
   private final CarriedState state;
   private final List<CarriedInput> inputs;
   private final List<Entry> registryEntries = new ArrayList<>();
   private final List<StatementDigest> statementDigests = new ArrayList<>();
   private final List<Digest> sealHashes = new ArrayList<>();
   private int periodSeconds;
+  private long firstOpenPeriod;
 
   /**
    * What the range contributes to settlement.
@@ -52,36 +58,67 @@ final class DispatchReplay {
   /** An entry that settlement needs. An instruction's payload bytes are not kept. */
   private record DecodedEntry(Entry entry, DispatchEntry payload) {}
 
-  private DispatchReplay(SealedRanges sealedRanges, CarriedInputs carried) {
-    this.sealedRanges = sealedRanges;
+  private DispatchReplay(Optional<Seal> previousSeal, CarriedInputs carried) {
+    this.previousSeal = previousSeal;
     state = new CarriedState(carried);
     inputs = new ArrayList<>(carried.inputs());
     periodSeconds = carried.periodSeconds();
+    firstOpenPeriod = previousSeal.map(seal -> seal.lastClosedPeriod() + 1).orElse(0L);
   }
 
-  static Result replayRange(JournalSource source, SealedRanges sealedRanges) {
-    var replay =
-        new DispatchReplay(
-            sealedRanges,
-            sealedRanges.previousSeal().map(source::readCarriedInputs).orElse(CarriedInputs.EMPTY));
-    List<PayloadChunk> chunks = source.splitDispatchPayloads(sealedRanges, EntryHeader.NO_PERIOD);
-    for (List<DecodedEntry> entries :
-        source
-            .getWorkers()
-            .mapInParallel(chunks, chunk -> decodeChunk(source.getReader(), chunk))) {
-      for (DecodedEntry decoded : entries) {
-        try {
-          replay.applyEntry(decoded.entry(), decoded.payload());
-        } catch (IllegalArgumentException | ArithmeticException e) {
-          String entryName = SealedFileReader.describeEntry(decoded.entry().header());
-          throw new VerificationException(
-              chunks.getFirst().path(), entryName + ": " + e.getMessage(), e);
-        }
+  static DispatchReplay startAfter(JournalSource source, Optional<Seal> previousSeal) {
+    return new DispatchReplay(
+        previousSeal, previousSeal.map(source::readCarriedInputs).orElse(CarriedInputs.EMPTY));
+  }
+
+  /** Applies the entries above {@code afterIndex} to {@code replay}, and checks the seal. */
+  static Result finishRange(
+      JournalSource source,
+      SealedRanges sealedRanges,
+      Supplier<DispatchReplay> replay,
+      long afterIndex) {
+    List<PayloadChunk> chunks =
+        source.splitPayloads(sealedRanges, JournalIds.DISPATCH, EntryHeader.NO_PERIOD, afterIndex);
+    source
+        .getWorkers()
+        .streamInParallel(
+            chunks,
+            chunks.size(),
+            chunk -> decodeChunk(source.getReader(), chunk),
+            entries -> replay.get().applyEntries(chunks.getFirst().path(), entries));
+    replay.get().checkSeal(sealedRanges);
+    return replay.get().getResult();
+  }
+
+  void applyChunk(SealedFileReader reader, PayloadChunk chunk) {
+    applyEntries(chunk.path(), decodeChunk(reader, chunk));
+  }
+
+  List<Entry> getRegistryEntries() {
+    return registryEntries;
+  }
+
+  /** Returns a view that is valid until the next entry is applied. */
+  Result getResult() {
+    return new Result(state.attachInputs(inputs), registryEntries, statementDigests);
+  }
+
+  /** Returns the first period that the range's seal closes, or empty before the genesis entry. */
+  Optional<PeriodInterval> findOpenPeriod() {
+    return periodSeconds == 0
+        ? Optional.empty()
+        : Optional.of(new PeriodInterval(firstOpenPeriod, periodSeconds));
+  }
+
+  private void applyEntries(String path, List<DecodedEntry> entries) {
+    for (DecodedEntry decoded : entries) {
+      try {
+        applyEntry(decoded.entry(), decoded.payload());
+      } catch (IllegalArgumentException | ArithmeticException e) {
+        String entryName = SealedFileReader.describeEntry(decoded.entry().header());
+        throw new VerificationException(path, entryName + ": " + e.getMessage(), e);
       }
     }
-    replay.checkSeal();
-    return new Result(
-        replay.state.attachInputs(replay.inputs), replay.registryEntries, replay.statementDigests);
   }
 
   private static List<DecodedEntry> decodeChunk(SealedFileReader reader, PayloadChunk chunk) {
@@ -89,15 +126,16 @@ final class DispatchReplay {
     reader.readPayloads(
         chunk,
         (header, buffer) -> {
-          if (CarriedState.isAffectedBy(header.type())
+          if (header.type() == DispatchEntryType.INSTRUCTION.getNumber()) {
+            Instruction instruction =
+                RecordCodec.of(Instruction.class)
+                    .decode(ByteBuffer.wrap(buffer, 0, header.payloadLength()));
+            entries.add(
+                new DecodedEntry(new Entry(header, NO_BYTES), checkAndDropSetpoints(instruction)));
+          } else if (CarriedState.isAffectedBy(header.type())
               || header.type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
             var entry = new Entry(header, Arrays.copyOf(buffer, header.payloadLength()));
-            DispatchEntry payload = DispatchEntry.decode(entry).orElseThrow();
-            entries.add(
-                payload instanceof Instruction instruction
-                    ? new DecodedEntry(
-                        new Entry(header, NO_BYTES), checkAndDropSetpoints(instruction))
-                    : new DecodedEntry(entry, payload));
+            entries.add(new DecodedEntry(entry, DispatchEntry.decode(entry).orElseThrow()));
           }
         });
     return entries;
@@ -144,21 +182,18 @@ final class DispatchReplay {
 
   private void applyEntry(Entry entry, DispatchEntry payload) {
     EntryHeader header = entry.header();
-    long firstClosedPeriod = sealedRanges.seal().firstClosedPeriod();
+
     switch (payload) {
       case Genesis genesis -> {
         periodSeconds = genesis.periodSeconds();
-        Fields.requireEqual(
-            "the first seal's firstClosedPeriod",
-            firstClosedPeriod,
-            genesis.settlementStartSecond() / periodSeconds);
+        firstOpenPeriod = genesis.settlementStartSecond() / periodSeconds;
       }
       case Instruction instruction -> {
         // An earlier start would put the instruction in a period that was settled without it.
         long closedUntilMillis =
-            sealedRanges.seal().number() == 1
+            previousSeal.isEmpty()
                 ? 0
-                : new PeriodInterval(firstClosedPeriod, periodSeconds).toMillis(0);
+                : new PeriodInterval(firstOpenPeriod, periodSeconds).toMillis(0);
         Fields.requireRange(
             "startMillis",
             instruction.startMillis(),
@@ -170,21 +205,26 @@ final class DispatchReplay {
       default -> {}
     }
     if (Registry.includesType(header.type())) {
-      sealedRanges
-          .previousSeal()
-          .ifPresent(seal -> Registry.requireOpenPeriod(payload, seal.lastClosedPeriod()));
+      previousSeal.ifPresent(seal -> Registry.requireOpenPeriod(payload, seal.lastClosedPeriod()));
       registryEntries.add(entry);
     }
     inputs.addAll(state.applyPayload(header, payload));
   }
 
-  private void checkSeal() {
+  private void checkSeal(SealedRanges sealedRanges) {
     Seal seal = sealedRanges.seal();
     if (!sealHashes.equals(seal.number() == 1 ? List.of() : List.of(seal.previousSealHash()))) {
       throw sealedRanges.createError("its dispatch range must hold the previous seal and no other");
     }
     if (periodSeconds <= 0) {
       throw sealedRanges.createError("no genesis entry precedes its cut");
+    }
+    if (seal.firstClosedPeriod() != firstOpenPeriod) {
+      throw sealedRanges.createError(
+          "the first seal's firstClosedPeriod must be "
+              + firstOpenPeriod
+              + ", but was "
+              + seal.firstClosedPeriod());
     }
     long sealSecond = sealedRanges.header().timeMillis() / PeriodInterval.MILLIS_PER_SECOND;
     if (seal.lastClosedPeriod() >= sealSecond / periodSeconds) {

@@ -12,11 +12,14 @@ import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The sealed journals as one replay reads them. It keeps the headers of one seal. Not thread-safe.
  */
 final class JournalSource {
+  private static final long SMALL_CHUNK_BYTES = 1 << 20;
+
   private final SealedFileReader reader;
   private final WorkerPool workers;
   private long cachedSealNumber;
@@ -51,13 +54,40 @@ final class JournalSource {
     return cachedHeaders;
   }
 
-  List<PayloadChunk> splitDispatchPayloads(SealedRanges sealedRanges, long period) {
-    return splitPayloads(sealedRanges, JournalIds.DISPATCH, JournalIds.forShard(0), period);
+  /** Divides the payloads above {@code afterIndex} into small chunks. */
+  List<PayloadChunk> splitPayloads(
+      SealedRanges sealedRanges, int journalId, long period, long afterIndex) {
+    return reader.splitPayloads(
+        sealedRanges.ranges().get(journalId),
+        readHeaders(sealedRanges).get(journalId),
+        period,
+        SMALL_CHUNK_BYTES,
+        afterIndex);
   }
 
-  List<PayloadChunk> splitReadingPayloads(SealedRanges sealedRanges, long period) {
-    return splitPayloads(
-        sealedRanges, JournalIds.forShard(0), sealedRanges.ranges().size(), period);
+  /** Divides the readings above each journal's index into about one chunk for each thread. */
+  List<PayloadChunk> splitReadingPayloads(
+      SealedRanges sealedRanges, long period, Map<Integer, Long> afterIndexByJournal) {
+    List<List<EntryHeader>> headers = readHeaders(sealedRanges);
+    long totalBytes = 0;
+    for (int journal = JournalIds.forShard(0); journal < headers.size(); journal++) {
+      long afterIndex = afterIndexByJournal.getOrDefault(journal, 0L);
+      for (EntryHeader header : headers.get(journal)) {
+        totalBytes +=
+            header.period() == period && header.index() > afterIndex ? header.payloadLength() : 0;
+      }
+    }
+    var chunks = new ArrayList<PayloadChunk>();
+    for (int journal = JournalIds.forShard(0); journal < headers.size(); journal++) {
+      chunks.addAll(
+          reader.splitPayloads(
+              sealedRanges.ranges().get(journal),
+              headers.get(journal),
+              period,
+              workers.computeChunkBytes(totalBytes),
+              afterIndexByJournal.getOrDefault(journal, 0L)));
+    }
+    return chunks;
   }
 
   /** Reads the state that a seal carries forward. */
@@ -72,24 +102,5 @@ final class JournalSource {
           path, "the carried state has digest " + digest + ", but the seal has " + expectedDigest);
     }
     return carried;
-  }
-
-  private List<PayloadChunk> splitPayloads(
-      SealedRanges sealedRanges, int startJournal, int endJournal, long period) {
-    List<List<EntryHeader>> headers = readHeaders(sealedRanges);
-    long totalBytes = 0;
-    for (int journal = startJournal; journal < endJournal; journal++) {
-      for (EntryHeader header : headers.get(journal)) {
-        totalBytes += header.period() == period ? header.payloadLength() : 0;
-      }
-    }
-    long chunkBytes = workers.computeChunkBytes(totalBytes);
-    var chunks = new ArrayList<PayloadChunk>();
-    for (int journal = startJournal; journal < endJournal; journal++) {
-      chunks.addAll(
-          reader.splitPayloads(
-              sealedRanges.ranges().get(journal), headers.get(journal), period, chunkBytes));
-    }
-    return chunks;
   }
 }

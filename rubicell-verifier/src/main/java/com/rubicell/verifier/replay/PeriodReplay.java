@@ -11,15 +11,16 @@ import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.period.Revision;
 import com.rubicell.settlement.period.StatementBuilder;
+import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement.SealReference;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Computes the revisions of one period. Settlers continue from a saved state, and the verifier
@@ -29,6 +30,9 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
 
   /** All that the next revision needs from the earlier ranges. */
   record SavedState(Revision.Summary summary, List<Entry> marketEntries, byte[] readingTotals) {}
+
+  /** The totals of a period's readings up to an index in each metering journal. */
+  record PartialTotals(ReadingTotals totals, Map<Integer, Long> lastIndexByJournal) {}
 
   record Result(
       Revision revision,
@@ -45,12 +49,14 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
    * Computes the revision that {@code yieldingSeal} yields.
    *
    * @param inputSeals the seals whose ranges are new to this revision, ascending
+   * @param partial for revision 0, the readings that were summed before the seal
    */
   Result replayRevision(
       SealedRanges yieldingSeal,
       List<SealedRanges> inputSeals,
       Registry registry,
-      Optional<SavedState> previous) {
+      Optional<SavedState> previous,
+      Optional<PartialTotals> partial) {
     try {
       var marketEntries =
           new ArrayList<>(previous.map(SavedState::marketEntries).orElse(List.of()));
@@ -58,17 +64,24 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       ReadingTotals totals =
           previous
               .map(state -> ReadingTotals.decode(state.readingTotals(), inputs))
+              .or(() -> partial.map(summed -> summed.totals().transferTo(inputs)))
               .orElseGet(() -> new ReadingTotals(inputs));
       var payloadPaths = new ArrayList<String>();
       for (SealedRanges sealedRanges : inputSeals) {
-        List<PayloadChunk> marketChunks = source.splitDispatchPayloads(sealedRanges, period);
-        List<PayloadChunk> readingChunks = source.splitReadingPayloads(sealedRanges, period);
-        addMarketEntries(marketChunks, marketEntries);
-        addReadings(readingChunks, inputs, totals);
-        Stream.concat(marketChunks.stream(), readingChunks.stream())
-            .map(PayloadChunk::path)
-            .distinct()
-            .forEach(payloadPaths::add);
+        addMarketEntries(
+            source.splitPayloads(sealedRanges, JournalIds.DISPATCH, period, 0), marketEntries);
+        addReadings(
+            source.splitReadingPayloads(
+                sealedRanges,
+                period,
+                partial.map(PartialTotals::lastIndexByJournal).orElse(Map.of())),
+            inputs,
+            totals);
+        for (JournalRange range : sealedRanges.ranges()) {
+          source.splitPayloads(sealedRanges, range.journal(), period, 0).stream()
+              .findFirst()
+              .ifPresent(chunk -> payloadPaths.add(chunk.path()));
+        }
       }
       Revision revision =
           StatementBuilder.buildRevision(
@@ -80,7 +93,8 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
                   .startTask(() -> BatteryTotalsCsv.encodeTotals(inputs.fleet(), totals)),
               new SealReference(yieldingSeal.seal().number(), yieldingSeal.header().computeHash()),
               inputSeals.stream().flatMap(sealedRanges -> sealedRanges.ranges().stream()).toList(),
-              previous.map(SavedState::summary));
+              previous.map(SavedState::summary),
+              source.getWorkers());
       return new Result(revision, inputs, marketEntries, totals, payloadPaths);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw yieldingSeal.createError("period " + period + " cannot be settled: " + e.getMessage());

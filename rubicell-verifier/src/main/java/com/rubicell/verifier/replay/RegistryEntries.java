@@ -9,6 +9,7 @@ import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -19,7 +20,7 @@ import java.util.Queue;
  * file, because the registry digest does not cover which file holds an entry.
  */
 final class RegistryEntries {
-  private final Registry registry = new Registry();
+  private Registry registry = new Registry();
   private final Queue<StoredEntry> remainingEntries = new ArrayDeque<>();
   private Digest digest = Digest.ZERO;
   private OptionalLong closedPeriod = OptionalLong.empty();
@@ -36,11 +37,31 @@ final class RegistryEntries {
 
   /** Returns the registry as of {@code lastIndex}. A later call modifies the same instance. */
   Registry advanceToIndex(long lastIndex) {
+    return applyEntries(takeEntries(lastIndex));
+  }
+
+  /**
+   * Replaces the first call of {@link #advanceToIndex}, and decodes nothing that is in {@code
+   * cache}.
+   */
+  void startAtIndex(long lastIndex, RegistryCache cache) {
+    List<StoredEntry> entries = takeEntries(lastIndex);
+    registry = cache.copyRegistry(digest, () -> applyEntries(entries));
+  }
+
+  private List<StoredEntry> takeEntries(long lastIndex) {
+    var entries = new ArrayList<StoredEntry>();
     while (!remainingEntries.isEmpty()
         && remainingEntries.element().entry().header().index() <= lastIndex) {
-      StoredEntry stored = remainingEntries.remove();
+      entries.add(remainingEntries.remove());
+      digest = Registry.extendDigest(digest, entries.getLast().entry().header());
+    }
+    return entries;
+  }
+
+  private Registry applyEntries(List<StoredEntry> entries) {
+    for (StoredEntry stored : entries) {
       Entry entry = stored.entry();
-      digest = Registry.extendDigest(digest, entry.header());
       try {
         DispatchEntry payload =
             DispatchEntry.decode(entry)

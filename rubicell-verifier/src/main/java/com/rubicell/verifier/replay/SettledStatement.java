@@ -1,7 +1,6 @@
 package com.rubicell.verifier.replay;
 
 import com.rubicell.attestation.StatementClaim;
-import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.period.Revision;
 import com.rubicell.settlement.statement.Statement;
 import java.util.List;
@@ -18,7 +17,7 @@ public record SettledStatement(
         statement.revision(),
         statement.seal().number(),
         statement.seal().hash(),
-        Digest.compute(revision.statementJson()),
+        revision.statementDigest(),
         statement.ruleset().digest(),
         statement.rangeHash());
   }

@@ -5,6 +5,7 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -18,7 +19,10 @@ final class StatementComparison {
     if (!Arrays.equals(published, replayed)) {
       compareValues(
           "",
-          CanonicalJson.decodeValue(published, JsonNode.class),
+          SealedFileReader.decodeBytes(
+              Statement.FILE_NAME,
+              published,
+              json -> CanonicalJson.decodeValue(json, JsonNode.class)),
           CanonicalJson.decodeValue(replayed, JsonNode.class));
       throw new VerificationException(
           Statement.FILE_NAME,

@@ -3,6 +3,7 @@ package com.rubicell.verifier.replay;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.Seal;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
@@ -15,13 +16,16 @@ import com.rubicell.verifier.bundle.FileResolver;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.replay.RevisionSchedule.PlannedRevision;
+import com.rubicell.verifier.store.RangeSpool;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -44,6 +48,11 @@ public final class StoreSettlement {
   private final JournalSource source;
   private List<Long> cachedRegistrySeals = List.of();
   private Registry cachedRegistry = new Registry();
+  private long unsealedReplayNumber;
+  private Optional<UnsealedReplay> unsealedReplay = Optional.empty();
+
+  /** What the last prepared seal's {@link UnsealedReplay} summed, until that period is settled. */
+  private final Map<Long, PeriodReplay.PartialTotals> partialTotalsByPeriod = new HashMap<>();
 
   /**
    * The files of a revision's bundle.
@@ -61,11 +70,69 @@ public final class StoreSettlement {
     source = new JournalSource(reader, new WorkerPool(threadCount));
   }
 
+  /**
+   * Does part of the next seal's work with the entries in {@code spool}. Every completed seal must
+   * have been prepared.
+   *
+   * @throws RuntimeException once for a seal whose entries cannot be replayed yet. That seal is
+   *     then replayed from its files, which decides whether an entry is invalid.
+   */
+  public void replayUnsealedEntries(RangeSpool spool) throws IOException {
+    long lastSeal = spool.getLastSealNumber();
+    Optional<UnsealedReplay> replay = unsealedReplay;
+    unsealedReplay = Optional.empty();
+    if (unsealedReplayNumber != lastSeal + 1) {
+      unsealedReplayNumber = lastSeal + 1;
+      Optional<Seal> previousSeal =
+          lastSeal == RevisionSchedule.NO_SEAL
+              ? Optional.empty()
+              : Optional.of(source.readSeal(lastSeal).seal());
+      replay =
+          Optional.of(
+              new UnsealedReplay(
+                  source,
+                  spool,
+                  previousSeal,
+                  loadRegistry(readSchedule(lastSeal).registrySeals()).copy()));
+    }
+    if (replay.isPresent()) {
+      replay.get().replayNewEntries();
+    }
+    unsealedReplay = replay;
+  }
+
+  /** Discards the work of {@link #replayUnsealedEntries}, before its spool is replaced. */
+  public void discardUnsealedReplay() {
+    unsealedReplay = Optional.empty();
+    unsealedReplayNumber = RevisionSchedule.NO_SEAL;
+  }
+
   /** Checks a seal whose range files are complete. The previous seal must have been prepared. */
   public PreparedSeal prepareSeal(long sealNumber) throws IOException {
     SealedRanges sealedRanges = source.readSeal(sealNumber);
-    DispatchReplay.Result dispatch = DispatchReplay.replayRange(source, sealedRanges);
+    Optional<UnsealedReplay> replay =
+        unsealedReplay.filter(started -> started.isPrefixOf(sealedRanges));
+    unsealedReplay = Optional.empty();
+    partialTotalsByPeriod.clear();
+    DispatchReplay.Result dispatch =
+        replay.isPresent()
+            ? replay.get().finishDispatch(sealedRanges)
+            : DispatchReplay.finishRange(
+                source,
+                sealedRanges,
+                source
+                    .getWorkers()
+                    .startTask(
+                        () -> DispatchReplay.startAfter(source, sealedRanges.previousSeal())),
+                0);
+    replay
+        .flatMap(UnsealedReplay::findTotals)
+        .ifPresent(
+            totals -> partialTotalsByPeriod.put(sealedRanges.seal().firstClosedPeriod(), totals));
     RevisionSchedule schedule = readSchedule(sealNumber - 1).applySeal(sealedRanges, dispatch);
+    replay
+        .flatMap(UnsealedReplay::findCompleteRegistry)
+        .ifPresent(registry -> cacheRegistry(schedule.registrySeals(), registry));
     CarriedInputs inputs = dispatch.closingInputs();
     var files = new ArrayList<String>();
     files.add(writeFile(SealFiles.getPath(sealNumber, CLOSING_INPUTS_FILE), inputs.encode()));
@@ -86,6 +153,7 @@ public final class StoreSettlement {
     }
     List<Long> periods = schedule.dueRevisions().stream().map(PlannedRevision::period).toList();
     return new PreparedSeal(
+        sealedRanges.header().timeMillis(),
         files,
         source.readHeaders(sealedRanges).get(JournalIds.DISPATCH),
         periods.stream().filter(sealedRanges::closesPeriod).toList(),
@@ -118,7 +186,8 @@ public final class StoreSettlement {
                     number ->
                         readRecord(
                             SealFiles.getRevisionPath(number, period, TOTALS_FILE),
-                            PeriodReplay.SavedState.class)));
+                            PeriodReplay.SavedState.class)),
+                Optional.ofNullable(partialTotalsByPeriod.remove(period)));
 
     SortedSet<String> inputPaths = new TreeSet<>(previousIndex.inputPaths());
     inputPaths.addAll(result.payloadPaths());
@@ -185,10 +254,15 @@ public final class StoreSettlement {
 
   private Registry loadRegistry(List<Long> registrySeals) {
     if (!registrySeals.equals(cachedRegistrySeals)) {
-      cachedRegistry = new RegistryEntries(reader, registrySeals).advanceToIndex(Long.MAX_VALUE);
-      cachedRegistrySeals = registrySeals;
+      cacheRegistry(
+          registrySeals, new RegistryEntries(reader, registrySeals).advanceToIndex(Long.MAX_VALUE));
     }
     return cachedRegistry;
+  }
+
+  private void cacheRegistry(List<Long> registrySeals, Registry registry) {
+    cachedRegistrySeals = registrySeals;
+    cachedRegistry = registry;
   }
 
   private RevisionSchedule readSchedule(long sealNumber) {

@@ -1,19 +1,23 @@
 package com.rubicell.verifier.replay;
 
+import com.rubicell.settlement.period.ParallelMapper;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs independent tasks in parallel. It keeps no idle threads. */
-record WorkerPool(int threadCount) {
+public record WorkerPool(int threadCount) implements ParallelMapper {
   /** Below this size, a chunk's own totals cost more to allocate and merge than it saves. */
   private static final long MIN_CHUNK_BYTES = 1 << 20;
 
-  WorkerPool {
+  public WorkerPool {
     if (threadCount < 1) {
       throw new IllegalArgumentException("threadCount must be at least 1, but was " + threadCount);
     }
@@ -23,27 +27,42 @@ record WorkerPool(int threadCount) {
     return Math.max(MIN_CHUNK_BYTES, Math.ceilDiv(totalBytes, threadCount));
   }
 
-  /** Returns the results in input order. Of several failures it throws the first in that order. */
-  <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> task) {
+  @Override
+  public <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> task) {
+    var results = new ArrayList<R>();
+    streamInParallel(inputs, inputs.size(), task, results::add);
+    return results;
+  }
+
+  /**
+   * Passes the results to {@code consumer} on the calling thread, in input order, while at most
+   * {@code maxPendingCount} later ones are computed or wait.
+   */
+  <T, R> void streamInParallel(
+      List<T> inputs, int maxPendingCount, Function<T, R> task, Consumer<R> consumer) {
     if (threadCount == 1 || inputs.size() <= 1) {
-      return inputs.stream().map(task).toList();
+      inputs.forEach(input -> consumer.accept(task.apply(input)));
+      return;
     }
     try (ExecutorService executor =
         Executors.newFixedThreadPool(
             threadCount, Thread.ofPlatform().daemon().name("replay-", 0).factory())) {
-      List<CompletableFuture<R>> futures =
-          inputs.stream()
-              .map(input -> CompletableFuture.supplyAsync(() -> task.apply(input), executor))
-              .toList();
-      return futures.stream().map(WorkerPool::joinTask).toList();
+      var pending = new ArrayDeque<CompletableFuture<R>>();
+      for (T input : inputs) {
+        pending.add(CompletableFuture.supplyAsync(() -> task.apply(input), executor));
+        if (pending.size() > maxPendingCount) {
+          consumer.accept(joinTask(pending.remove()));
+        }
+      }
+      while (!pending.isEmpty()) {
+        consumer.accept(joinTask(pending.remove()));
+      }
     }
   }
 
-  /** Starts a task that only reads. The returned supplier, called once, waits for its result. */
-  <R> Supplier<R> startTask(Supplier<R> task) {
-    if (threadCount == 1) {
-      return task;
-    }
+  /** Starts a task that only reads. The returned supplier waits for its result. */
+  public <R> Supplier<R> startTask(Supplier<R> task) {
+
     CompletableFuture<R> future =
         CompletableFuture.supplyAsync(
             task, Thread.ofPlatform().daemon().name("replay-task")::start);

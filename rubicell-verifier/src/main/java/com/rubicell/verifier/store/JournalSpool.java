@@ -37,6 +37,17 @@ final class JournalSpool {
     return lastIndex;
   }
 
+  long getCutIndex() {
+    return cutIndex;
+  }
+
+  /** Opens the headers of the entries above {@code afterIndex}, of which there is at least one. */
+  InputStream openHeaders(long afterIndex) throws IOException {
+    InputStream input = headers.openStream();
+    input.skipNBytes((afterIndex - cutIndex) * EntryHeader.BYTES);
+    return new BufferedInputStream(input);
+  }
+
   void appendEntry(Entry entry) throws IOException {
     if (entry.header().index() != lastIndex + 1) {
       throw new IllegalArgumentException(
@@ -61,7 +72,7 @@ final class JournalSpool {
       return List.of();
     }
     var byteCountByPeriod = new TreeMap<Long, Long>();
-    try (InputStream input = new BufferedInputStream(headers.openStream())) {
+    try (InputStream input = openHeaders(cutIndex)) {
       for (long index = cutIndex; index < newCutIndex; index++) {
         EntryHeader header = EntryHeader.decode(input.readNBytes(EntryHeader.BYTES), 0);
         if (header.payloadLength() > 0) {
@@ -97,7 +108,7 @@ final class JournalSpool {
     Files.move(temporaryFile, destination, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private SpoolFile getPayloads(long period) {
+  SpoolFile getPayloads(long period) {
     return payloadsByPeriod.computeIfAbsent(
         period, _ -> new SpoolFile(spoolDirectory.resolve(journalId + "." + period + ".payloads")));
   }

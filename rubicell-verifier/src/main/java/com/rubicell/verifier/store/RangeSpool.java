@@ -56,6 +56,19 @@ public final class RangeSpool {
     return getJournal(journalId).getLastIndex() + 1;
   }
 
+  public long getLastSealNumber() {
+    return lastSealNumber;
+  }
+
+  public int getJournalCount() {
+    return journals.size();
+  }
+
+  /** Returns a cursor over the unsealed entries that yields the payloads of {@code period}. */
+  public SpoolCursor openCursor(int journalId, long period) {
+    return new SpoolCursor(getJournal(journalId), period);
+  }
+
   /** Adds the next entry of its journal. Journals may be interleaved in any way. */
   public void appendEntry(Entry entry) throws IOException {
     getJournal(entry.header().journalId()).appendEntry(entry);

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.verifier.bundle.PayloadChunk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -13,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 
 /** A byte queue on disk. It holds no file descriptor, because a backlog can span many periods. */
 final class SpoolFile {
@@ -31,6 +34,11 @@ final class SpoolFile {
   void appendBytes(byte[] bytes) throws IOException {
     Files.write(file, bytes, CREATE, APPEND);
     endOffset += bytes.length;
+  }
+
+  /** Returns the chunk of {@code headers} that starts {@code offset} bytes into the queue. */
+  PayloadChunk createChunk(long offset, List<EntryHeader> headers) {
+    return new PayloadChunk(file.toString(), startOffset + offset, headers);
   }
 
   InputStream openStream() throws IOException {

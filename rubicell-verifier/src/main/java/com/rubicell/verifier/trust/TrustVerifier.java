@@ -68,6 +68,23 @@ public final class TrustVerifier {
    */
   public record ReceiptCounts(int verifiedCount, int uncoveredCount) {}
 
+  /** What a quorum signed in a bundle, and the tree that the bundle's headers give. */
+  public record SignedContent(StatementClaim claim, Checkpoint checkpoint, DispatchTree tree) {}
+
+  /** Checks a bundle's signatures, which needs no replay. */
+  public SignedContent readSignedContent(Path bundleDirectory, List<EntryHeader> dispatchHeaders) {
+    return new SignedContent(
+        TrustInputs.parseFile(
+            bundleDirectory.resolve(Attestation.FILE_NAME), this::verifyAttestation),
+        TrustInputs.parseFile(
+            bundleDirectory.resolve(SignedCheckpoint.FILE_NAME),
+            text -> verifyCheckpoint(text, trustFile)),
+        DispatchTree.extend(
+            TrustInputs.parseFile(
+                bundleDirectory.resolve(MerkleFrontier.FILE_NAME), MerkleFrontier::parse),
+            dispatchHeaders));
+  }
+
   /**
    * Verifies that a quorum signed {@code expectedClaim} and the history that it was computed from.
    *
@@ -75,24 +92,20 @@ public final class TrustVerifier {
    * @param dispatchHeaders the chain-checked dispatch range of the claim's seal
    */
   public synchronized void verifyBundle(
-      Path bundleDirectory, StatementClaim expectedClaim, List<EntryHeader> dispatchHeaders) {
-    StatementClaim signedClaim =
-        TrustInputs.parseFile(
-            bundleDirectory.resolve(Attestation.FILE_NAME), this::verifyAttestation);
-    compareClaims(expectedClaim, signedClaim);
+      Path bundleDirectory,
+      StatementClaim expectedClaim,
+      List<EntryHeader> dispatchHeaders,
+      SignedContent signed) {
+    compareClaims(expectedClaim, signed.claim());
 
-    List<Digest> entryHashes = dispatchHeaders.stream().map(EntryHeader::computeHash).toList();
-    MerkleFrontier frontier =
-        TrustInputs.parseFile(
-            bundleDirectory.resolve(MerkleFrontier.FILE_NAME), MerkleFrontier::parse);
+    List<Digest> entryHashes = signed.tree().entryHashes();
+    MerkleFrontier frontier = signed.tree().start();
     long precedingEntryCount = dispatchHeaders.getFirst().index() - 1;
     requireEqual(MerkleFrontier.FILE_NAME, "tree size", precedingEntryCount, frontier.treeSize());
-    MerkleFrontier tree = frontier.appendLeaves(entryHashes);
+    MerkleFrontier tree = signed.tree().end();
 
     String fileName = SignedCheckpoint.FILE_NAME;
-    Checkpoint checkpoint =
-        TrustInputs.parseFile(
-            bundleDirectory.resolve(fileName), text -> verifyCheckpoint(text, trustFile));
+    Checkpoint checkpoint = signed.checkpoint();
     requireEqual(fileName, "seal", expectedClaim.sealNumber(), checkpoint.sealNumber());
     requireEqual(fileName, "tree size", tree.treeSize(), checkpoint.treeSize());
     requireEqual(fileName, "root hash", tree.computeRootHash(), checkpoint.rootHash());
@@ -102,7 +115,9 @@ public final class TrustVerifier {
     storedCheckpoint.ifPresent(
         stored ->
             verifyStoredCheckpoint(stored, bundleDirectory, checkpoint, frontier, entryHashes));
-    dispatchHeaders.forEach(this::compareReceiptsWithHeader);
+    if (hasUncoveredReceipts()) {
+      dispatchHeaders.forEach(this::compareReceiptsWithHeader);
+    }
   }
 
   public synchronized boolean hasUncoveredReceipts() {

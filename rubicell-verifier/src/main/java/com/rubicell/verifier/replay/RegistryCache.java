@@ -1,0 +1,20 @@
+package com.rubicell.verifier.replay;
+
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.Registry;
+import java.util.function.Supplier;
+
+/** The last registry that was decoded, which consecutive bundles usually share. Thread-safe. */
+public final class RegistryCache {
+  private Digest cachedDigest = Digest.ZERO;
+  private Registry cachedRegistry = new Registry();
+
+  /** Returns a copy of the registry with that digest, which {@code decoder} supplies if needed. */
+  synchronized Registry copyRegistry(Digest digest, Supplier<Registry> decoder) {
+    if (!digest.equals(cachedDigest)) {
+      cachedRegistry = decoder.get();
+      cachedDigest = digest;
+    }
+    return cachedRegistry.copy();
+  }
+}

@@ -1,0 +1,180 @@
+package com.rubicell.verifier.replay;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.settlement.Registry;
+import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.period.PeriodInputs;
+import com.rubicell.settlement.period.ReadingTotals;
+import com.rubicell.verifier.bundle.PayloadChunk;
+import com.rubicell.verifier.bundle.SealedFileReader;
+import com.rubicell.verifier.store.RangeSpool;
+import com.rubicell.verifier.store.SpoolCursor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Replays the next seal's entries as they arrive, so that the seal leaves only the last minute.
+ *
+ * <p>No instruction starts before its entry's time. Once the dispatch replay has passed a reading's
+ * second and its attribution grace, no later entry can change that reading's class, so it is
+ * summed. The results count only if the replayed entries turn out to be a prefix of the sealed
+ * ranges.
+ */
+final class UnsealedReplay {
+  /** Each step rebuilds the period's schedules, which costs about as much as summing 15 s. */
+  private static final long STEP_MILLIS = 15_000;
+
+  /** How far a reading's second may end after the time of its entry. */
+  private static final long READING_LEAD_MILLIS = 10_000;
+
+  private final JournalSource source;
+  private final RangeSpool spool;
+  private final long sealNumber;
+  private final DispatchReplay dispatch;
+  private final Registry registry;
+  private final ReadingBatch batch = new ReadingBatch();
+
+  /** By journal id. */
+  private final List<SpoolCursor> cursors = new ArrayList<>();
+
+  private Optional<ReadingTotals> totals = Optional.empty();
+  private int appliedRegistryEntryCount;
+  private long lastStepMillis;
+
+  /** Continues from {@code previousSeal}, and applies further entries to its {@code registry}. */
+  UnsealedReplay(
+      JournalSource source, RangeSpool spool, Optional<Seal> previousSeal, Registry registry) {
+    this.source = source;
+    this.spool = spool;
+    this.registry = registry;
+    sealNumber = spool.getLastSealNumber() + 1;
+    dispatch = DispatchReplay.startAfter(source, previousSeal);
+    cursors.add(spool.openCursor(JournalIds.DISPATCH, EntryHeader.NO_PERIOD));
+  }
+
+  /** Replays what has arrived. After any exception the instance must be discarded. */
+  void replayNewEntries() throws IOException {
+    SpoolCursor cursor = cursors.getFirst();
+    while (dispatch.findOpenPeriod().isEmpty()) {
+      long nextIndex = cursor.getLastIndex() + 1;
+      Optional<PayloadChunk> chunk = cursor.advanceWhile(header -> header.index() == nextIndex);
+      if (chunk.isEmpty()) {
+        return;
+      }
+      dispatch.applyChunk(SpoolCursor.CHUNK_READER, chunk.get());
+    }
+    PeriodInterval interval = dispatch.findOpenPeriod().orElseThrow();
+    // Entries after the period's end may lie beyond the cut.
+    long endMillis = interval.toMillis(interval.seconds());
+    cursor
+        .advanceWhile(header -> header.timeMillis() < endMillis)
+        .ifPresent(chunk -> dispatch.applyChunk(SpoolCursor.CHUNK_READER, chunk));
+    updateRegistry();
+
+    long timeMillis = cursor.getPassedHeaders().getLast().timeMillis();
+    long startMillis =
+        Math.max(interval.toMillis(0), cursor.getPassedHeaders().getFirst().timeMillis());
+    if (timeMillis < Math.max(startMillis, lastStepMillis) + STEP_MILLIS) {
+      return;
+    }
+    long finalUntilMillis =
+        timeMillis
+            - (long) registry.findRuleset(interval.period()).attributionGraceS()
+                * PeriodInterval.MILLIS_PER_SECOND;
+    // The readings in earlier seals' ranges come first, and they reach up to this range's start.
+    if (finalUntilMillis - READING_LEAD_MILLIS > startMillis) {
+      lastStepMillis = timeMillis;
+      sumReadings(interval.period(), finalUntilMillis);
+    }
+  }
+
+  /** Returns whether everything that was replayed is in {@code sealedRanges}. */
+  boolean isPrefixOf(SealedRanges sealedRanges) {
+    List<List<EntryHeader>> headers = source.readHeaders(sealedRanges);
+    for (int journal = 0; journal < cursors.size(); journal++) {
+      if (!cursors
+          .get(journal)
+          .isPrefixOf(journal < headers.size() ? headers.get(journal) : List.of())) {
+        return false;
+      }
+    }
+    return sealedRanges.seal().number() == sealNumber;
+  }
+
+  /** Completes the dispatch range. */
+  DispatchReplay.Result finishDispatch(SealedRanges sealedRanges) {
+    return DispatchReplay.finishRange(
+        source, sealedRanges, () -> dispatch, cursors.getFirst().getLastIndex());
+  }
+
+  /** Returns the registry, if it has every registry entry of the dispatch replay. */
+  Optional<Registry> findCompleteRegistry() {
+    return appliedRegistryEntryCount == dispatch.getRegistryEntries().size()
+        ? Optional.of(registry)
+        : Optional.empty();
+  }
+
+  /** Returns what was summed of the first period that the seal closes. */
+  Optional<PeriodReplay.PartialTotals> findTotals() {
+    var lastIndexByJournal = new HashMap<Integer, Long>();
+    for (int journal = JournalIds.forShard(0); journal < cursors.size(); journal++) {
+      lastIndexByJournal.put(journal, cursors.get(journal).getLastIndex());
+    }
+    return totals.map(summed -> new PeriodReplay.PartialTotals(summed, lastIndexByJournal));
+  }
+
+  private void updateRegistry() {
+    List<Entry> entries = dispatch.getRegistryEntries();
+    for (; appliedRegistryEntryCount < entries.size(); appliedRegistryEntryCount++) {
+      Entry entry = entries.get(appliedRegistryEntryCount);
+      registry.applyPayload(entry.header(), DispatchEntry.decode(entry).orElseThrow());
+    }
+  }
+
+  private void sumReadings(long period, long finalUntilMillis) throws IOException {
+    var carried = dispatch.getResult().closingInputs();
+    PeriodInputs inputs = PeriodInputs.create(period, registry, carried);
+    int endSecond = inputs.interval().floorToOffset(finalUntilMillis);
+    boolean isFirstStep = totals.isEmpty();
+    totals =
+        Optional.of(
+            totals
+                .map(summed -> summed.transferTo(inputs))
+                .orElseGet(() -> new ReadingTotals(inputs)));
+    if (isFirstStep) {
+      for (long earlySeal : carried.listEarlySeals(period)) {
+        for (PayloadChunk chunk :
+            source.splitReadingPayloads(source.readSeal(earlySeal), period, Map.of())) {
+          addChunk(source.getReader(), chunk, endSecond);
+        }
+      }
+    }
+    while (cursors.size() < spool.getJournalCount()) {
+      cursors.add(spool.openCursor(cursors.size(), period));
+    }
+    for (SpoolCursor cursor : cursors.subList(JournalIds.forShard(0), cursors.size())) {
+      cursor
+          .advanceWhile(header -> header.timeMillis() <= finalUntilMillis - READING_LEAD_MILLIS)
+          .ifPresent(chunk -> addChunk(SpoolCursor.CHUNK_READER, chunk, endSecond));
+    }
+  }
+
+  /** Fails if a reading's second is not before {@code endSecond}, because its class may change. */
+  private void addChunk(SealedFileReader reader, PayloadChunk chunk, int endSecond) {
+    reader.readPayloads(
+        chunk,
+        (header, buffer) -> {
+          batch.decode(buffer, 0, header.payloadLength(), endSecond);
+          totals.orElseThrow().addBatch(header.journalId() - JournalIds.forShard(0), batch);
+        });
+  }
+}

@@ -85,7 +85,7 @@ public final class NodeContext implements AutoCloseable {
     nodeDirectory = directory.toAbsolutePath().normalize();
     nodeId = NodeId.parse(String.valueOf(nodeDirectory.getFileName()));
     Path configurationFile = nodeDirectory.resolveSibling(ClusterConfiguration.FILE_NAME);
-    configurationTime = Files.getLastModifiedTime(configurationFile);
+    configurationTime = PrivateFiles.readChangeTime(configurationFile);
     configuration = ClusterConfiguration.read(configurationFile);
     tlsProvider =
         configuration.isPlaintext()
@@ -272,9 +272,9 @@ public final class NodeContext implements AutoCloseable {
     tlsProvider.ifPresent(TlsProvider::reloadIfModified);
     Path configurationFile = nodeDirectory.resolveSibling(ClusterConfiguration.FILE_NAME);
     try {
-      FileTime modificationTime = Files.getLastModifiedTime(configurationFile);
-      if (!modificationTime.equals(configurationTime)) {
-        configurationTime = modificationTime;
+      FileTime changeTime = PrivateFiles.readChangeTime(configurationFile);
+      if (!changeTime.equals(configurationTime)) {
+        configurationTime = changeTime;
         ClusterConfiguration previous = configuration;
         configuration = previous.withHostsOf(ClusterConfiguration.read(configurationFile));
         LOGGER.info("loaded [hosts] from {}", configurationFile);

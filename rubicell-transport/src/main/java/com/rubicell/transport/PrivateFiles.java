@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
@@ -27,5 +28,13 @@ public final class PrivateFiles {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * Returns the status change time. Unlike the modification time, it also advances when {@code
+   * chown} makes the file readable.
+   */
+  public static FileTime readChangeTime(Path file) throws IOException {
+    return (FileTime) Files.getAttribute(file, "unix:ctime");
   }
 }

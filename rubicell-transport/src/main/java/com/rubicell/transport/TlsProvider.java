@@ -2,7 +2,6 @@ package com.rubicell.transport;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
@@ -25,11 +24,11 @@ public final class TlsProvider {
   private final Path directory;
   private final List<Consumer<Credentials>> renewalListeners = new CopyOnWriteArrayList<>();
   private volatile Contexts contexts;
-  private List<FileTime> modificationTimes;
+  private List<FileTime> changeTimes;
 
   public TlsProvider(Path directory) throws IOException {
     this.directory = directory;
-    this.modificationTimes = readModificationTimes(directory);
+    this.changeTimes = readChangeTimes(directory);
     this.contexts = loadContexts(directory);
   }
 
@@ -55,11 +54,11 @@ public final class TlsProvider {
    */
   public synchronized void reloadIfModified() {
     try {
-      List<FileTime> currentTimes = readModificationTimes(directory);
-      if (currentTimes.equals(modificationTimes)) {
+      List<FileTime> currentTimes = readChangeTimes(directory);
+      if (currentTimes.equals(changeTimes)) {
         return;
       }
-      modificationTimes = currentTimes;
+      changeTimes = currentTimes;
       Contexts renewed = loadContexts(directory);
       Credentials credentials = renewed.credentials();
       if (!credentials.getIdentity().equals(getCredentials().getIdentity())) {
@@ -112,9 +111,9 @@ public final class TlsProvider {
     }
   }
 
-  private static List<FileTime> readModificationTimes(Path directory) throws IOException {
+  private static List<FileTime> readChangeTimes(Path directory) throws IOException {
     return List.of(
-        Files.getLastModifiedTime(directory.resolve(Credentials.CERTIFICATE_FILE)),
-        Files.getLastModifiedTime(directory.resolve(Credentials.KEY_FILE)));
+        PrivateFiles.readChangeTime(directory.resolve(Credentials.CERTIFICATE_FILE)),
+        PrivateFiles.readChangeTime(directory.resolve(Credentials.KEY_FILE)));
   }
 }

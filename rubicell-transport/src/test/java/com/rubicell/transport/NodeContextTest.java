@@ -22,6 +22,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -209,7 +210,14 @@ class NodeContextTest {
   @Test
   void usesARenewedCertificateAndIgnoresAMismatchedOne() throws Exception {
     Credentials renewed = issueCredentials(AccessRole.NODE, SERVER.toString());
-    renewed.save(server.getNodeDirectory());
+    renewed.save(directory.resolve("renewed"));
+    // Like chown, this changes the files without changing their modification times.
+    for (String name : List.of("key.pem", "certificate.pem")) {
+      Path source = directory.resolve("renewed").resolve(name);
+      Path target = server.getNodeDirectory().resolve(name);
+      Files.setLastModifiedTime(source, Files.getLastModifiedTime(target));
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
     server.getTlsProvider().orElseThrow().reloadIfModified();
     PrivateFiles.write(
         server.getNodeDirectory().resolve("certificate.pem"),

@@ -34,6 +34,7 @@ interface RegionStatus {
 type DeliveryState = "applied" | "superseded" | "undelivered" | "unconfirmed" | "pending";
 
 interface Outcome {
+  index: number;
   time: string;
   instruction_id: string;
   outcome: "accepted" | "refused";

@@ -216,10 +216,13 @@ def main() -> None:
             # The warm-up has about 500 instructions, and both api nodes answer each.
             wait_until(
                 lambda: (
-                    Cluster(output_directory / "cluster").read_counters()["count"]
+                    bench.poll() is not None
+                    or Cluster(output_directory / "cluster").read_counters()["count"]
                     > 1100
                 )
             )
+            if bench.returncode is not None:
+                sys.exit(f"bench exited with status {bench.returncode}")
             with open_browser() as browser:
                 measure_windows(
                     Cluster(output_directory / "cluster"), browser, output_directory

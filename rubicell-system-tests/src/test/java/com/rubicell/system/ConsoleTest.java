@@ -75,6 +75,7 @@ final class ConsoleTest {
     browser.waitForText("#instructions", "evening-peak north 6 kW 0 W accepted\\s+2 applied");
     browser.waitForText("#instructions", "too-large\\s+insufficient capacity");
     browser.saveScreenshot("control-room");
+    browser.clickElement(By.id("pause-list"));
 
     browser.clickText("control-room", "Cease fleet");
     browser.clickText("cease-dialog", "Cancel");
@@ -86,6 +87,16 @@ final class ConsoleTest {
     browser.waitForText("#cease-result", "Accepted as journal entry \\d+");
     assertEquals(0, fetchInstructedWatts());
     browser.waitForText("#metrics", "Metered\\s+0 W");
+    browser.waitForText("#instructions tbody", "^\\S+ too-large");
+
+    browser.clickText("cease-dialog", "Close");
+    browser.clickElement(By.id("pause-list"));
+    for (int i = 0; i < 100; i++) {
+      assertEquals(200, submitInstruction("idle-" + i, 0));
+    }
+    browser.waitForText("#instructions", "idle-99");
+    browser.clickElement(By.id("refusals-only"));
+    browser.waitForText("#instructions", "too-large");
     assertEquals(List.of(), browser.drainErrors());
   }
 
@@ -137,11 +148,14 @@ final class ConsoleTest {
   void showsTheDifferenceThatLateReadingsMake() throws Exception {
     logIn("viewer");
     browser.waitForText("#metrics", "Available batteries\\s+2\\s");
+    assertEquals(200, submitInstruction("before-outage", 1000));
     NodeId gateway = NodeId.parse("gateway-0");
     fixture.cluster.pauseNode(gateway);
     try {
       browser.waitForText("#nodes", "gateway\\s+0 unreachable");
       browser.waitForText("#metrics", "Silent batteries\\s+2\\s");
+      browser.waitForText(
+          "#region-warnings", "Shortfall\\s+north\\s+Over 10% unavailable\\s+north");
       fixture.waitForSeal(fixture.apiClient.getJson("/v1/regions").get("last_seal").asLong() + 2);
     } finally {
       fixture.cluster.resumeNode(gateway);
@@ -177,8 +191,8 @@ final class ConsoleTest {
   }
 
   @Test
-  void warnsWhileAMajorityIsUnreachable() throws Exception {
-    logIn("viewer");
+  void warnsWithoutAMajorityAndRetriesACease() throws Exception {
+    logIn("operator");
     browser.waitForText("#nodes", "dispatch[^/]*leader[^/]*5/5");
     List<NodeId> majority = fixture.cluster.getSettings().getDispatchReplicas().subList(0, 3);
     try {
@@ -189,6 +203,15 @@ final class ConsoleTest {
       browser.waitForText("#nodes", "0 unreachable\\s+1 unreachable\\s+2 unreachable");
       browser.waitForText("#metrics", "Instructed\\s+–");
       browser.saveScreenshot("no-quorum");
+      assertEquals(
+          "503 no_quorum",
+          postWithHeader("/cease", createInstruction("without-quorum", "\"cease\": true")));
+      browser.clickText("control-room", "Cease fleet");
+      browser.clickText("cease-dialog", "Cease now");
+      browser.waitForText("#cease-result", "Not confirmed");
+      browser.saveScreenshot("cease-not-confirmed");
+      // An instruction expires 5 s after it was issued.
+      Thread.sleep(Duration.ofSeconds(6));
     } finally {
       for (NodeId node : majority) {
         fixture.cluster.resumeNode(node);
@@ -197,6 +220,8 @@ final class ConsoleTest {
     }
     browser.waitForText("#quorum", "Leader elected");
     browser.waitForText("#control-room-alert", "^$");
+    browser.clickText("cease-dialog", "Retry");
+    browser.waitForText("#cease-result", "Accepted as journal entry");
   }
 
   @Test

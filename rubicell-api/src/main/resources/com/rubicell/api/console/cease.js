@@ -16,7 +16,7 @@ function showResult(className, text) {
 
 /**
  * Asks for confirmation, then submits a cease. A retry repeats the same request, so it cannot
- * cease twice.
+ * cease twice. If that request is finally refused, as it is once it has expired, a new one follows.
  * @param {string} regionId empty for the whole fleet
  * @param {() => Date} getServerTime
  */
@@ -35,7 +35,8 @@ export function openCeaseDialog(regionId, getServerTime) {
   closeButton.onclick = () => dialog.close();
   confirmButton.textContent = "Cease now";
   confirmButton.hidden = false;
-  confirmButton.onclick = async () => {
+  const submitCease = async () => {
+    const isRepeated = body !== undefined;
     body ??= JSON.stringify({
       instruction_id: `cease-${crypto.randomUUID()}`,
       issued_at: getServerTime().toISOString(),
@@ -55,15 +56,20 @@ export function openCeaseDialog(regionId, getServerTime) {
       confirmButton.hidden = true;
     } catch (error) {
       const isFinalRefusal = error instanceof ApiError && error.isFinalRefusal;
+      body = isFinalRefusal ? undefined : body;
+      if (isFinalRefusal && isRepeated) {
+        await submitCease();
+        return;
+      }
       showResult(
         "error",
         `${isFinalRefusal ? "Refused" : "Not confirmed"}: ${describeError(error)}`,
       );
       confirmButton.textContent = "Retry";
-      body = isFinalRefusal ? undefined : body;
       dialog.showModal(); // The operator may have closed it while waiting.
     } finally {
       confirmButton.disabled = false;
     }
   };
+  confirmButton.onclick = submitCease;
 }

@@ -16,6 +16,7 @@ import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
 
 const MAX_SAMPLE_AGE_MILLIS = 5000;
 const MAX_LISTED_REGIONS = 3;
+const MAX_REFUSAL_COUNT = 1000;
 const NATURAL_ORDER = new Intl.Collator("en-GB", { numeric: true });
 
 /** @type {[state: DeliveryState, className: string][]} */
@@ -27,18 +28,27 @@ const DELIVERY_STATES = [
   ["pending", "pending"],
 ];
 
+/**
+ * The table shows one page of regions, so these list the affected ones of all pages.
+ * @type {[title: string, isAffected: (region: RegionStatus) => boolean][]}
+ */
+const REGION_WARNINGS = [
+  ["Shortfall", (region) => region.shortfall_w !== 0],
+  [
+    "Over 10% unavailable",
+    (region) => region.available_count < 0.9 * (region.battery_count - region.excluded_count),
+  ],
+];
+
 const scopeSelect = getTypedElement("scope", HTMLSelectElement);
 const refusalsCheckbox = getTypedElement("refusals-only", HTMLInputElement);
+const pauseCheckbox = getTypedElement("pause-list", HTMLInputElement);
 const chart = createPowerChart(getElement("power-chart"));
 
 /** @type {PagedTable<RegionStatus>} */
 const regionTable = new PagedTable(
   [
-    createTextColumn(
-      "Region",
-      (region) => region.region_id,
-      (region) => createLinkButton(region.region_id, () => selectScope(region.region_id)),
-    ),
+    createTextColumn("Region", (region) => region.region_id, renderRegionLink),
     createNumberColumn("Instructed", (region) => region.instructed_w, formatPower),
     createNumberColumn("Metered", (region) => region.metered_w, formatPower),
     createNumberColumn(
@@ -95,6 +105,15 @@ const outcomeTable = new PagedTable(
 /** The server's clock minus this browser's. A cease is dated by the server's. */
 let clockOffsetMillis = 0;
 
+/**
+ * At peak a sample spans 3 s of instructions, so refusals are kept here, newest first.
+ * @type {Outcome[]}
+ */
+let refusals = [];
+
+/** @type {{latestOutcomes: Outcome[], refusals: Outcome[]}} */
+let listedOutcomes = { latestOutcomes: [], refusals };
+
 export const controlRoomPoller = new Poller(1000, refreshOverview, (message) =>
   showAlert(`The api node does not answer (${message}). These figures are out of date.`, true),
 );
@@ -140,23 +159,10 @@ async function refreshOverview(signal) {
     );
   }
   const regions = status.fleet?.regions ?? [];
-  // Regions are never removed and keep their order, so the selection survives a loss of quorum.
-  regions
-    .slice(scopeSelect.length - 1)
-    .forEach((region) => scopeSelect.add(new Option(region.region_id)));
-  regionTable.setRows(
+  renderRegions(
     regions.toSorted((first, second) => NATURAL_ORDER.compare(first.region_id, second.region_id)),
   );
-  const outcomes = status.outcomes.filter(
-    (outcome) =>
-      outcome.regions === undefined ||
-      (!refusalsCheckbox.checked && (!regionId || outcome.regions.includes(regionId))),
-  );
-  outcomeTable.setRows(outcomes);
-  updateChildren(getElement("delivery-totals"), [
-    createSpan("", `Last ${outcomes.length}:`),
-    renderDelivery(outcomes),
-  ]);
+  renderOutcomes(status.outcomes, regionId);
   chart.setData(status.history);
   chart.setLegend({});
   renderMetrics(
@@ -165,6 +171,54 @@ async function refreshOverview(signal) {
   );
   renderNodes(status);
   renderLatency(status.latency);
+}
+
+/** @param {RegionStatus[]} regions */
+function renderRegions(regions) {
+  // Regions are never removed, so the selection survives a loss of quorum.
+  regions.forEach((region, index) => {
+    if (scopeSelect.options[index + 1]?.value !== region.region_id) {
+      scopeSelect.add(new Option(region.region_id), index + 1);
+    }
+  });
+  regionTable.setRows(regions);
+  updateChildren(
+    getElement("region-warnings"),
+    REGION_WARNINGS.flatMap(([title, isAffected]) => {
+      const links = regions.filter(isAffected).map(renderRegionLink);
+      return links.length > 0
+        ? [createSpan("toolbar", createSpan("badge warning", title), ...links)]
+        : [];
+    }),
+  );
+}
+
+/** @param {RegionStatus} region */
+function renderRegionLink(region) {
+  return createLinkButton(region.region_id, () => selectScope(region.region_id));
+}
+
+/** @param {Outcome[]} latestOutcomes newest first @param {string} regionId */
+function renderOutcomes(latestOutcomes, regionId) {
+  const lastRefusalIndex = refusals[0]?.index ?? 0;
+  refusals = latestOutcomes
+    .filter(({ outcome, index }) => outcome === "refused" && index > lastRefusalIndex)
+    .concat(refusals)
+    .slice(0, MAX_REFUSAL_COUNT);
+  updateChildren(getElement("refusal-count"), [renderWarning(refusals.length)]);
+  if (!pauseCheckbox.checked) {
+    listedOutcomes = { latestOutcomes, refusals };
+  }
+  const outcomes = refusalsCheckbox.checked
+    ? listedOutcomes.refusals
+    : listedOutcomes.latestOutcomes.filter(
+        ({ regions }) => !regionId || regions === undefined || regions.includes(regionId),
+      );
+  outcomeTable.setRows(outcomes);
+  updateChildren(getElement("delivery-totals"), [
+    createSpan("", `Last ${outcomes.length}:`),
+    renderDelivery(outcomes),
+  ]);
 }
 
 /** @param {string} text @param {boolean} isStale */

@@ -63,7 +63,7 @@ groups:
           summary: "{{ $labels.instance }} commits no readings"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellPeriodNotSealed
-        expr: time() - max(rubicell_dispatch_sealed_until_timestamp_seconds) > 2100
+        expr: time() - (max(rubicell_dispatch_sealed_until_timestamp_seconds) or vector(0)) > 2100
         for: 1m
         labels:
           severity: critical
@@ -71,7 +71,7 @@ groups:
           summary: "No period has been sealed for over 35 minutes"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellStatementLate
-        expr: max(rubicell_dispatch_last_seal_number) > max(rubicell_settler_complete_seal)
+        expr: max(rubicell_dispatch_last_seal_number) > (max(rubicell_settler_complete_seal) or vector(0))
         for: 10m
         labels:
           severity: critical
@@ -84,6 +84,14 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }} computed another result than a peer"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellSettlerFailing
+        expr: rubicell_settler_replay_failing + rubicell_settler_keys_failing + rubicell_settler_report_failing > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot replay, sign or report"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellArchiveFailing
         expr: rubicell_settler_archive_failing == 1

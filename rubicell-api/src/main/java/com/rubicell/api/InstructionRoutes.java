@@ -13,6 +13,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.NodeContext;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -99,6 +100,10 @@ public final class InstructionRoutes {
                     .mapToObj(Duration::ofMillis)
                     .toArray(Duration[]::new))
             .register(meterRegistry);
+    // Prometheus sees no increase in a series' first sample, so those that raise alerts start at 0.
+    getAnswerCounter("refused", "no_quorum");
+    getAnswerCounter("refused", "overloaded");
+    getAnswerCounter("pending", "pending");
   }
 
   public void register(ApiRouter router) {
@@ -222,15 +227,12 @@ public final class InstructionRoutes {
               refusalListener.recordRefusal(instructionId, request.getCaller(), refused.reason()));
     }
     ObjectNode answer = formatter.formatOutcome(instructionId, outcome);
-    meterRegistry
-        .counter(
-            "rubicell.api.instructions",
-            "outcome",
-            answer.get("outcome").asText(),
-            "reason",
-            answer.path("reason").asText())
-        .increment();
+    getAnswerCounter(answer.get("outcome").asText(), answer.path("reason").asText()).increment();
     return answer;
+  }
+
+  private Counter getAnswerCounter(String outcome, String reason) {
+    return meterRegistry.counter("rubicell.api.instructions", "outcome", outcome, "reason", reason);
   }
 
   private void handleStatus(ApiRequest request) {

@@ -94,7 +94,10 @@ public final class CertificateCommand {
             "PKCS #10 signing request. Without it, a new key is written beside the certificate.")
     private @Nullable Path requestFile;
 
-    @Option(names = "--days", description = "Validity (default: ${DEFAULT-VALUE}).")
+    @Option(
+        names = "--days",
+        paramLabel = "DAYS",
+        description = "Validity (default: ${DEFAULT-VALUE}).")
     private long validityDays = CertificateAuthority.DEFAULT_VALIDITY.toDays();
 
     @Option(
@@ -179,16 +182,19 @@ public final class CertificateCommand {
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
     @Parameters(
-        paramLabel = "SERIAL|FILE",
-        description = "The 32-digit serial number, or the certificate file.")
+        paramLabel = "SERIAL|PATH",
+        description = "The 32-digit serial number, the certificate file or its directory.")
     private String target = "";
 
     @Override
     public Integer call() throws IOException {
+      Path path = Path.of(target);
       BigInteger serialNumber =
           target.matches("\\p{XDigit}{32}")
               ? new BigInteger(target, 16)
-              : Pem.readCertificate(Path.of(target)).getSerialNumber();
+              : Pem.readCertificate(
+                      Files.isDirectory(path) ? path.resolve(Credentials.CERTIFICATE_FILE) : path)
+                  .getSerialNumber();
       try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
         client.postJson(
             "/v1/revocations",

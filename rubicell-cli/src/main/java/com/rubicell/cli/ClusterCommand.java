@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
+import com.rubicell.node.cluster.ConfigurationChecks;
 import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.transport.AccessRole;
@@ -40,6 +41,11 @@ import picocli.CommandLine.Parameters;
 public final class ClusterCommand {
   private ClusterCommand() {}
 
+  static void printWarnings(ClusterDirectory directory) {
+    ConfigurationChecks.listWarnings(directory.configuration())
+        .forEach(warning -> System.err.println("Warning: " + warning));
+  }
+
   @Command(
       name = "update",
       description = "Write the host files again after cluster.toml was edited.")
@@ -49,6 +55,8 @@ public final class ClusterCommand {
     @Override
     public Integer call() throws IOException {
       ClusterDirectory directory = cluster.open();
+      ConfigurationChecks.checkUpdate(directory);
+      printWarnings(directory);
       for (NodeId node : ClusterInitializer.writeHostFiles(directory)) {
         System.out.println("Created " + directory.getNodeDirectory(node));
       }

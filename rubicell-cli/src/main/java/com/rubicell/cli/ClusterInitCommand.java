@@ -73,6 +73,7 @@ final class ClusterInitCommand implements Callable<Integer> {
             ? ClusterConfiguration.read(topologyFile)
             : Objects.requireNonNullElseGet(localOptions, LocalOptions::new).createConfiguration();
     ClusterDirectory directory = ClusterInitializer.createCluster(cluster.getPath(), configuration);
+    ClusterCommand.printWarnings(directory);
     System.out.println(
         "Created cluster "
             + configuration.getSettings().clusterId()

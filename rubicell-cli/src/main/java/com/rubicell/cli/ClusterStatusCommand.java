@@ -96,5 +96,15 @@ final class ClusterStatusCommand implements Callable<Integer> {
           report.path("commit_index").asText(),
           status.findStopRisk(node).map(risk -> "no: " + risk).orElse("yes"));
     }
+    for (NodeId node : topology.getNodes()) {
+      status
+          .getReport(node)
+          .propertyStream()
+          .filter(field -> field.getKey().endsWith("_failure"))
+          .forEach(
+              field ->
+                  System.out.println(
+                      node + " " + field.getKey() + ": " + field.getValue().asText()));
+    }
   }
 }

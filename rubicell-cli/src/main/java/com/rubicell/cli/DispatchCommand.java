@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.OperatorClient;
@@ -61,7 +62,7 @@ public final class DispatchCommand {
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
     @Mixin private JsonOption output = new JsonOption();
 
-    @Option(names = "--id", description = "Instruction id (default: random).")
+    @Option(names = "--id", paramLabel = "ID", description = "Instruction id (default: random).")
     private String instructionId = UUID.randomUUID().toString();
 
     @Option(
@@ -163,7 +164,7 @@ public final class DispatchCommand {
 
     private static OperatorInstruction.Point parsePoint(String text) {
       Matcher matcher = Pattern.compile("([0-9]{1,6}):(-?[0-9]{1,18})").matcher(text.strip());
-      if (!matcher.matches()) {
+      if (!matcher.matches() || Integer.parseInt(matcher.group(1)) > 86_400) {
         throw new IllegalArgumentException(
             "a point must be SECONDS:WATTS, with SECONDS from 0 to 86400, but was '" + text + "'");
       }
@@ -189,6 +190,7 @@ public final class DispatchCommand {
             outcome -> {
               printOutcome(outcome);
               JsonOption.printFields(outcome.path("delivery"));
+              JsonOption.printFields(((ObjectNode) outcome).retain("max_shortfall_w"));
             });
       }
       return 0;
@@ -205,8 +207,9 @@ public final class DispatchCommand {
             "export_capacity_w",
             "import_capacity_w",
             "instructed_w",
+            "shortfall_w",
             "metered_w");
-    private static final String ROW_FORMAT = "%-16s %13s %15s %17s %17s %12s %12s%n";
+    private static final String ROW_FORMAT = "%-16s %13s %15s %17s %17s %12s %12s %12s%n";
 
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
     @Mixin private JsonOption output = new JsonOption();

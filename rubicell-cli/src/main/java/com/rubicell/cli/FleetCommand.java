@@ -8,7 +8,6 @@ import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -47,9 +46,7 @@ public final class FleetCommand {
       return 0;
     }
     // The file is sent unchanged, so that the lines named in errors are its own.
-    Fields.requireRange(
-        "the size of " + file + " in bytes", Files.size(file), 0, CsvReader.MAX_FILE_BYTES);
-    byte[] content = Files.readAllBytes(file);
+    byte[] content = CsvReader.readBytes(file);
     String path =
         "/v1/fleet?allow_changes="
             + allowsChanges

@@ -4,7 +4,6 @@ import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.LogAnchor;
 import com.rubicell.consensus.storage.ReplicaDirectory;
 import com.rubicell.consensus.storage.ReplicaMetadata;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.replica.FileDisk;
@@ -31,7 +30,6 @@ public final class JournalCommand {
   private static final String DIRECTORY_LABEL = "NODE_DIR";
   private static final String DIRECTORY_DESCRIPTION =
       "The directory of a dispatch or metering node, or its data/journal.";
-  private static final String ROW_FORMAT = "%12s %6s  %-24s %4s %10s %9s  %s%n";
   private static final Duration FOLLOW_INTERVAL = Duration.ofMillis(250);
 
   @Spec private CommandSpec specification = CommandSpec.create();
@@ -57,7 +55,7 @@ public final class JournalCommand {
     }
   }
 
-  @Command(name = "tail", description = "Print the headers of committed entries.")
+  @Command(name = "tail", description = "Print committed entries.")
   int printEntries(
       @Parameters(paramLabel = DIRECTORY_LABEL, description = DIRECTORY_DESCRIPTION) Path directory,
       @Option(
@@ -74,7 +72,11 @@ public final class JournalCommand {
       @Option(
               names = {"-f", "--follow"},
               description = "Continue with later entries as they commit.")
-          boolean follows)
+          boolean follows,
+      @Option(
+              names = "--json",
+              description = "Print JSON lines, with the content and caller of dispatch entries.")
+          boolean printsJson)
       throws InterruptedException {
     if (entryCount < 1) {
       throw new IllegalArgumentException("--count must be at least 1, but was " + entryCount);
@@ -94,11 +96,20 @@ public final class JournalCommand {
                 + nextIndex);
       }
       PrintWriter output = specification.commandLine().getOut();
-      output.printf(ROW_FORMAT, "index", "term", "time", "type", "period", "bytes", "hash");
+      if (!printsJson) {
+        output.println(EntryFormatter.HEADER_ROW);
+      }
       long lastIndex = Math.min(anchor.committed().index(), nextIndex + entryCount - 1);
       while (true) {
         ReplicaDirectory.scanEntries(
-            disk, nextIndex, lastIndex, entry -> printHeader(output, entry.header()));
+            disk,
+            nextIndex,
+            lastIndex,
+            entry ->
+                output.println(
+                    printsJson
+                        ? EntryFormatter.formatJson(entry)
+                        : EntryFormatter.formatRow(entry)));
         if (output.checkError() || !follows) {
           return 0;
         }
@@ -142,18 +153,6 @@ public final class JournalCommand {
         .getErr()
         .println(specification.qualifiedName() + ": " + cause.getMessage());
     return 1;
-  }
-
-  private static void printHeader(PrintWriter output, EntryHeader header) {
-    output.printf(
-        ROW_FORMAT,
-        header.index(),
-        header.term(),
-        Instant.ofEpochMilli(header.timeMillis()),
-        header.type(),
-        header.period() == EntryHeader.NO_PERIOD ? "-" : Long.toString(header.period()),
-        header.payloadLength(),
-        header.computeHash().toHex());
   }
 
   private static FileDisk openDisk(Path directory) {

@@ -2,11 +2,17 @@ package com.rubicell.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -44,6 +50,8 @@ public final class Main {
           "bench",
           "conformance");
 
+  private static final String INTEGER_DESCRIPTION = "a whole number without a unit";
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -73,9 +81,50 @@ public final class Main {
       }
     }
     return commandLine
+        .registerConverter(
+            Instant.class,
+            createConverter(
+                text -> OffsetDateTime.parse(text.replace(' ', 'T')).toInstant(),
+                "a time with a zone, such as 2027-01-31T17:30:00Z"))
+        .registerConverter(
+            URI.class, createConverter(URI::create, "a URL such as https://api.example:7002"))
+        .registerConverter(
+            BigDecimal.class,
+            createConverter(BigDecimal::new, "a number without a unit, such as 160.5"))
+        .registerConverter(Long.class, createConverter(Long::valueOf, INTEGER_DESCRIPTION))
+        .registerConverter(Integer.class, createConverter(Integer::valueOf, INTEGER_DESCRIPTION))
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  private static <T> CommandLine.ITypeConverter<T> createConverter(
+      Function<String, T> parser, String expectedForm) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException | DateTimeException _) {
+        throw new CommandLine.TypeConversionException(
+            "expected " + expectedForm + ", but was '" + text + "'");
+      }
+    };
+  }
+
+  /**
+   * Prints the whole usage text only where it lists subcommands, so that the error stays visible.
+   */
+  private static int reportUsageError(CommandLine.ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    command.getErr().println(failure.getMessage());
+    if (!CommandLine.UnmatchedArgumentException.printSuggestions(failure, command.getErr())) {
+      if (command.getSubcommands().isEmpty()) {
+        command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+      } else {
+        command.usage(command.getErr());
+      }
+    }
+    return CommandLine.ExitCode.USAGE;
   }
 
   private static int reportFailure(Exception failure, CommandLine command) throws Exception {

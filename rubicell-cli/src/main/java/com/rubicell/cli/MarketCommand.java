@@ -2,9 +2,9 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.model.csv.CsvReader;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +24,7 @@ public final class MarketCommand {
       try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
         JsonNode result =
             client
-                .send("POST", "/v1/market/" + inputName, "text/csv", Files.readAllBytes(file))
+                .send("POST", "/v1/market/" + inputName, "text/csv", CsvReader.readBytes(file))
                 .requireSuccess()
                 .parseJson();
         IO.println(

@@ -3,9 +3,12 @@ package com.rubicell.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
@@ -72,6 +75,26 @@ class JournalCommandTest {
     assertEquals(0, runCommand("tail", nodeDirectory.toString(), "--from", "2", "-n", "2"));
     assertEquals(3, output.toString().lines().count());
     assertOutputContains(entries.get(2).header().computeHash().toHex());
+  }
+
+  @Test
+  void formatsTheCallerOfAnAdministrativeAction() throws IOException {
+    var revocation = new Revocation("administrator:ada", "1f");
+    Entry entry =
+        Entry.create(
+            0,
+            1,
+            1,
+            1,
+            revocation.getType(),
+            revocation.getHeaderPeriod(),
+            revocation.encode(),
+            Digest.ZERO);
+    JsonNode json = new ObjectMapper().readTree(EntryFormatter.formatJson(entry));
+    assertEquals("revocation", json.path("type").asText());
+    assertEquals(
+        "{\"caller\":\"administrator:ada\",\"serial_number\":\"1f\"}",
+        json.path("payload").toString());
   }
 
   @Test

@@ -47,6 +47,21 @@ public record ReplicaOptions(
         new StorageOptions(4 << 10, journalId == JournalIds.DISPATCH, 2 << 10, 1L << 20));
   }
 
+  /** Returns a copy that starts a segment, and takes a snapshot, after {@code segmentBytes}. */
+  public ReplicaOptions withSegmentBytes(int segmentBytes) {
+    return new ReplicaOptions(
+        journalId,
+        electionTimeoutNanos,
+        batchBytes,
+        maxPendingBytes,
+        segmentBytes,
+        new StorageOptions(
+            segmentBytes,
+            storage.prewriteSegments(),
+            storage.cacheBytes(),
+            storage.reserveBytes()));
+  }
+
   private static long computeElectionTimeoutNanos(ClusterSettings settings, int journalId) {
     return settings.electionTimeoutMillis()
         * 1_000_000L

@@ -1,5 +1,6 @@
 package com.rubicell.gateway;
 
+import com.rubicell.model.dispatch.Fields;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
@@ -13,8 +14,8 @@ public record GatewayOptions(int maxConnections, int handshakeThreads) {
   private static final int RESERVED_FILE_COUNT = 400;
 
   public GatewayOptions {
-    checkRange("max_connections", maxConnections, DeviceRegistry.MAX_DEVICE_COUNT);
-    checkRange("handshake_threads", handshakeThreads, 64);
+    Fields.requireRange("max_connections", maxConnections, 0, DeviceRegistry.MAX_DEVICE_COUNT);
+    Fields.requireRange("handshake_threads", handshakeThreads, 0, 64);
     maxConnections = maxConnections == 0 ? computeConnectionLimit() : maxConnections;
     handshakeThreads = handshakeThreads == 0 ? 2 : handshakeThreads;
   }
@@ -26,12 +27,5 @@ public record GatewayOptions(int maxConnections, int handshakeThreads) {
             1,
             DeviceRegistry.MAX_DEVICE_COUNT)
         : DeviceRegistry.MAX_DEVICE_COUNT;
-  }
-
-  private static void checkRange(String key, int value, int maximum) {
-    if (value < 0 || value > maximum) {
-      throw new IllegalArgumentException(
-          key + " must be from 1 to " + maximum + ", but was " + value);
-    }
   }
 }

@@ -63,8 +63,11 @@ public final class Replicas {
    */
   public static JournalReplica open(NodeContext context) {
     ReplicaOptions options =
-        ReplicaOptions.createDefault(
-            context.getSettings(), JournalIds.forReplica(context.getNodeId()));
+        context
+            .getSection(JournalConfiguration.TABLE_NAME, JournalConfiguration.class)
+            .applyTo(
+                ReplicaOptions.createDefault(
+                    context.getSettings(), JournalIds.forReplica(context.getNodeId())));
     Environment environment = context.getEnvironment();
     FileDisk disk =
         new FileDisk(createJournalDirectory(context.getDataDirectory()), environment::execute);

@@ -1,6 +1,7 @@
 package com.rubicell.settler;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -79,7 +80,11 @@ final class RetryLoop {
       task.run();
       lastFailure = Optional.empty();
     } catch (IOException | RuntimeException e) {
-      String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      // The message of a FileSystemException can be only a path.
+      String message =
+          e instanceof FileSystemException
+              ? e.toString()
+              : Objects.requireNonNullElse(e.getMessage(), e.toString());
       if (!Thread.currentThread().isInterrupted() && !findFailure().equals(Optional.of(message))) {
         LOGGER.warn("{} failed and will be retried", name, e);
       }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SettlerConfiguration(
     @Nullable Integer replayThreads, @Nullable Integer retainedSeals) {
-  static final String TABLE_NAME = "settler";
+  public static final String TABLE_NAME = "settler";
 
   /** The longest settlement day, so that routine corrections do not depend on the archive. */
   private static final int DEFAULT_RETAINED_SEALS = 50;

@@ -28,7 +28,7 @@ public final class ClusterConfiguration {
   public static final String FILE_NAME = "cluster.toml";
   private static final int FORMAT_VERSION = 1;
   private static final List<String> TABLES =
-      List.of("cluster", "hosts", "archive", "gateway", "settler");
+      List.of("cluster", "hosts", "archive", "gateway", "journal", "settler");
   private static final TomlMapper MAPPER =
       TomlMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 

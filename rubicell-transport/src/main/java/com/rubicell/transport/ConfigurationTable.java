@@ -65,6 +65,10 @@ final class ConfigurationTable {
         .toList();
   }
 
+  boolean isTable(String key) {
+    return table.path(key).isObject();
+  }
+
   List<String> listKeys() {
     return table.propertyStream().map(Map.Entry::getKey).toList();
   }

@@ -38,10 +38,16 @@ public final class Topology {
   Topology(ConfigurationTable hosts, int basePort) {
     this.basePort = basePort;
     for (String host : hosts.listKeys()) {
+      if (hosts.isTable(host)) {
+        throw new ConfigurationException(
+            "hosts." + host + ": a host name with dots must be in quotes");
+      }
       List<String> nodeNames = hosts.getTexts(host, Pattern.compile(".+"));
       try {
-        if (!HOST.matcher(host).matches()) {
-          throw new IllegalArgumentException("the key must be a host name or an IP address");
+        if (!HOST.matcher(host).matches()
+            || (host.contains(":") && !NetUtil.isValidIpV6Address(host))) {
+          throw new IllegalArgumentException(
+              "the key must be a host name or an IP address, without a port");
         }
         nodeNames.forEach(nodeName -> addNode(NodeId.parse(nodeName), host));
       } catch (IllegalArgumentException e) {

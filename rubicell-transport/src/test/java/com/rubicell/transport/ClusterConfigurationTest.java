@@ -62,6 +62,8 @@ class ClusterConfigurationTest {
       metering-0-1 | gateway-1 | does not list [metering-0-1]
       gateway-0 | api-0 | hosts.host.example: api-0 is listed twice
       dispatch-2 | gateway-1 | 3 or 5 dispatch nodes
+      "host.example" | host.example | hosts.host: a host name with dots must be in quotes
+      host.example | host.example:7000 | without a port
       """)
   void namesTheInvalidKey(String original, String replacement, String expectedMessage) {
     var failure =

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.transport.Credentials;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,10 +13,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 
 /** HTTP access to a cluster's api nodes under one identity. Thread-safe. */
 public final class ApiClient implements AutoCloseable {
@@ -85,7 +88,10 @@ public final class ApiClient implements AutoCloseable {
           break;
         }
       } catch (ExecutionException e) {
-        failures.add(endpoints.get(index) + ": " + e.getCause());
+        failures.add(
+            endpoints.get(index)
+                + ": "
+                + describeFailure(Objects.requireNonNullElse(e.getCause(), e)));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted during " + method + " " + path);
@@ -122,5 +128,18 @@ public final class ApiClient implements AutoCloseable {
   @Override
   public void close() {
     httpClient.shutdownNow();
+  }
+
+  /** The JDK's client reports a refused connection and an unknown host without a message. */
+  private static String describeFailure(Throwable failure) {
+    return switch (failure) {
+      case ConnectException _ ->
+          "cannot connect; check the host and port, and that the node is running";
+      case SSLException _ ->
+          "TLS failed; check that the credentials are current and from this cluster ("
+              + failure.getMessage()
+              + ")";
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
   }
 }

@@ -29,11 +29,16 @@ public final class CsvReader {
   /** Reads {@code file}; see {@link #parse}. */
   public static <T> List<T> read(
       Path file, List<String> requiredColumns, Function<CsvRow, T> rowParser) throws IOException {
+    return parse(file.toString(), readBytes(file), requiredColumns, rowParser);
+  }
+
+  /** Returns the content of a file of at most {@link #MAX_FILE_BYTES}. */
+  public static byte[] readBytes(Path file) throws IOException {
     if (!Files.exists(file) || Files.isDirectory(file)) {
       throw new CsvException(file + ": no such file");
     }
     checkSize(file.toString(), Files.size(file));
-    return parse(file.toString(), Files.readAllBytes(file), requiredColumns, rowParser);
+    return Files.readAllBytes(file);
   }
 
   /**

@@ -15,8 +15,10 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The directory that {@code cluster init} writes: the configuration, the certificate authority, one
@@ -54,6 +56,20 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
 
   public Path getHostDirectory(NodeId node) {
     return root.resolve("hosts").resolve(getTopology().getHost(node));
+  }
+
+  /**
+   * Returns the newest copy of {@code relativePath} among all host directories, former hosts
+   * included.
+   */
+  Optional<Path> findNewestHostFile(Path relativePath) throws IOException {
+    try (Stream<Path> hostDirectories =
+        Files.list(Files.createDirectories(root.resolve("hosts")))) {
+      return hostDirectories
+          .map(host -> host.resolve(relativePath))
+          .filter(Files::exists)
+          .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+    }
   }
 
   public Path getNodeDirectory(NodeId node) {

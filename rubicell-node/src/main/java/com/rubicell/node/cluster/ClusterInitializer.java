@@ -18,14 +18,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Creates a cluster directory, and extends it when the topology gains nodes. */
 public final class ClusterInitializer {
@@ -38,6 +36,7 @@ public final class ClusterInitializer {
   /** Creates the authority, credentials, signing keys and empty journals of a new cluster. */
   public static ClusterDirectory createCluster(Path root, ClusterConfiguration topologyFile)
       throws IOException {
+    ConfigurationChecks.checkRoleTables(topologyFile);
     ClusterConfiguration configuration =
         topologyFile.edit(
             document -> {
@@ -152,15 +151,8 @@ public final class ClusterInitializer {
   /** A node that moves keeps its key, so that auditors' trust files stay valid. */
   private static void writeSigningKey(
       ClusterDirectory directory, NodeId node, List<TrustedKey> trustedKeys) throws IOException {
-    Optional<Path> previousFile;
-    try (Stream<Path> hostDirectories =
-        Files.list(Files.createDirectories(directory.root().resolve("hosts")))) {
-      previousFile =
-          hostDirectories
-              .map(host -> host.resolve(node.toString()).resolve(SigningKey.FILE_NAME))
-              .filter(Files::exists)
-              .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
-    }
+    Optional<Path> previousFile =
+        directory.findNewestHostFile(Path.of(node.toString(), SigningKey.FILE_NAME));
     Path keyFile = directory.getNodeDirectory(node).resolve(SigningKey.FILE_NAME);
     if (previousFile.isPresent()) {
       PrivateFiles.write(keyFile, Files.readString(previousFile.get()));

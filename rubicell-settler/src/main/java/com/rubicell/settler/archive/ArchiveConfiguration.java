@@ -17,39 +17,47 @@ public record ArchiveConfiguration(
     @Nullable String credentialsFile) {
   public static final String TABLE_NAME = "archive";
 
+  public ArchiveConfiguration {
+    if (Stream.of(endpoint, region, bucket, prefix, credentialsFile).anyMatch(Objects::nonNull)) {
+      if (directory != null) {
+        throw new IllegalArgumentException(
+            "directory cannot be combined with the keys of an S3 bucket");
+      }
+      requireKey("credentials_file", credentialsFile, ".+");
+      requireKey("endpoint", endpoint, "https?://[^/ ]+/?");
+      requireKey("region", region, "[A-Za-z0-9-]+");
+      requireKey("bucket", bucket, "[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]");
+    }
+  }
+
   /**
    * Creates the client without contacting the archive. Paths are relative to {@code baseDirectory}.
    */
   public Archive createArchive(Path baseDirectory) {
-    if (Stream.of(endpoint, region, bucket, prefix, credentialsFile).allMatch(Objects::isNull)) {
+    if (credentialsFile == null) {
       return new DirectoryArchive(
           baseDirectory.resolve(Objects.requireNonNullElse(directory, "archive")));
     }
-    if (directory != null) {
-      throw new ConfigurationException(
-          "archive.directory cannot be combined with the keys of an S3 bucket");
-    }
-    Path credentials = baseDirectory.resolve(requireKey("credentials_file", credentialsFile, ".+"));
+    Path credentials = baseDirectory.resolve(credentialsFile);
     if (!Files.isReadable(credentials)) {
       throw new ConfigurationException(
           "archive.credentials_file " + credentials + " is not readable");
     }
     return new S3Archive(
-        requireKey("endpoint", endpoint, "https?://[^/ ]+/?"),
-        requireKey("region", region, "[A-Za-z0-9-]+"),
-        requireKey("bucket", bucket, "[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]"),
+        Objects.requireNonNull(endpoint),
+        Objects.requireNonNull(region),
+        Objects.requireNonNull(bucket),
         Objects.requireNonNullElse(prefix, ""),
         credentials);
   }
 
-  private static String requireKey(String key, @Nullable String value, String pattern) {
+  private static void requireKey(String key, @Nullable String value, String pattern) {
     if (value == null) {
-      throw new ConfigurationException("archive." + key + " is required for an S3 archive");
+      throw new IllegalArgumentException(key + " is required for an S3 archive");
     }
     if (!value.matches(pattern)) {
-      throw new ConfigurationException(
-          "archive." + key + " must match " + pattern + ", but was \"" + value + "\"");
+      throw new IllegalArgumentException(
+          key + " must match " + pattern + ", but was \"" + value + "\"");
     }
-    return value;
   }
 }

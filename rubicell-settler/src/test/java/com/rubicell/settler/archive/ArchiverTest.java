@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.TrustFile;
-import com.rubicell.transport.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -147,14 +146,6 @@ class ArchiverTest {
     assertFailure(
         "format_version must be 1, but was 2", () -> catalog.adoptManifests(archive, TRUST_FILE));
     assertEquals(0, catalog.getLastCompleteSeal());
-  }
-
-  @Test
-  void namesAMissingConfigurationKey() {
-    var configuration = new ArchiveConfiguration(null, null, null, "statements", null, null);
-    var error =
-        assertThrows(ConfigurationException.class, () -> configuration.createArchive(directory));
-    assertEquals("archive.credentials_file is required for an S3 archive", error.getMessage());
   }
 
   private static void assertFailure(String expectedMessage, Executable operation) {

@@ -1,5 +1,7 @@
 package com.rubicell.simulator.workload;
 
+import com.rubicell.model.dispatch.Fields;
+
 /** The size and seed of a named workload. */
 public record GeneratorOptions(
     int batteryCount, int instructionsPerMinute, int durationSeconds, long seed) {
@@ -7,20 +9,13 @@ public record GeneratorOptions(
   public static final int FULL_BATTERY_COUNT = 180_000;
 
   public GeneratorOptions {
-    checkRange("the battery count (180000 times the scale)", batteryCount, 1, 8_000_000);
-    checkRange("instructions per minute", instructionsPerMinute, 1, 20_000);
-    checkRange("duration in seconds", durationSeconds, 5, 86_400);
+    Fields.requireRange("the battery count (180000 times the scale)", batteryCount, 1, 8_000_000);
+    Fields.requireRange("instructions per minute", instructionsPerMinute, 1, 20_000);
+    Fields.requireRange("duration in seconds", durationSeconds, 5, 86_400);
   }
 
   /** Returns 40, or fewer at rates at which bursts of 40 would be more than 1.2 s apart. */
   public int getBurstSize() {
     return Math.clamp(instructionsPerMinute / 50, 1, 40);
-  }
-
-  private static void checkRange(String name, int value, int minimum, int maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          name + " must be from " + minimum + " to " + maximum + ", but was " + value);
-    }
   }
 }

@@ -1,0 +1,111 @@
+package com.rubicell.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.node.cluster.ConfigurationChecks;
+import com.rubicell.transport.ClusterConfiguration;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the messages for mistakes in arguments and in the topology file. */
+class UsageErrorTest {
+  private static final Path EXAMPLE_TOPOLOGY = Path.of("../examples/topology.toml");
+
+  private final StringWriter errorOutput = new StringWriter();
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      dispatch send --regions=a --cease --start-at=2027-01-31T17:30 | such as 2027-01-31T17:30:00Z
+      dispatch send --regions=a --power-w=3kW | expected a whole number
+      dispatch send --regions=a --cease --price-per-mwh=1,5 | such as 160.5
+      dispatch send --regions=a --profile=0:0,300000:1 --price-per-mwh=1 | SECONDS from 0 to 86400
+      dispatch regions --api=127.0.0.1:7002 | such as https://
+      statment | Did you mean: rubicell statement
+      fleet | exclude
+      fleet import src | src: no such file
+      """)
+  void explainsAnInvalidArgument(String arguments, String expectedMessage) {
+    assertUsageError(expectedMessage, arguments.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      archive | dir = "a" | archive.dir is not a known key
+      archive | bucket = "statements" | archive: credentials_file is required
+      gateway | max_connection = 4 | gateway.max_connection is not a known key
+      journal | segment_kib = 0 | journal: segment_kib must be from 4
+      settler | retained_seals = -1 | settler: retained_seals must not be negative
+      """)
+  void createsNoClusterWithAnInvalidTable(String table, String line, String expectedMessage)
+      throws IOException {
+    Path file = writeTopology("(?s)\\[archive].*", "[" + table + "]\n" + line);
+    Path root = directory.resolve("cluster");
+    assertUsageError(expectedMessage, "cluster", "init", "--topology=" + file, "--cluster=" + root);
+    assertFalse(Files.exists(root));
+  }
+
+  @Test
+  void refusesToUpdateThePeriodLength() throws IOException {
+    assertEquals(0, runCommand("cluster", "init", "--cluster=" + directory));
+    Path file = directory.resolve("cluster.toml");
+    String original = Files.readString(file);
+    Files.writeString(file, original.replace("period_s = 1800", "period_s = 900"));
+    assertUsageError(
+        "cluster.period_s cannot be edited and must stay 1800",
+        "cluster",
+        "update",
+        "--cluster=" + directory);
+    assertEquals(original, Files.readString(directory.resolve("hosts/127.0.0.1/cluster.toml")));
+  }
+
+  @Test
+  void warnsOfASinglePointOfFailure() throws IOException {
+    assertEquals(List.of(), listWarnings(EXAMPLE_TOPOLOGY));
+    assertEquals(
+        List.of(
+            "hosts.core-4.example has [metering-1-1, metering-1-2], so its failure leaves no majority"),
+        listWarnings(writeTopology("]\\n\"core-5.example\" = \\[", ", ")));
+    assertTrue(
+        listWarnings(writeTopology("(?s)\\[archive].*", "")).getFirst().startsWith("[archive]"));
+  }
+
+  private static List<String> listWarnings(Path topologyFile) throws IOException {
+    return ConfigurationChecks.listWarnings(ClusterConfiguration.read(topologyFile));
+  }
+
+  private Path writeTopology(String pattern, String replacement) throws IOException {
+    return Files.writeString(
+        directory.resolve("topology.toml"),
+        Files.readString(EXAMPLE_TOPOLOGY).replaceFirst(pattern, replacement));
+  }
+
+  private void assertUsageError(String expectedMessage, String... arguments) {
+    assertEquals(2, runCommand(arguments), errorOutput::toString);
+    assertTrue(errorOutput.toString().contains(expectedMessage), errorOutput::toString);
+    assertFalse(errorOutput.toString().contains("java."), errorOutput::toString);
+  }
+
+  private int runCommand(String... arguments) {
+    return Main.createCommandLine(arguments)
+        .setErr(new PrintWriter(errorOutput))
+        .execute(arguments);
+  }
+}

@@ -15,11 +15,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Runs small benchmarks with faults on real processes. {@code bench} exits 0 only if the client
  * histories satisfy P1 to P5. Latency is not asserted, because it depends on the machine.
  */
+@Execution(ExecutionMode.CONCURRENT)
 final class FaultsUnderLoadTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

@@ -1,12 +1,15 @@
 package com.rubicell.system;
 
 import static com.rubicell.system.TestCluster.runCommand;
+import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
@@ -19,6 +22,7 @@ import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settlement.statement.Statement.AppliedSystemPrice;
 import com.rubicell.simulator.bench.Polling;
+import com.rubicell.testkit.ExampleBattery;
 import com.rubicell.transport.AccessRole;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -31,7 +35,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Tests what the dispatch journal admits, on one cluster without connected batteries. */
+/** Tests what the dispatch journal admits, on a cluster with one battery. */
 final class JournalAdmissionTest {
   @TempDir static Path directory;
   private static LocalCluster cluster;
@@ -135,6 +139,50 @@ final class JournalAdmissionTest {
     CommandResult result =
         runCommand(cluster, "market", "system-prices", directory.resolve("baselines.csv"));
     assertTrue(result.standardError().contains("lacks Settlement Date"), result.standardError());
+  }
+
+  @Test
+  void journalsTheDeliveryAndReadingsOfTheExampleBattery() throws Exception {
+    String python =
+        ExampleBattery.findInterpreter().orElseGet(() -> abort(ExampleBattery.SKIP_REASON));
+    Process battery =
+        new ProcessBuilder(
+                python,
+                ExampleBattery.SCRIPT.toString(),
+                "b1",
+                "127.0.0.1:" + cluster.getDirectory().getGatewayAddresses().getFirst().getPort(),
+                "--credentials=" + TestCluster.issueBatteryCredentials(cluster, "b1"))
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    try {
+      waitUntil(
+          "b1 is available",
+          () -> client.getJson("/v1/regions").at("/regions/0/available_count").asInt() == 1);
+      runCommand(
+              cluster,
+              "dispatch",
+              "send",
+              "--id=example",
+              "--regions=north",
+              "--power-w=3000",
+              "--duration-s=300",
+              "--price-per-mwh=100")
+          .requireSuccess();
+      waitUntil(
+          "the setpoint is applied",
+          () -> client.getJson("/v1/instructions/example").at("/delivery/applied").asInt() > 0);
+      long period = Instant.now().getEpochSecond() / 5 + 1;
+      waitUntil(
+          "a statement attributes 3 kW for the whole period",
+          () -> {
+            ApiResponse response = client.get("/v1/statements/" + period + "/latest");
+            return response.status() == 200
+                && Math.abs(Statement.parse(response.body()).energy().attributedJ() - 15_000) < 500;
+          });
+    } finally {
+      battery.destroyForcibly().waitFor();
+    }
   }
 
   private static void importFile(String inputName, String content) throws Exception {

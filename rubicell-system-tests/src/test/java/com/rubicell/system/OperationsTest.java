@@ -1,6 +1,7 @@
 package com.rubicell.system;
 
 import static com.rubicell.system.TestCluster.runCommand;
+import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.csv.FleetCsv;
@@ -23,20 +25,15 @@ import com.rubicell.transport.Topology;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
@@ -188,8 +185,7 @@ class OperationsTest {
         var client =
             new ApiClient(cluster.getDirectory().getApiEndpoints(), Optional.of(credentials))) {
       assertEquals(200, client.get("/v1/regions").status());
-      runCommand(cluster, "certificate", "revoke", holder.resolve("certificate.pem"))
-          .requireSuccess();
+      runCommand(cluster, "certificate", "revoke", holder).requireSuccess();
       assertEquals(-1, idleConnection.getInputStream().read());
       for (NodeId node : cluster.getNodes()) {
         waitUntil(
@@ -203,23 +199,28 @@ class OperationsTest {
   }
 
   @Test
-  void exportsEveryMetricThatAlertsAndTheDashboardUse() throws Exception {
-    runCommand(cluster, "dispatch", "send", "--regions=absent", "--cease");
-    var metrics = new StringBuilder();
-    try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.VIEWER)) {
-      for (NodeId node : cluster.getNodes()) {
-        metrics.append(
-            new String(
-                client.get(cluster.getDirectory().getAdminEndpoint(node) + "/metrics").body(),
-                StandardCharsets.UTF_8));
+  void answersEveryDashboardAndAlertQueryInPrometheus() throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("prometheus"), "prometheus is not installed");
+    List<String> queries =
+        new ArrayList<>(
+            new ObjectMapper()
+                .readTree(ROOT.resolve("monitoring/dashboard.json").toFile())
+                .findValuesAsText("expr"));
+    // With "bool", a comparison has a series whenever its operands match, even while it is false.
+    new YAMLMapper()
+        .readTree(ROOT.resolve("monitoring/alerts.yml").toFile())
+        .findValuesAsText("expr")
+        .forEach(
+            rule ->
+                queries.add(
+                    rule.replaceAll(" (==|<|>) ", " $1 bool ").replace(" or vector(0)", "")));
+    assertFalse(queries.isEmpty());
+    try (var prometheus =
+        new PrometheusServer(cluster.getDirectory(), directory.resolve("prometheus"))) {
+      for (String query : queries) {
+        waitUntil(query + " has a series", () -> !prometheus.fetchSeries(query).isEmpty());
       }
     }
-    Set<String> missingNames =
-        findMetricNames(
-            Files.readString(ROOT.resolve("monitoring/alerts.yml"))
-                + Files.readString(ROOT.resolve("monitoring/dashboard.json")));
-    assertTrue(missingNames.removeAll(findMetricNames(metrics)));
-    assertEquals(Set.of(), missingNames);
   }
 
   @Test
@@ -245,14 +246,6 @@ class OperationsTest {
     }
     assertTrue(
         CommandResult.runRubicell(arguments).standardError().contains("already holds a cluster"));
-  }
-
-  private static Set<String> findMetricNames(CharSequence text) {
-    return Pattern.compile("\\b(rubicell|disk|process|jvm)_\\w+")
-        .matcher(text)
-        .results()
-        .map(match -> match.group())
-        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static void editHosts(UnaryOperator<String> editor) throws Exception {
@@ -285,14 +278,6 @@ class OperationsTest {
                   .parseJson()
                   .findValuesAsText("outcome")
                   .contains("accepted"));
-    }
-  }
-
-  private static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.call()) {
-      assertTrue(System.nanoTime() - deadlineNanos < 0, "timed out waiting until " + description);
-      Thread.sleep(100);
     }
   }
 }

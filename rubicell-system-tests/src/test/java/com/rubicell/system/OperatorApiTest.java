@@ -1,5 +1,6 @@
 package com.rubicell.system;
 
+import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -17,6 +18,7 @@ import com.rubicell.node.ApiNode;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.ExternalPrograms;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.CertificateAuthority;
 import com.rubicell.transport.Credentials;
@@ -36,7 +38,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,7 +75,7 @@ class OperatorApiTest {
     apiContext.start(context -> endpoints = ApiNode.start(context));
     operator = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
     administrator = cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR);
-    waitUntil(() -> operator.get("/v1/regions").status() == 200);
+    waitUntil("the api node has a leader", () -> operator.get("/v1/regions").status() == 200);
     document = new OpenApiDocument(operator.get("/v1/openapi.yaml").requireSuccess().body());
     post(
         administrator,
@@ -95,10 +96,7 @@ class OperatorApiTest {
   @Test
   void dispatchesWithCurlAsDocumented() throws Exception {
     assumeTrue(
-        CommandResult.runProcess(
-                    new ProcessBuilder("sh", "-c", "command -v curl && command -v mosquitto_pub"))
-                .exitStatus()
-            == 0,
+        ExternalPrograms.isInstalled("curl") && ExternalPrograms.isInstalled("mosquitto_pub"),
         "curl or mosquitto_pub is not on PATH");
     Process battery =
         DocumentedExamples.createProcess(
@@ -108,6 +106,7 @@ class OperatorApiTest {
             .start();
     try {
       waitUntil(
+          "b1 is available",
           () ->
               operator
                   .get("/v1/batteries/b1")
@@ -127,10 +126,15 @@ class OperatorApiTest {
           receipt.isSignedBy(
               TrustFile.parse(Files.readString(cluster.getDirectory().getTrustFile()))));
       assertTrue(lines.get(2).contains("\"peak_power_w\":3000"), lines.get(2));
-      waitUntil(
-          () ->
-              Files.readString(directory.resolve("battery/commands.json"))
-                  .contains("\"power_w\":3000"));
+      assertTrue(battery.waitFor(2, TimeUnit.MINUTES));
+      String batteryLog = Files.readString(directory.resolve("battery.log"));
+      assertEquals(0, battery.exitValue(), batteryLog);
+      assertFalse(batteryLog.contains("failed"), batteryLog);
+      String commands = Files.readString(directory.resolve("battery/commands.json"));
+      assertTrue(commands.contains("{\"offset_ms\":600000,\"power_w\":3000}"), commands);
+      // The gateway refreshes its status periodically.
+      waitUntil("15 readings are committed", () -> fetchCommittedReadingCount() >= 15);
+      assertEquals(15, fetchCommittedReadingCount());
     } finally {
       battery.descendants().forEach(ProcessHandle::destroy);
       battery.destroy();
@@ -209,7 +213,7 @@ class OperatorApiTest {
             .at("/events/0");
     assertEquals("statement", event.path("event").asText());
     String path = "/v1/statements/" + event.get("period") + "/" + event.get("revision");
-    waitUntil(() -> operator.get(path).status() == 200);
+    waitUntil("the statement is published", () -> operator.get(path).status() == 200);
     assertEquals(event.get("sha256").asText(), Digest.compute(operator.get(path).body()).toHex());
     assertEquals(event.get("sha256"), get(path + "/bundle", 200).at("/statement/sha256"));
     assertFalse(get("/v1/statements", 200).get("statements").isEmpty());
@@ -298,17 +302,20 @@ class OperatorApiTest {
           "/v1/revocations",
           "{\"serial_number\": \"00:" + serialNumber + "\"}",
           200);
-      waitUntil(() -> apiContext.getRevocations().isRevoked(credentials.certificate()));
+      waitUntil(
+          "the certificate is revoked",
+          () -> apiContext.getRevocations().isRevoked(credentials.certificate()));
       assertThrows(IOException.class, () -> viewer.getJson("/v1/regions"));
     }
   }
 
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
-    while (!condition.call()) {
-      assertTrue(System.nanoTime() - deadlineNanos < 0, "the condition was not met within 60 s");
-      Thread.sleep(50);
-    }
+  private static int fetchCommittedReadingCount() {
+    NodeId gateway = NodeId.parse("gateway-0");
+    return cluster
+        .fetchStatus(List.of(gateway))
+        .getReport(gateway)
+        .path("readings_committed")
+        .asInt();
   }
 
   private static Credentials issueCredentials(AccessRole role) throws IOException {

@@ -1,16 +1,23 @@
 package com.rubicell.system;
 
+import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.attestation.Receipt;
+import com.rubicell.client.operator.ApiResponse;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.ExternalPrograms;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.BundleReplay;
 import java.io.IOException;
@@ -18,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,10 +34,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RestoreTest {
   @Test
-  void rebuildsALostClusterAndNamesTheLostInstruction(
+  void worksFromTheArchiveThenRebuildsALostCluster(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("mosquitto_pub"), "mosquitto_pub is not on PATH");
     try (var fixture = new SettlingCluster(directory)) {
       LocalCluster cluster = fixture.cluster;
+      TestCluster.enrolFleet(
+          cluster,
+          List.of(new FleetRow("late", "south", 5_000, 5_000, 13_500, 0, 0, Optional.empty())));
       fixture.startFleet();
       StatementSummary oldStatement = fixture.dispatchAndWaitForDelivery();
       Path oldBundle =
@@ -39,6 +51,7 @@ class RestoreTest {
           cluster.getSettings().getSettlers().getFirst(),
           "archived_seal",
           seal -> seal.asLong() >= oldStatement.seal());
+      assertEvictedPeriodIsExportedAndCorrected(fixture, oldStatement);
       assertFailure("is running", TestCluster.runCommand(cluster, "restore"));
 
       cluster.getSettings().getSettlers().forEach(cluster::killNode);
@@ -74,6 +87,77 @@ class RestoreTest {
           LongStream.rangeClosed(1, report.path("last_seal").asLong()).boxed().toList();
       assertTrue(listSealsWithJournaledDigests(bundles).containsAll(restoredSeals));
     }
+  }
+
+  private static void assertEvictedPeriodIsExportedAndCorrected(
+      SettlingCluster fixture, StatementSummary statement) throws Exception {
+    LocalCluster cluster = fixture.cluster;
+    for (NodeId replica : List.of(NodeId.parse("dispatch-0"), NodeId.parse("metering-0-0"))) {
+      for (NodeId peer :
+          JournalIds.getReplicas(cluster.getSettings(), JournalIds.forReplica(replica))) {
+        Path firstSegment =
+            cluster
+                .getDirectory()
+                .getDataDirectory(peer)
+                .resolve("journal/segment-000000000000000001");
+        waitUntil(firstSegment + " is deleted", () -> Files.notExists(firstSegment));
+        fixture.waitForStatus(peer, "first_index", index -> index.asLong() > 1);
+      }
+      cluster.killNode(replica);
+      cluster.wipeDisk(replica);
+    }
+    // A restart ends the protection of recently used files from eviction.
+    List<NodeId> settlers = cluster.getSettings().getSettlers();
+    settlers.forEach(cluster::killNode);
+    cluster.wipeDisk(settlers.getFirst());
+    cluster.start();
+    cluster.waitUntilReady(Duration.ofMinutes(2));
+    String readingsPath = SealFiles.getPayloadsPath(statement.seal(), 1, statement.period());
+    assertTrue(
+        Files.exists(cluster.getDirectory().root().resolve("archive").resolve(readingsPath)));
+    for (NodeId settler : settlers) {
+      Path file = cluster.getDirectory().getDataDirectory(settler).resolve(readingsPath);
+      waitUntil(file + " is evicted", () -> Files.notExists(file));
+    }
+
+    // The correction needs the signature of the settler that started on an empty disk.
+    cluster.killNode(settlers.getLast());
+    String reading =
+        "{\"type\":\"reading\",\"second\":%d,\"energy_j\":1234,\"instruction_index\":0}"
+            .formatted(statement.period() * cluster.getSettings().periodSeconds());
+    CommandResult.runProcess(
+            new ProcessBuilder(
+                    "mosquitto_pub",
+                    "-V",
+                    "5",
+                    "-h",
+                    "127.0.0.1",
+                    "-p",
+                    Integer.toString(
+                        cluster.getDirectory().getGatewayAddresses().getFirst().getPort()),
+                    "--cafile",
+                    "ca.pem",
+                    "--cert",
+                    "certificate.pem",
+                    "--key",
+                    "key.pem",
+                    "-q",
+                    "1",
+                    "-t",
+                    "v1/json/report",
+                    "-m",
+                    reading)
+                .directory(TestCluster.issueBatteryCredentials(cluster, "late").toFile()))
+        .requireSuccess();
+    waitUntil(
+        "a correction counts the late reading",
+        () -> {
+          ApiResponse response =
+              fixture.apiClient.get("/v1/statements/" + statement.period() + "/latest");
+          return response.parseJson().findValuesAsText("metered_j").contains("1234");
+        });
+    fixture.verifyBundles(fixture.exportBundles("--to", statement.period())).requireSuccess();
+    cluster.startNode(settlers.getLast());
   }
 
   private static void assertDamagedArchiveIsRefused(

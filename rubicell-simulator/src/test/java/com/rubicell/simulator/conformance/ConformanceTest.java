@@ -1,15 +1,14 @@
-package com.rubicell.system;
+package com.rubicell.simulator.conformance;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.rubicell.model.csv.FleetRow;
-import com.rubicell.simulator.conformance.ConformanceSuite;
-import com.rubicell.simulator.conformance.ScriptedGateway;
 import com.rubicell.simulator.fleet.FleetOptions;
 import com.rubicell.simulator.fleet.FleetSimulator;
 import com.rubicell.simulator.history.BatteryRecorder;
+import com.rubicell.testkit.ExampleBattery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -24,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,8 +32,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Runs the conformance suite against the example battery, defective copies of it and the Java
  * client.
  */
+@Execution(ExecutionMode.CONCURRENT)
 final class ConformanceTest {
-  private static final Path EXAMPLE = Path.of("../examples/battery.py");
 
   private final List<String> lines = new ArrayList<>();
   private final List<Process> processes = new ArrayList<>();
@@ -53,7 +54,7 @@ final class ConformanceTest {
 
   @Test
   void passesTheExampleBattery() throws Exception {
-    ProcessBuilder battery = createBattery(EXAMPLE);
+    ProcessBuilder battery = createBattery(ExampleBattery.SCRIPT);
     restartBattery(battery);
     new ConformanceSuite(gateway, 1_000)
         .runChecks(
@@ -96,7 +97,7 @@ final class ConformanceTest {
 
   @Test
   void metersEachSecondOfAStalledExampleBattery(@TempDir Path directory) throws Exception {
-    Files.copy(EXAMPLE, directory.resolve("battery.py"));
+    Files.copy(ExampleBattery.SCRIPT, directory.resolve("battery.py"));
     Path script =
         Files.writeString(
             directory.resolve("stall.py"),
@@ -113,8 +114,7 @@ final class ConformanceTest {
         print({reading["second"]: reading["energy_j"] for reading in iter(device.take_reading, None)})
         """);
     assertEquals(
-        "{50: 600, 51: 1000, 52: 1000}",
-        CommandResult.runProcess(createBattery(script)).requireSuccess().strip());
+        "{50: 600, 51: 1000, 52: 1000}", createBattery(script).start().inputReader().readLine());
   }
 
   @ParameterizedTest
@@ -132,7 +132,7 @@ final class ConformanceTest {
         createBattery(
             Files.writeString(
                 directory.resolve("battery.py"),
-                Files.readString(EXAMPLE).replace(original, replacement))));
+                Files.readString(ExampleBattery.SCRIPT).replace(original, replacement))));
     new ConformanceSuite(gateway, 1_000).runChecks(false, lines::add);
     assertTrue(
         lines.getLast().startsWith("FAIL") && lines.getLast().contains(expectedMessage),
@@ -148,18 +148,10 @@ final class ConformanceTest {
     }
   }
 
-  /** Uses the first interpreter on PATH that has Paho. */
   private ProcessBuilder createBattery(Path script) throws Exception {
-    for (String directory : System.getenv("PATH").split(":", -1)) {
-      String python = directory + "/python3";
-      if (Files.isExecutable(Path.of(python))
-          && CommandResult.runProcess(new ProcessBuilder(python, "-c", "import paho.mqtt"))
-                  .exitStatus()
-              == 0) {
-        return new ProcessBuilder(python, script.toString(), "b1", "127.0.0.1:" + gateway.getPort())
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
-      }
-    }
-    return abort("python3 with paho-mqtt is not installed");
+    String python =
+        ExampleBattery.findInterpreter().orElseGet(() -> abort(ExampleBattery.SKIP_REASON));
+    return new ProcessBuilder(python, script.toString(), "b1", "127.0.0.1:" + gateway.getPort())
+        .redirectError(ProcessBuilder.Redirect.INHERIT);
   }
 }

@@ -24,6 +24,8 @@ public final class ApiServer {
   private final CallerLimits limits;
   private final BooleanSupplier hasLoadedRevocations;
   private final Map<HttpConnection, X509Certificate> certificates = new HashMap<>();
+  private final long startNanos = System.nanoTime();
+  private List<ApiRouter.Endpoint> endpoints = List.of();
 
   ApiServer(NodeContext node, CallerLimits limits, BooleanSupplier hasLoadedRevocations) {
     this.node = node;
@@ -32,11 +34,11 @@ public final class ApiServer {
   }
 
   /**
-   * Lets {@code routes} register the endpoints, and returns them once the server listens.
+   * Lets {@code routes} register the endpoints, and returns once the server listens.
    *
    * @param hasLoadedRevocations whether a dispatch leader has answered since this process started
    */
-  public static List<ApiRouter.Endpoint> start(
+  public static ApiServer start(
       NodeContext node, BooleanSupplier hasLoadedRevocations, Consumer<ApiRouter> routes)
       throws IOException, InterruptedException {
     Vertx vertx = HttpListeners.createVertx();
@@ -60,7 +62,21 @@ public final class ApiServer {
         ClientAuth.REQUIRED,
         server::addConnection,
         router.getRouter());
-    return router.getEndpoints();
+    server.endpoints = router.getEndpoints();
+    return server;
+  }
+
+  public List<ApiRouter.Endpoint> getEndpoints() {
+    return endpoints;
+  }
+
+  /** Returns what shows whether the operators have reconnected after a restart. Thread-safe. */
+  public Map<String, Object> getStatusDetails() {
+    return Map.of(
+        "operators",
+        limits.listConnectedOperators(),
+        "uptime_s",
+        (System.nanoTime() - startNanos) / 1_000_000_000);
   }
 
   Identity authenticateCaller(RoutingContext routing, ApiRouter.Endpoint endpoint) {

@@ -1,19 +1,22 @@
 package com.rubicell.api;
 
+import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
 import io.vertx.core.Vertx;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Limits each identity's connections and request rate, so that one client cannot slow the others.
- * Used only on the HTTP thread.
+ * Modified only on the HTTP thread.
  */
 final class CallerLimits {
   static final int MAX_CONNECTIONS = 256;
   static final int MAX_REQUESTS_PER_SECOND = 2000;
 
-  private final Map<Identity, Integer> connectionCounts = new HashMap<>();
+  private final Map<Identity, Integer> connectionCounts = new ConcurrentHashMap<>();
   private final Map<Identity, Integer> requestCounts = new HashMap<>();
 
   CallerLimits(Vertx vertx) {
@@ -27,6 +30,14 @@ final class CallerLimits {
 
   void removeConnection(Identity caller) {
     connectionCounts.computeIfPresent(caller, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  List<String> listConnectedOperators() {
+    return connectionCounts.keySet().stream()
+        .filter(caller -> caller.role() == AccessRole.OPERATOR)
+        .map(Identity::toString)
+        .sorted()
+        .toList();
   }
 
   void checkRequestRate(Identity caller) {

@@ -77,10 +77,11 @@ final class Leadership {
             period,
             payload,
             last.hash());
-    state.log.appendEntry(entry);
+    // The push precedes the local write, because the followers' path to a commit is the longer one.
     if (pushedIndex == last.index()) {
       state.environment.execute(this::pushEntries);
     }
+    state.log.appendEntry(entry);
     return entry.header();
   }
 
@@ -212,8 +213,8 @@ final class Leadership {
     // together with an entry of this term.
     if (majorityIndex >= termStartIndex && majorityIndex > state.log.getCommitIndex()) {
       state.log.advanceCommitIndex(majorityIndex);
-      sendHeartbeats(0);
       commitListener.run();
+      sendHeartbeats(0);
     }
   }
 

@@ -20,7 +20,6 @@ import com.rubicell.transport.NodeStatus;
 import com.rubicell.verifier.VerifierMain;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -52,28 +51,31 @@ public final class ApiNode {
         NodeMain.sharesFewCores(context)
             ? CompletableFuture.allOf()
             : ApiWarmUp.startWarmUp(context, access);
-    context.setStatusSource(
-        () ->
-            new NodeStatus(
-                warmUp.isDone() && hasLoadedRevocations.get() && client.hasQuorum(), Map.of()));
     var console = new ConsoleServer(context);
     console.start(
         client,
         instructionRoutes,
         statementRoutes,
         NodeProcesses.createJavaCommand(REPLAY_JVM_OPTIONS, VerifierMain.class.getName()));
-    return ApiServer.start(
-        context,
-        hasLoadedRevocations::get,
-        router -> {
-          console.registerLinkRoute(router);
-          instructionRoutes.register(router);
-          new FleetRoutes(access).register(router);
-          AdministrationRoutes.register(router, access, context);
-          statementRoutes.register(router);
-          new RulesetRoutes(access, context.getSettings().periodSeconds()).register(router);
-          new MarketRoutes(context, client, access).register(router);
-        });
+    ApiServer server =
+        ApiServer.start(
+            context,
+            hasLoadedRevocations::get,
+            router -> {
+              console.registerLinkRoute(router);
+              instructionRoutes.register(router);
+              new FleetRoutes(access).register(router);
+              AdministrationRoutes.register(router, access, context);
+              statementRoutes.register(router);
+              new RulesetRoutes(access, context.getSettings().periodSeconds()).register(router);
+              new MarketRoutes(context, client, access).register(router);
+            });
+    context.setStatusSource(
+        () ->
+            new NodeStatus(
+                warmUp.isDone() && hasLoadedRevocations.get() && client.hasQuorum(),
+                server.getStatusDetails()));
+    return server.getEndpoints();
   }
 
   private static void waitForQuorum(Environment environment, DispatchClient client, Runnable task) {

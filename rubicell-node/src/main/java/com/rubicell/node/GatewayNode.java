@@ -46,16 +46,18 @@ final class GatewayNode {
   static void start(NodeContext context) throws IOException {
     var gateway =
         new Gateway(context.getEnvironment(), context.getSettings(), context.getRevocations());
+    GatewayOptions options = context.getSection("gateway", GatewayOptions.class);
     var listener =
         new MqttListener(
             gateway,
             context.getEventLoop(),
             context.getTlsProvider().map(tls -> tls::getServerContext),
-            context.getSection("gateway", GatewayOptions.class));
+            options);
     listener.bindAddress(context.getServiceAddress());
 
     var node = new GatewayNode(gateway, context.getMeterRegistry());
     node.registerValues(listener);
+    node.registerGauge("max_connections", options::maxConnections);
     context.getEnvironment().scheduleRepeating(TimeUnit.SECONDS.toNanos(1), node::copyStatistics);
     context.setStatusSource(node::getStatus);
     context.addShutdownTask(

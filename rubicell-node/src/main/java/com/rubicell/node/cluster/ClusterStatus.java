@@ -21,6 +21,9 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
+  /** An operator that has not connected to an api node by this uptime is not waited for. */
+  private static final long RECONNECTION_TIMEOUT_SECONDS = 30;
+
   /** Asks {@code nodes} in parallel. */
   public static ClusterStatus fetch(
       ClusterDirectory directory, ApiClient client, List<NodeId> nodes) {
@@ -85,16 +88,57 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
         reports.keySet().stream()
             .filter(other -> other.role() == node.role() && other.shard() == node.shard())
             .toList();
-    long readyPeerCount =
-        group.stream().filter(other -> !other.equals(node) && isReady(other)).count();
+    List<JsonNode> readyPeers =
+        group.stream()
+            .filter(other -> !other.equals(node) && isReady(other))
+            .map(this::getReport)
+            .toList();
     int requiredCount =
         switch (node.role()) {
           case API, GATEWAY -> 1;
           case DISPATCH, METERING, SETTLER -> group.size() / 2 + 1;
         };
-    return readyPeerCount >= requiredCount
+    if (readyPeers.size() < requiredCount) {
+      return Optional.of(
+          readyPeers.size() + " of the " + requiredCount + " required peers are ready");
+    }
+    return switch (node.role()) {
+      case API -> findOperatorRisk(getReport(node), readyPeers);
+      case GATEWAY -> findCapacityRisk(getReport(node), readyPeers);
+      case DISPATCH, METERING, SETTLER -> Optional.empty();
+    };
+  }
+
+  private static Optional<String> findOperatorRisk(JsonNode report, List<JsonNode> readyPeers) {
+    if (readyPeers.stream()
+        .allMatch(peer -> peer.path("uptime_s").asLong() >= RECONNECTION_TIMEOUT_SECONDS)) {
+      return Optional.empty();
+    }
+    List<JsonNode> peerOperators =
+        readyPeers.stream().flatMap(peer -> peer.path("operators").valueStream()).toList();
+    return report
+        .path("operators")
+        .valueStream()
+        .filter(operator -> !peerOperators.contains(operator))
+        .findFirst()
+        .map(operator -> operator.asText() + " has not yet connected to another api node");
+  }
+
+  private static Optional<String> findCapacityRisk(JsonNode report, List<JsonNode> readyPeers) {
+    long connectionCount = report.path("connections").asLong();
+    long spareCount =
+        readyPeers.stream()
+            .mapToLong(
+                peer -> peer.path("max_connections").asLong() - peer.path("connections").asLong())
+            .sum();
+    return spareCount >= connectionCount
         ? Optional.empty()
-        : Optional.of(readyPeerCount + " of the " + requiredCount + " required peers are ready");
+        : Optional.of(
+            "its peers can accept only "
+                + spareCount
+                + " of its "
+                + connectionCount
+                + " connections");
   }
 
   private static CompletableFuture<JsonNode> fetchReport(

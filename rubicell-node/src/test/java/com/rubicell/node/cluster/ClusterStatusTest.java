@@ -4,13 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.protocol.NodeId;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterStatusTest {
   private static ClusterStatus createStatus(List<String> readyNodes, String stoppedNode) {
@@ -34,6 +38,31 @@ class ClusterStatusTest {
         status.findStopRisk(NodeId.parse("metering-0-0")));
     assertEquals(Optional.empty(), status.findStopRisk(NodeId.parse("metering-0-2")));
     assertEquals(Optional.empty(), status.findStopRisk(NodeId.parse("metering-1-0")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          api     | "operators":["a"] | "operators":[],"uptime_s":5              | false
+          api     | "operators":["a"] | "operators":["a"],"uptime_s":5           | true
+          api     | "operators":["a"] | "operators":[],"uptime_s":30             | true
+          gateway | "connections":5   | "connections":6,"max_connections":10     | false
+          gateway | "connections":5   | "connections":5,"max_connections":10     | true
+          """)
+  void aNodeIsSafeToStopOnlyIfAPeerCanServeItsClients(
+      String role, String details, String peerDetails, boolean isSafe) throws IOException {
+    var mapper = new ObjectMapper();
+    NodeId node = NodeId.parse(role + "-0");
+    var status =
+        new ClusterStatus(
+            Map.of(
+                node,
+                mapper.readTree("{\"ready\":true," + details + "}"),
+                NodeId.parse(role + "-1"),
+                mapper.readTree("{\"ready\":true," + peerDetails + "}")));
+    assertEquals(isSafe, status.findStopRisk(node).isEmpty());
   }
 
   @Test

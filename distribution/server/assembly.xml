@@ -19,7 +19,7 @@
       <outputDirectory></outputDirectory>
       <includes>
         <include>README.md</include>
-        <include>bin/verifier.options</include>
+        <include>bin/run-verifier.sh</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>examples/**</include>

@@ -18,7 +18,7 @@
       <outputDirectory></outputDirectory>
       <includes>
         <include>bin/find-java.sh</include>
-        <include>bin/verifier.options</include>
+        <include>bin/run-verifier.sh</include>
         <include>docs/auditor-guide.md</include>
         <include>docs/journal-format.md</include>
         <include>docs/spec/**</include>

@@ -108,27 +108,36 @@ class PeriodInputs:
         else:
             self._apply_market_entry(entry)
 
+    def _find_attributed_offsets(self, region: RegionInputs, instruction_index: int) -> tuple[int, int]:
+        """Return the start and end of the second offsets whose readings are attributed to an instruction."""
+        instruction = region.instructions.get(instruction_index)
+        if not instruction or instruction.in_force_end_ms <= instruction.start_ms:
+            return 0, 0
+        grace_s = self.ruleset.parameters["attribution_grace_s"]
+        start_s, end_s = instruction.start_ms // 1000, (instruction.in_force_end_ms + 999) // 1000
+        return start_s - grace_s - self.start_s, end_s + grace_s - self.start_s
+
     def _count_readings(self, entry: Entry) -> None:
-        grace_ms = 1000 * self.ruleset.parameters["attribution_grace_s"]
-        shard = entry.header.journal - 1
-        current_index = -1
+        shard, batteries, totals_by_battery = entry.header.journal - 1, self.registry.batteries, self.batteries
+        battery_count = len(batteries)
+        current_region = current_instruction = -1
         for battery_index, second, energy, instruction_index in decode_readings(entry.payload, self.period_seconds):
-            if battery_index != current_index:
-                current_index = battery_index
-                battery, totals = self.registry.get_battery(battery_index), self.batteries[battery_index]
-                if battery.shard != shard:
-                    require_equal(f"shard of battery {battery.battery_id}", battery.shard, shard)
-            if totals.counted_seconds >> second & 1:
+            if battery_index >= battery_count or batteries[battery_index].shard != shard:
+                battery = self.registry.get_battery(battery_index)
+                require_equal(f"shard of battery {battery.battery_id}", battery.shard, shard)
+            region_index, totals = batteries[battery_index].region_index, totals_by_battery[battery_index]
+            if region_index != current_region or instruction_index != current_instruction:
+                current_region, current_instruction = region_index, instruction_index
+                region = self.regions[region_index]
+                start_offset, end_offset = self._find_attributed_offsets(region, instruction_index)
+            bit = 1 << second
+            if totals.counted_seconds & bit:
                 self.duplicate_count += 1
                 continue
-            totals.counted_seconds |= 1 << second
+            totals.counted_seconds |= bit
             if instruction_index == 0:
                 totals.uninstructed_j += energy
-                continue
-            region = self.regions[battery.region_index]
-            instruction = region.instructions.get(instruction_index)
-            time_ms = 1000 * (self.start_s + second)
-            if instruction and instruction.is_in_force(time_ms - grace_ms, time_ms + 1000 + grace_ms):
+            elif start_offset <= second < end_offset:
                 totals.attributed_j += energy
                 region.attributed_by_second[second] += energy
                 region.attributed_by_instruction[instruction_index] += energy

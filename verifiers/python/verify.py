@@ -6,6 +6,7 @@ and correctly signed, 1 at the first difference, and 2 for bad usage.
 """
 
 import argparse
+import gc
 import re
 import sys
 from collections.abc import Callable
@@ -102,6 +103,8 @@ def run_audit(arguments: argparse.Namespace) -> None:
 
 
 def main(arguments: list[str]) -> int:
+    # A fleet is millions of long-lived objects without cycles, which each full collection would traverse.
+    gc.set_threshold(1_000_000)
     try:
         run_audit(parse_arguments(arguments))
     except VerificationError as error:

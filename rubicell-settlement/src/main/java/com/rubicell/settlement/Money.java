@@ -26,7 +26,11 @@ public final class Money {
   }
 
   public static long computePence(long joules, long price) {
-    return roundToPence(computeValue(joules, price));
+    long value = joules * price;
+    boolean isExact = Math.multiplyHigh(joules, price) == value >> (Long.SIZE - 1);
+    return isExact
+        ? Rounding.divideAndRound(value, VALUE_PER_PENNY.longValue())
+        : roundToPence(computeValue(joules, price));
   }
 
   /** Formats an amount for display, such as {@code -12.30 GBP}. */

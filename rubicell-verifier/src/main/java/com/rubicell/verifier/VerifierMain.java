@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 
 /** The entry point of the auditor's distribution. */
 @Command(
-    name = "rubicell-verifier",
+    name = "${sys:rubicell.commandName:-rubicell-verifier}",
     description = "Reproduces and explains Rubicell statements, offline.",
     mixinStandardHelpOptions = true,
     version = "rubicell-verifier 0.1.0",

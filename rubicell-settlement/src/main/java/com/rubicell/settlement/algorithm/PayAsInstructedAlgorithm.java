@@ -18,60 +18,73 @@ public final class PayAsInstructedAlgorithm {
 
   private final Ruleset.PayAsInstructed ruleset;
   private final PeriodInterval interval;
+  private final List<RegionInstruction> instructions;
+  private final long[] instructedJoulesByLine;
+  private final long[] amountPenceByLine;
+  private final boolean[] isInForceByLine;
   private final long[] instructedJoulesBySecond;
   private final long[] exportRateBySecond;
   private final long[] importRateBySecond;
   private long shortfallJoules;
   private BigInteger chargeValue = BigInteger.ZERO;
 
-  private PayAsInstructedAlgorithm(Ruleset.PayAsInstructed ruleset, PeriodInterval interval) {
+  /** Computes the instructed energy and its amounts, which need no readings. */
+  public PayAsInstructedAlgorithm(
+      Ruleset.PayAsInstructed ruleset,
+      PeriodInterval interval,
+      List<RegionInstruction> instructions) {
+    this.instructions = instructions;
     this.ruleset = ruleset;
     this.interval = interval;
     instructedJoulesBySecond = new long[interval.seconds()];
     exportRateBySecond = new long[interval.seconds()];
     Arrays.fill(exportRateBySecond, ruleset.nonDeliveryPrice());
     importRateBySecond = exportRateBySecond.clone();
+    instructedJoulesByLine = new long[instructions.size()];
+    amountPenceByLine = new long[instructions.size()];
+    isInForceByLine = new boolean[instructions.size()];
+    long startMillis = interval.toMillis(0);
+    long endMillis = interval.toMillis(interval.seconds());
+    for (int i = 0; i < instructions.size(); i++) {
+      RegionInstruction instruction = instructions.get(i);
+      isInForceByLine[i] = instruction.isInForceDuring(startMillis, endMillis);
+      if (isInForceByLine[i]) {
+        instructedJoulesByLine[i] = addInstructedEnergy(instruction);
+        amountPenceByLine[i] = Money.computePence(instructedJoulesByLine[i], instruction.price());
+      }
+    }
   }
 
   /**
-   * Settles one region.
+   * Settles the region. Call it once.
    *
-   * @param deliveredJoules the energy attributed to each of {@code instructions}
+   * @param deliveredJoules the energy attributed to each instruction
    * @param attributedJoulesBySecond the energy attributed to any of them, by second offset
    */
-  public static PayAsInstructedResult settleRegion(
-      Ruleset.PayAsInstructed ruleset,
-      PeriodInterval interval,
-      List<RegionInstruction> instructions,
-      long[] deliveredJoules,
-      long[] attributedJoulesBySecond) {
-    var algorithm = new PayAsInstructedAlgorithm(ruleset, interval);
+  public PayAsInstructedResult settleRegion(
+      long[] deliveredJoules, long[] attributedJoulesBySecond) {
     var lines = new ArrayList<Line>();
     long totalPence = 0;
     for (int i = 0; i < instructions.size(); i++) {
       RegionInstruction instruction = instructions.get(i);
-      boolean isInForce =
-          instruction.isInForceDuring(interval.toMillis(0), interval.toMillis(interval.seconds()));
-      if (isInForce || deliveredJoules[i] != 0) {
-        long instructedJoules = isInForce ? algorithm.addInstructedEnergy(instruction) : 0;
-        long amountPence = Money.computePence(instructedJoules, instruction.price());
-        totalPence = Math.addExact(totalPence, amountPence);
+      if (isInForceByLine[i] || deliveredJoules[i] != 0) {
+        totalPence = Math.addExact(totalPence, amountPenceByLine[i]);
         lines.add(
             new Line(
                 instruction.instructionId(),
                 instruction.entryIndex(),
                 instruction.price(),
-                instructedJoules,
+                instructedJoulesByLine[i],
                 deliveredJoules[i],
-                amountPence));
+                amountPenceByLine[i]));
       }
     }
     for (int start = 0; start < interval.seconds(); start += ruleset.assessmentWindowS()) {
-      algorithm.assessWindow(start, 1, attributedJoulesBySecond);
-      algorithm.assessWindow(start, -1, attributedJoulesBySecond);
+      assessWindow(start, 1, attributedJoulesBySecond);
+      assessWindow(start, -1, attributedJoulesBySecond);
     }
     return new PayAsInstructedResult(
-        lines, totalPence, algorithm.shortfallJoules, Money.roundToPence(algorithm.chargeValue));
+        lines, totalPence, shortfallJoules, Money.roundToPence(chargeValue));
   }
 
   private long addInstructedEnergy(RegionInstruction instruction) {

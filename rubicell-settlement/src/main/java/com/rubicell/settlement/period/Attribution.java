@@ -2,7 +2,7 @@ package com.rubicell.settlement.period;
 
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.RegionInstruction;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -13,14 +13,14 @@ public final class Attribution {
   /** The line of an instruction that does not cover the region. No second is attributed to it. */
   static final int NO_LINE = 0;
 
-  private final Long2IntOpenHashMap[] linesByRegion;
+  private final long[] entryIndexByLine;
   private final int[] firstLineByRegion;
   private final int[] startSecondByLine;
   private final int[] endSecondByLine;
 
   Attribution(PeriodInterval interval, List<List<RegionInstruction>> schedules, int graceSeconds) {
     int lineCount = 1 + schedules.stream().mapToInt(List::size).sum();
-    linesByRegion = new Long2IntOpenHashMap[schedules.size()];
+    entryIndexByLine = new long[lineCount];
     firstLineByRegion = new int[schedules.size() + 1];
     firstLineByRegion[schedules.size()] = lineCount;
     startSecondByLine = new int[lineCount];
@@ -29,16 +29,16 @@ public final class Attribution {
     int line = NO_LINE + 1;
     for (int region = 0; region < schedules.size(); region++) {
       firstLineByRegion[region] = line;
-      linesByRegion[region] = new Long2IntOpenHashMap(schedules.get(region).size());
+
       for (RegionInstruction instruction : schedules.get(region)) {
         if (instruction.isInForceDuring(Long.MIN_VALUE, Long.MAX_VALUE)) {
-          linesByRegion[region].put(instruction.entryIndex(), line);
+
           startSecondByLine[line] =
               interval.floorToOffset(instruction.profile().getStartMillis() - graceMillis);
           endSecondByLine[line] =
               interval.ceilToOffset(instruction.inForceUntilMillis() + graceMillis);
         }
-        line++;
+        entryIndexByLine[line++] = instruction.entryIndex();
       }
     }
   }
@@ -50,7 +50,13 @@ public final class Attribution {
   }
 
   int findLine(int regionIndex, long instructionIndex) {
-    return linesByRegion[regionIndex].getOrDefault(instructionIndex, NO_LINE);
+    return Math.max(
+        NO_LINE,
+        Arrays.binarySearch(
+            entryIndexByLine,
+            firstLineByRegion[regionIndex],
+            firstLineByRegion[regionIndex + 1],
+            instructionIndex));
   }
 
   int getLineCount() {
@@ -58,7 +64,7 @@ public final class Attribution {
   }
 
   int getRegionCount() {
-    return linesByRegion.length;
+    return firstLineByRegion.length - 1;
   }
 
   int getLineCount(int regionIndex) {

@@ -34,6 +34,7 @@ public final class StatementBuilder {
   private static final long BASIS_POINTS = 10_000;
 
   private final PeriodInputs inputs;
+  private final List<PayAsInstructedAlgorithm> payAsInstructedByRegion;
   private final MarketInputs market;
   private final ReadingTotals totals;
   private final long[] countedByRegion;
@@ -42,8 +43,28 @@ public final class StatementBuilder {
 
   private record EncodedRegion(Region region, byte[] json) {}
 
-  private StatementBuilder(PeriodInputs inputs, List<Entry> marketEntries, ReadingTotals totals) {
-    this.inputs = inputs;
+  /**
+   * The part of one revision that needs no readings, and so can be computed while they are summed.
+   */
+  public record Preparation(
+      PeriodInputs inputs, List<PayAsInstructedAlgorithm> payAsInstructedByRegion) {
+    public static Preparation create(PeriodInputs inputs) {
+      return new Preparation(
+          inputs,
+          inputs.ruleset() instanceof Ruleset.PayAsInstructed ruleset
+              ? inputs.schedules().stream()
+                  .map(
+                      schedule ->
+                          new PayAsInstructedAlgorithm(ruleset, inputs.interval(), schedule))
+                  .toList()
+              : List.of());
+    }
+  }
+
+  private StatementBuilder(
+      Preparation preparation, List<Entry> marketEntries, ReadingTotals totals) {
+    inputs = preparation.inputs();
+    payAsInstructedByRegion = preparation.payAsInstructedByRegion();
     this.totals = totals;
     market = new MarketInputs(inputs.interval(), marketEntries);
     PeriodFleet fleet = inputs.fleet();
@@ -68,7 +89,7 @@ public final class StatementBuilder {
    * @param newRanges the ranges that were replayed since the previous revision
    */
   public static Revision buildRevision(
-      PeriodInputs inputs,
+      Preparation preparation,
       List<Entry> marketEntries,
       ReadingTotals totals,
       Supplier<BatteryTotalsCsv> csvSupplier,
@@ -76,7 +97,8 @@ public final class StatementBuilder {
       List<JournalRange> newRanges,
       Optional<Revision.Summary> previous,
       ParallelMapper mapper) {
-    var builder = new StatementBuilder(inputs, marketEntries, totals);
+    PeriodInputs inputs = preparation.inputs();
+    var builder = new StatementBuilder(preparation, marketEntries, totals);
     List<String> regionIds = inputs.fleet().regionIds();
     List<EncodedRegion> encodedRegions =
         mapper.mapInParallel(
@@ -132,12 +154,11 @@ public final class StatementBuilder {
     switch (inputs.ruleset()) {
       case Ruleset.PayAsInstructed ruleset -> {
         payAsInstructed =
-            PayAsInstructedAlgorithm.settleRegion(
-                ruleset,
-                inputs.interval(),
-                schedule,
-                totals.getDeliveredJoules(region, schedule.size()),
-                totals.getAttributedJoulesBySecond(region));
+            payAsInstructedByRegion
+                .get(region)
+                .settleRegion(
+                    totals.getDeliveredJoules(region, schedule.size()),
+                    totals.getAttributedJoulesBySecond(region));
         netPence = payAsInstructed.computeNetPence();
       }
       case Ruleset.GbBalancing ruleset -> {

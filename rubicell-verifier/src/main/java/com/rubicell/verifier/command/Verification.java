@@ -43,13 +43,14 @@ public record Verification(
    * command-line library takes a quarter of a full period's verification.
    */
   public static Optional<Verification> matchArguments(List<String> arguments) {
-    if (arguments.size() != 4
-        || !arguments.get(0).equals("verify")
-        || !arguments.get(2).equals("--trust")) {
+    boolean hasSeparateValue = arguments.size() == 4 && arguments.get(2).equals("--trust");
+    boolean hasJoinedValue = arguments.size() == 3 && arguments.get(2).startsWith("--trust=");
+    if (!(hasSeparateValue || hasJoinedValue) || !arguments.get(0).equals("verify")) {
       return Optional.empty();
     }
     Path directory = Path.of(arguments.get(1));
-    Path trustFile = Path.of(arguments.get(3));
+    Path trustFile =
+        Path.of(arguments.getLast().substring(hasJoinedValue ? "--trust=".length() : 0));
     return Files.isDirectory(directory) && Files.isRegularFile(trustFile)
         ? Optional.of(
             new Verification(

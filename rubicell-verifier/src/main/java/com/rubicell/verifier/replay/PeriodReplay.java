@@ -20,7 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /**
  * Computes the revisions of one period. Settlers continue from a saved state, and the verifier
@@ -66,6 +66,8 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               .map(state -> ReadingTotals.decode(state.readingTotals(), inputs))
               .or(() -> partial.map(summed -> summed.totals().transferTo(inputs)))
               .orElseGet(() -> new ReadingTotals(inputs));
+      Supplier<StatementBuilder.Preparation> preparation =
+          source.getWorkers().startTask(() -> StatementBuilder.Preparation.create(inputs));
       var payloadPaths = new ArrayList<String>();
       for (SealedRanges sealedRanges : inputSeals) {
         addMarketEntries(
@@ -85,7 +87,7 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       }
       Revision revision =
           StatementBuilder.buildRevision(
-              inputs,
+              preparation.get(),
               marketEntries,
               totals,
               source
@@ -119,17 +121,22 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
    * earlier one is replayed again on the merged totals, so the result never depends on the chunks.
    */
   private void addReadings(List<PayloadChunk> chunks, PeriodInputs inputs, ReadingTotals totals) {
-    List<ReadingTotals> chunkTotals =
-        source
-            .getWorkers()
-            .mapInParallel(
-                IntStream.range(0, chunks.size()).boxed().toList(),
-                i -> addChunk(chunks.get(i), inputs, i == 0 ? totals : new ReadingTotals(inputs)));
-    for (int i = 1; i < chunks.size(); i++) {
-      if (!totals.merge(chunkTotals.get(i))) {
-        addChunk(chunks.get(i), inputs, totals);
-      }
+    record SummedChunk(PayloadChunk chunk, ReadingTotals totals) {}
+    if (chunks.size() == 1) {
+      addChunk(chunks.getFirst(), inputs, totals);
+      return;
     }
+    source
+        .getWorkers()
+        .streamInParallel(
+            chunks,
+            chunks.size(),
+            chunk -> new SummedChunk(chunk, addChunk(chunk, inputs, new ReadingTotals(inputs))),
+            summed -> {
+              if (!totals.merge(summed.totals())) {
+                addChunk(summed.chunk(), inputs, totals);
+              }
+            });
   }
 
   private ReadingTotals addChunk(PayloadChunk chunk, PeriodInputs inputs, ReadingTotals totals) {

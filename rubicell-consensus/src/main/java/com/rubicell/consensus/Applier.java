@@ -6,9 +6,10 @@ import com.rubicell.consensus.storage.SnapshotFiles;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
+import com.rubicell.protocol.DeferredEncoding;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds committed entries to the state machine and takes its snapshots. */
@@ -112,7 +113,9 @@ final class Applier {
     }
     applying = false;
     // The second bound keeps snapshot writes below the log's own write rate.
-    if (bytesSinceSnapshot >= Math.max(state.options.snapshotIntervalBytes(), snapshotBytes)) {
+    long intervalBytes = Math.max(state.options.snapshotIntervalBytes(), snapshotBytes);
+    // The intervals differ, so that a majority is seldom writing snapshots at the same time.
+    if (bytesSinceSnapshot >= intervalBytes + intervalBytes / 16 * state.self) {
       takeSnapshot();
     }
   }
@@ -147,18 +150,29 @@ final class Applier {
     }
     savingSnapshot = true;
     bytesSinceSnapshot = 0;
-    Supplier<byte[]> serializer = stateMachine.captureSnapshot();
+    DeferredEncoding encoding = stateMachine.captureSnapshot();
     disk.submit(
         Disk.Queue.BACKGROUND,
-        () -> Optional.of(new Snapshot(header, serializer.get())).filter(this::saveSnapshot),
-        savedSnapshot -> {
+        () ->
+            Optional.of(encoding.getParts())
+                .filter(parts -> saveParts(header, parts))
+                .map(parts -> parts.stream().mapToLong(part -> part.length).sum()),
+        savedBytes -> {
           savingSnapshot = false;
-          savedSnapshot.ifPresent(this::adoptSnapshot);
+          if (savedBytes.isPresent()) {
+            snapshotIndex = header.index();
+            snapshotBytes = savedBytes.get();
+          }
         });
   }
 
   /** Writes {@code snapshot} with blocking calls; returns false if the disk is too full. */
   boolean saveSnapshot(Snapshot snapshot) {
-    return SnapshotFiles.saveSnapshot(disk, snapshot, state.options.storage().reserveBytes() / 8);
+    return saveParts(snapshot.lastHeader(), List.of(snapshot.state()));
+  }
+
+  private boolean saveParts(EntryHeader lastHeader, List<byte[]> parts) {
+    return SnapshotFiles.saveSnapshot(
+        disk, lastHeader, parts, state.options.storage().reserveBytes() / 8);
   }
 }

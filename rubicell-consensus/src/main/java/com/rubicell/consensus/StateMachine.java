@@ -2,7 +2,7 @@ package com.rubicell.consensus;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
-import java.util.function.Supplier;
+import com.rubicell.protocol.DeferredEncoding;
 
 /**
  * The state that a journal replicates. Every method runs on the node thread, and never from inside
@@ -33,7 +33,7 @@ public interface StateMachine {
    * heartbeats. The supplier serializes the captured state on another thread, so it must read only
    * data that later entries do not modify. At most one supplier is outstanding.
    */
-  Supplier<byte[]> captureSnapshot();
+  DeferredEncoding captureSnapshot();
 
   /**
    * Replaces the whole state with a snapshot taken after {@code lastHeader}. Called at start, and

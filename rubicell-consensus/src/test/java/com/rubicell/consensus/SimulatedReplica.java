@@ -10,6 +10,7 @@ import com.rubicell.consensus.storage.ReplicaMetadata;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
@@ -18,7 +19,6 @@ import com.rubicell.testkit.SimulatedEnvironment;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link SimulatedCluster}, with a state machine that checks its contract. */
@@ -142,7 +142,7 @@ final class SimulatedReplica implements StateMachine {
   }
 
   @Override
-  public Supplier<byte[]> captureSnapshot() {
+  public DeferredEncoding captureSnapshot() {
     Digest hash = appliedHash;
     return () -> Arrays.copyOf(hash.toBytes(), SNAPSHOT_BYTES);
   }

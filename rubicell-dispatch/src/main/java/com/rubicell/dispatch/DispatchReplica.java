@@ -44,6 +44,7 @@ import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
@@ -54,7 +55,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,15 +164,14 @@ public final class DispatchReplica implements StateMachine {
   }
 
   @Override
-  public Supplier<byte[]> captureSnapshot() {
-    DispatchState.Snapshot stateSnapshot = state.captureSnapshot();
-    DeliverySnapshot deliverySnapshot = delivery.captureSnapshot();
-    Supplier<byte[]> sealSnapshot = seals.captureSnapshot();
-    return () ->
-        RecordCodec.of(Snapshot.class)
-            .encode(
-                new Snapshot(
-                    SNAPSHOT_VERSION, stateSnapshot, deliverySnapshot, sealSnapshot.get()));
+  public DeferredEncoding captureSnapshot() {
+    return RecordCodec.of(Snapshot.class)
+        .encodeLater(
+            new Snapshot(
+                SNAPSHOT_VERSION,
+                state.captureSnapshot(),
+                delivery.captureSnapshot(),
+                seals.captureSnapshot().get()));
   }
 
   @Override

@@ -7,12 +7,12 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RecordCodec;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,7 @@ public final class MeteringStateMachine implements StateMachine {
   }
 
   @Override
-  public Supplier<byte[]> captureSnapshot() {
+  public DeferredEncoding captureSnapshot() {
     ReadingSet readings = committedReadings.createCopy();
     byte[] periods = periodIndex.encode();
     return () -> RecordCodec.of(Snapshot.class).encode(new Snapshot(readings.encode(), periods));

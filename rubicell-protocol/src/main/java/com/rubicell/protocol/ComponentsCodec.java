@@ -1,6 +1,9 @@
 package com.rubicell.protocol;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,19 +15,35 @@ public abstract class ComponentsCodec implements ValueCodec {
   protected final ValueCodec[] codecs;
 
   private final Class<?> type;
+  private final RecordComponent[] components;
 
   protected ComponentsCodec(Class<?> type, ValueCodec[] codecs) {
     this.type = type;
+    this.components = type.getRecordComponents();
     this.codecs = codecs;
+  }
+
+  @Override
+  public final void addParts(Object value, List<byte[]> parts) {
+    if (computeSize(value) <= MAX_UNDIVIDED_BYTES) {
+      ValueCodec.super.addParts(value, parts);
+      return;
+    }
+    for (int i = 0; i < codecs.length; i++) {
+      try {
+        Field field = type.getDeclaredField(components[i].getName());
+        field.setAccessible(true);
+        codecs[i].addParts(field.get(value), parts);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException("cannot read " + components[i], e);
+      }
+    }
   }
 
   protected final Object requireComponent(@Nullable Object component, int index) {
     if (component == null) {
       throw new IllegalArgumentException(
-          type.getName()
-              + "."
-              + type.getRecordComponents()[index].getName()
-              + " is null; use Optional");
+          type.getName() + "." + components[index].getName() + " is null; use Optional");
     }
     return component;
   }

@@ -3,6 +3,7 @@ package com.rubicell.protocol;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -121,6 +122,16 @@ enum PrimitiveCodec implements ValueCodec {
         yield values;
       }
     };
+  }
+
+  @Override
+  public void addParts(Object value, List<byte[]> parts) {
+    if (value instanceof byte[] bytes) {
+      INT.addParts(bytes.length, parts);
+      parts.add(bytes);
+    } else {
+      ValueCodec.super.addParts(value, parts);
+    }
   }
 
   private static void skipBytes(ByteBuffer buffer, int byteCount) {

@@ -3,6 +3,7 @@ package com.rubicell.protocol;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -47,6 +48,23 @@ public final class RecordCodec<T> {
   /** Writes {@link #computeSize} bytes to {@code output} and leaves it little-endian. */
   public void encode(T value, ByteBuffer output) {
     codec.write(value, output.order(ByteOrder.LITTLE_ENDIAN));
+  }
+
+  /** Returns an encoding whose parts share the large byte arrays of {@code value}. */
+  public DeferredEncoding encodeLater(T value) {
+    return new DeferredEncoding() {
+      @Override
+      public byte[] get() {
+        return encode(value);
+      }
+
+      @Override
+      public List<byte[]> getParts() {
+        List<byte[]> parts = new ArrayList<>();
+        codec.addParts(value, parts);
+        return parts;
+      }
+    };
   }
 
   public int computeSize(T value) {

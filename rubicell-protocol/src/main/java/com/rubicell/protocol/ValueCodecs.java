@@ -77,6 +77,16 @@ final class ValueCodecs {
       }
       return List.of(elements);
     }
+
+    @Override
+    public void addParts(Object value, List<byte[]> parts) {
+      if (computeSize(value) <= MAX_UNDIVIDED_BYTES) {
+        ValueCodec.super.addParts(value, parts);
+      } else {
+        PrimitiveCodec.INT.addParts(((List<?>) value).size(), parts);
+        ((List<?>) value).forEach(element -> elementCodec.addParts(element, parts));
+      }
+    }
   }
 
   private record OptionalCodec(ValueCodec valueCodec) implements ValueCodec {

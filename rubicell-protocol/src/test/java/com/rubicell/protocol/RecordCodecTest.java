@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -97,5 +100,27 @@ class RecordCodecTest {
     } catch (FormatException e) {
       assertFalse(Arrays.equals(bytes, CODEC.encode(SAMPLE)));
     }
+  }
+
+  private record Page(int number, Optional<String> name, long[] values, byte[] bytes) {}
+
+  private record Book(boolean isComplete, List<Page> pages) {}
+
+  @Test
+  void encodesInPartsThatShareLargeArrays() {
+    byte[] largeArray = "content".repeat(2_000).getBytes(StandardCharsets.UTF_8);
+    var book =
+        new Book(
+            true,
+            List.of(
+                new Page(1, Optional.of("first"), new long[] {1, -2}, largeArray),
+                new Page(2, Optional.empty(), new long[0], new byte[] {3})));
+    RecordCodec<Book> codec = RecordCodec.of(Book.class);
+    List<byte[]> parts = codec.encodeLater(book).getParts();
+
+    var concatenation = new ByteArrayOutputStream();
+    parts.forEach(concatenation::writeBytes);
+    assertArrayEquals(codec.encode(book), concatenation.toByteArray());
+    assertTrue(parts.contains(largeArray));
   }
 }

@@ -12,13 +12,13 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A dispatch or metering replica that reports each applied entry to {@link CommittedJournals}. */
@@ -161,7 +161,7 @@ final class ReplicaNode extends SimulatedNode {
     }
 
     @Override
-    public Supplier<byte[]> captureSnapshot() {
+    public DeferredEncoding captureSnapshot() {
       return delegate.captureSnapshot();
     }
 

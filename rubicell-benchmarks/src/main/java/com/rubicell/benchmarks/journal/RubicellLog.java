@@ -5,13 +5,13 @@ import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.StateMachine;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
 import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** The production replica, transport and disk, with the options of the dispatch journal. */
 final class RubicellLog implements BenchmarkedLog, StateMachine {
@@ -72,7 +72,7 @@ final class RubicellLog implements BenchmarkedLog, StateMachine {
   }
 
   @Override
-  public Supplier<byte[]> captureSnapshot() {
+  public DeferredEncoding captureSnapshot() {
     return () -> new byte[0];
   }
 

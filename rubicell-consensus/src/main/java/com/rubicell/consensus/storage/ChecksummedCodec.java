@@ -4,6 +4,7 @@ import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.RecordCodec;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
@@ -35,6 +36,24 @@ final class ChecksummedCodec<T> {
     codec.encode(value, buffer);
     buffer.putInt(0, computeChecksum(bytes, Integer.BYTES, bytes.length - Integer.BYTES));
     return bytes;
+  }
+
+  /**
+   * Encodes a record whose last component is a byte array, up to that array's content. The array is
+   * empty in {@code value}, and stands for the concatenation of {@code parts}.
+   */
+  byte[] encodeHead(T value, List<byte[]> parts) {
+    byte[] head = encode(value);
+    int partBytes = Math.toIntExact(parts.stream().mapToLong(part -> part.length).sum());
+    ByteBuffer buffer =
+        wrapLittleEndian(head)
+            .putInt(Integer.BYTES, Math.addExact(head.length, partBytes))
+            .putInt(head.length - Integer.BYTES, partBytes);
+    CRC32C checksum = new CRC32C();
+    checksum.update(head, Integer.BYTES, head.length - Integer.BYTES);
+    parts.forEach(checksum::update);
+    buffer.putInt(0, (int) checksum.getValue());
+    return head;
   }
 
   /**

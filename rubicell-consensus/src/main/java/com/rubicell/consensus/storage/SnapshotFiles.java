@@ -1,6 +1,8 @@
 package com.rubicell.consensus.storage;
 
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -43,17 +45,20 @@ public final class SnapshotFiles {
    * nothing, if it would leave less than {@code reserveBytes} free.
    */
   public static boolean saveSnapshot(Disk disk, Snapshot snapshot, long reserveBytes) {
-    if (disk.getFreeBytes() - snapshot.state().length < reserveBytes) {
+    return saveSnapshot(disk, snapshot.lastHeader(), List.of(snapshot.state()), reserveBytes);
+  }
+
+  /** As {@link #saveSnapshot(Disk, Snapshot, long)}, for a state that is given in parts. */
+  public static boolean saveSnapshot(
+      Disk disk, EntryHeader lastHeader, List<byte[]> stateParts, long reserveBytes) {
+    List<byte[]> parts = new ArrayList<>(stateParts);
+    parts.addFirst(CODEC.encodeHead(new Snapshot(lastHeader, new byte[0]), stateParts));
+    long fileBytes = parts.stream().mapToLong(part -> part.length).sum();
+    if (disk.getFreeBytes() - fileBytes < reserveBytes) {
       return false;
     }
-    byte[] bytes = CODEC.encode(snapshot);
-    for (int offset = 0; offset < bytes.length; offset += WRITE_CHUNK_BYTES) {
-      int length = Math.min(WRITE_CHUNK_BYTES, bytes.length - offset);
-      disk.write(
-          TEMPORARY_FILE, offset, List.of(Arrays.copyOfRange(bytes, offset, offset + length)));
-      disk.sync(TEMPORARY_FILE);
-    }
-    long snapshotIndex = snapshot.lastHeader().index();
+    writeParts(disk, parts, fileBytes);
+    long snapshotIndex = lastHeader.index();
     disk.rename(TEMPORARY_FILE, FILE_NAME.formatName(snapshotIndex));
     disk.syncDirectory();
     for (long index : FILE_NAME.listIndexes(disk)) {
@@ -67,5 +72,28 @@ public final class SnapshotFiles {
   public static FileChunk readChunk(Disk disk, long snapshotIndex, long offset, int maxBytes) {
     String name = FILE_NAME.formatName(snapshotIndex);
     return new FileChunk(disk.getSize(name), disk.read(name, offset, maxBytes));
+  }
+
+  private static void writeParts(Disk disk, List<byte[]> parts, long fileBytes) {
+    List<byte[]> chunk = new ArrayList<>();
+    long chunkOffset = 0;
+    int chunkBytes = 0;
+    for (byte[] part : parts) {
+      int position = 0;
+      while (position < part.length) {
+        int length = Math.min(WRITE_CHUNK_BYTES - chunkBytes, part.length - position);
+        chunk.add(
+            length == part.length ? part : Arrays.copyOfRange(part, position, position + length));
+        position += length;
+        chunkBytes += length;
+        if (chunkBytes == WRITE_CHUNK_BYTES || chunkOffset + chunkBytes == fileBytes) {
+          disk.write(TEMPORARY_FILE, chunkOffset, List.copyOf(chunk));
+          disk.sync(TEMPORARY_FILE);
+          chunk.clear();
+          chunkOffset += chunkBytes;
+          chunkBytes = 0;
+        }
+      }
+    }
   }
 }

@@ -13,6 +13,7 @@ import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +125,7 @@ public final class SealCoordinator implements StateMachine {
   }
 
   @Override
-  public Supplier<byte[]> captureSnapshot() {
+  public DeferredEncoding captureSnapshot() {
     var snapshot =
         new Snapshot(lastSeal, revisionRequestIndex, periodIndex.encode(), carriedState.encode());
     return () -> RecordCodec.of(Snapshot.class).encode(snapshot);

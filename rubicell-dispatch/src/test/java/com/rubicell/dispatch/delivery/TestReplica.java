@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.testkit.SimulatedDisk;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -147,7 +147,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
   }
 
   @Override
-  public Supplier<byte[]> captureSnapshot() {
+  public DeferredEncoding captureSnapshot() {
     throw new AssertionError("the journal reached its snapshot threshold");
   }
 

@@ -1,5 +1,6 @@
 package com.rubicell.gateway;
 
+import java.util.List;
 import com.rubicell.dispatch.delivery.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.BatterySession;
 import com.rubicell.transport.AccessRole;
@@ -48,6 +49,15 @@ final class Device {
   /** Returns the slot that the battery has, or last had. */
   int getSlot(int batteryIndex) {
     return slotsByBatteryIndex.getOrDefault(batteryIndex, 0);
+  }
+
+  int getSlotCount() {
+    return sessions.length;
+  }
+
+  /** Returns a view of the sessions by slot. */
+  List<@Nullable BatterySession> listSlots() {
+    return Arrays.asList(sessions);
   }
 
   int getSessionCount() {

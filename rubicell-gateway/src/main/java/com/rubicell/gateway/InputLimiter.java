@@ -21,6 +21,10 @@ final class InputLimiter {
 
   private long leakMillis;
 
+  long getAllowanceBytes() {
+    return allowanceBytes;
+  }
+
   void addAllowance(long byteCount) {
     allowanceBytes += byteCount;
   }

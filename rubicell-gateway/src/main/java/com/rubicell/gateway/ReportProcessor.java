@@ -32,9 +32,9 @@ final class ReportProcessor implements ReportHandler, UploadListener {
    * A live reading's PUBACK may wait for other output until this long after the end of its second.
    * Each connection has its own value in the range, so that the deadlines do not coincide.
    */
-  private static final int MIN_ACKNOWLEDGEMENT_AGE_MILLIS = 1300;
+  private static final int MIN_ACKNOWLEDGEMENT_AGE_MILLIS = 1250;
 
-  private static final int MAX_ACKNOWLEDGEMENT_AGE_MILLIS = 1800;
+  private static final int MAX_ACKNOWLEDGEMENT_AGE_MILLIS = 1650;
 
   private final Gateway gateway;
   private final ReadingColumns readings = new ReadingColumns();

@@ -23,6 +23,15 @@ final class WriteScheduler implements BatterySink {
   private static final int RENEWAL_DELAY_MILLIS = 1000;
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  /** A larger hub has enough batteries in each region to repay a write for that region alone. */
+  private static final int MAX_COMPANION_COUNT = 256;
+
+  /** A fan-out postpones deferred writes by up to this long, and carries many of them. */
+  private static final int FAN_OUT_HOLD_MILLIS = 200;
+
+  /** Never read; see {@link com.rubicell.transport.Prefetchable}. */
+  long prefetchSum;
+
   private final Environment environment;
   private final DeviceRegistry devices;
   private final Revocations revocations;
@@ -33,6 +42,9 @@ final class WriteScheduler implements BatterySink {
   private long[] deadlinesMillis = new long[0];
 
   private long tickMillis;
+
+  /** Whether the last slice since the previous tick was full. */
+  private boolean isFanOutActive;
 
   WriteScheduler(Environment environment, DeviceRegistry devices, Revocations revocations) {
     this.environment = environment;
@@ -69,12 +81,23 @@ final class WriteScheduler implements BatterySink {
   }
 
   @Override
+  public List<@Nullable BatterySession> listCompanions(BatterySession session) {
+    Device device = devices.getDeviceByHandle(session.getHandle());
+    return device.isHub && device.getSlotCount() <= MAX_COMPANION_COUNT ? device.listSlots() : List.of();
+  }
+
+  @Override
+  public long prefetchConnection(BatterySession session) {
+    DeviceConnection connection = devices.getDeviceByHandle(session.getHandle()).findSubscriber();
+    return connection == null ? 0 : connection.prefetchOutput();
+  }
+
+  @Override
   public void flush() {
-    for (DeviceConnection connection : slice) {
-      connection.isInSlice = false;
-      connection.flushOutput();
+    if (!slice.isEmpty()) {
+      isFanOutActive = slice.size() >= SLICE_CONNECTION_COUNT;
+      writeSlice();
     }
-    slice.clear();
   }
 
   @Override
@@ -100,7 +123,7 @@ final class WriteScheduler implements BatterySink {
     }
   }
 
-  /** Writes the output of the device's subscriber after at most {@code delayMillis}. */
+  /** Writes the output of the device's subscriber after {@code delayMillis}, or a little later in a fan-out. */
   void deferFlush(Device device, long delayMillis) {
     int length = deadlinesMillis.length;
     if (device.index >= length) {
@@ -119,8 +142,10 @@ final class WriteScheduler implements BatterySink {
 
   void flushDeferred(long nowMillis) {
     tickMillis = nowMillis;
+    long dueMillis = isFanOutActive ? nowMillis - FAN_OUT_HOLD_MILLIS : nowMillis;
+    isFanOutActive = false;
     for (int index = 0; index < deadlinesMillis.length; index++) {
-      if (deadlinesMillis[index] <= nowMillis) {
+      if (deadlinesMillis[index] <= dueMillis) {
         deadlinesMillis[index] = NO_DEADLINE;
         Device device = devices.findDevice(index);
         DeviceConnection connection = device == null ? null : device.findSubscriber();
@@ -138,13 +163,25 @@ final class WriteScheduler implements BatterySink {
     }
   }
 
-  private void flushQueued() {
-    // Half a slice, so that a fan-out in progress keeps most of the thread.
-    for (int count = 0; count < SLICE_CONNECTION_COUNT / 2 && !flushQueue.isEmpty(); count++) {
-      DeviceConnection connection = flushQueue.removeFirst();
-      connection.isInFlushQueue = false;
+  private void writeSlice() {
+    for (DeviceConnection connection : slice) {
+      prefetchSum += connection.prefetchStream();
+    }
+    for (DeviceConnection connection : slice) {
+      connection.isInSlice = false;
       connection.flushOutput();
     }
+    slice.clear();
+  }
+
+  private void flushQueued() {
+    for (int count = 0; count < SLICE_CONNECTION_COUNT && !flushQueue.isEmpty(); count++) {
+      DeviceConnection connection = flushQueue.removeFirst();
+      connection.isInFlushQueue = false;
+      prefetchSum += connection.prefetchOutput();
+      addToSlice(connection);
+    }
+    writeSlice();
     if (!flushQueue.isEmpty()) {
       environment.schedule(0, this::flushQueued);
     }

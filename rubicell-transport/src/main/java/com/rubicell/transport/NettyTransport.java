@@ -27,9 +27,7 @@ public final class NettyTransport {
   private NettyTransport() {}
 
   public static IoHandlerFactory createIoHandlerFactory() {
-    IoHandlerFactory factory =
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-    return executor -> new CoalescingIoHandler(factory.newHandler(executor));
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   /** Creates a group of daemon threads. */

@@ -1,5 +1,6 @@
 package com.rubicell.client.battery;
 
+import com.rubicell.transport.TimerWheel;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.mqtt.ByteStream;
@@ -26,14 +27,21 @@ public final class BatteryClient {
   private static final int MIN_BACKOFF_MILLIS = 1000;
   private static final int MAX_BACKOFF_MILLIS = 30_000;
 
-  /**
-   * A report is due at a random phase of each second, in steps of this size. Steps let clients that
-   * share an event loop share its wake-ups.
-   */
-  private static final int PHASE_STEP_MILLIS = 10;
-
+  /** A report is due at a random phase of each second. */
   private static final int MIN_PHASE_MILLIS = 300;
   private static final int MAX_PHASE_MILLIS = 980;
+
+  private final class TickTask implements TimerWheel.Task {
+    @Override
+    public void run() {
+      handleTick();
+    }
+
+    @Override
+    public long prefetchState() {
+      return connection == null ? 0 : connection.prefetchState() + connection.prefetchStream();
+    }
+  }
 
   private final EventLoop eventLoop;
   private final BatteryClientOptions options;
@@ -41,10 +49,8 @@ public final class BatteryClient {
   private final Consumer<String> failureListener;
   private final ReadingStore store;
   private final boolean isHub;
-  private final int phaseMillis =
-      PHASE_STEP_MILLIS
-          * ThreadLocalRandom.current()
-              .nextInt(MIN_PHASE_MILLIS / PHASE_STEP_MILLIS, MAX_PHASE_MILLIS / PHASE_STEP_MILLIS);
+  private final int phaseMillis = ThreadLocalRandom.current().nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
+  private final TickTask tickTask = new TickTask();
 
   private @Nullable GatewayConnection connection;
   private boolean isEnabled;
@@ -219,10 +225,7 @@ public final class BatteryClient {
   private void scheduleTick() {
     long nowNanos = System.nanoTime();
     long delayMillis = 1000 - Math.floorMod(toJournalTimeMillis(nowNanos) - phaseMillis, 1000L);
-    long stepNanos = TimeUnit.MILLISECONDS.toNanos(PHASE_STEP_MILLIS);
-    long deadlineNanos =
-        Math.ceilDiv(nowNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis), stepNanos) * stepNanos;
-    var _ = eventLoop.schedule(this::handleTick, deadlineNanos - nowNanos, TimeUnit.NANOSECONDS);
+    TimerWheel.getWheel(eventLoop).scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), tickTask);
   }
 
   private void handleTick() {
@@ -232,14 +235,17 @@ public final class BatteryClient {
     if (connection != null) {
       connection.advanceTimers();
     }
-    sendReportIfDue();
+    if (sendReportIfDue() && connection != null) {
+      connection.delayAcknowledgements();
+    }
     scheduleTick();
   }
 
-  private void sendReportIfDue() {
+  /** Returns whether a report was due. */
+  private boolean sendReportIfDue() {
     long second = toJournalTimeMillis(System.nanoTime()) / 1000;
     if (second <= reportedSecond) {
-      return;
+      return false;
     }
     reportedSecond = second;
     for (int slot = 0; slot < devices.size(); slot++) {
@@ -250,5 +256,6 @@ public final class BatteryClient {
     } else {
       store.moveLiveReadingsToBacklog();
     }
+    return true;
   }
 }

@@ -1,5 +1,6 @@
 package com.rubicell.client.battery;
 
+import com.rubicell.transport.Prefetchable;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
@@ -9,7 +10,7 @@ import com.rubicell.model.battery.SetpointView;
  * A battery that a {@link BatteryClient} serves. Methods are called on the client's event loop.
  * {@link BatteryState} implements the rules for setpoints and renewals.
  */
-public interface BatteryDevice {
+public interface BatteryDevice extends Prefetchable {
   String getBatteryId();
 
   /** Returns the random number that the battery chose when it last started. */

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import org.jspecify.annotations.Nullable;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import java.util.List;
@@ -21,6 +22,19 @@ public interface BatterySink {
    *     second for other traffic to the same connection
    */
   void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent);
+
+  /**
+   * Returns the sessions whose setpoints should share the write that {@code session} has just been
+   * given, even if it filled the slice. The list may contain nulls and {@code session} itself.
+   */
+  default List<@Nullable BatterySession> listCompanions(BatterySession session) {
+    return List.of();
+  }
+
+  /** Reads the state that sending to {@code session} uses, to bring it into the cache. */
+  default long prefetchConnection(BatterySession session) {
+    return 0;
+  }
 
   /** Writes the queued setpoints and urgent renewals, and starts a new slice. */
   void flush();

@@ -263,7 +263,9 @@ final class SetpointSender {
     lastRecipient = null;
     int rowBudget = MAX_SLICE_ROW_COUNT;
     for (; rowBudget > 0 && !isSliceFull && !queuedSessions.isEmpty(); rowBudget--) {
-      sendQueued(queuedSessions.removeFirst(), nowMillis);
+      BatterySession session = queuedSessions.removeFirst();
+      session.isQueued = false;
+      sendCurrent(session, nowMillis);
     }
     for (GatewayRegion region = findDueRegion();
         region != null && rowBudget > 0 && !isSliceFull;
@@ -275,10 +277,24 @@ final class SetpointSender {
     }
   }
 
-  private void sendQueued(BatterySession session, long nowMillis) {
-    session.isQueued = false;
+  /**
+   * Sends ahead of their regions' turns the setpoints that can share the write to {@code session},
+   * and returns the number of sessions visited.
+   */
+  private int sendCompanions(BatterySession session, long nowMillis) {
+    List<@Nullable BatterySession> companions = sink.listCompanions(session);
+    for (int index = 0; index < companions.size(); index++) {
+      BatterySession companion = companions.get(index);
+      if (companion != null && companion.region.remainingRowCount > 0) {
+        sendCurrent(companion, nowMillis);
+      }
+    }
+    return companions.size();
+  }
+
+  private void sendCurrent(BatterySession session, long nowMillis) {
     SetpointBatch batch = session.region.findCurrentBatch();
-    if (batch != null && session.isAttached) {
+    if (batch != null && session.isAttached && session.sentIndex != batch.key.setpointIndex()) {
       int row = batch.findRow(session.offset);
       if (row >= 0) {
         sendSetpoint(session, batch, row, nowMillis);
@@ -299,8 +315,9 @@ final class SetpointSender {
   private int sendRows(GatewayRegion region, int maxRowCount, long nowMillis) {
     SetpointBatch batch = region.findCurrentBatch();
     int rowCount = 0;
+    int companionCount = 0;
     for (;
-        batch != null && region.remainingRowCount > 0 && rowCount < maxRowCount && !isSliceFull;
+        batch != null && region.remainingRowCount > 0 && rowCount + companionCount < maxRowCount && !isSliceFull;
         rowCount++) {
       int row = region.cursorRow < batch.getBatteryCount() ? region.cursorRow : 0;
       if (rowCount % PREFETCH_ROW_COUNT == 0) {
@@ -309,11 +326,11 @@ final class SetpointSender {
       region.cursorRow = row + 1;
       region.remainingRowCount--;
       BatterySession session = region.findSession(batch.getOffset(row));
-      if (session != null) {
-        sendSetpoint(session, batch, row, nowMillis);
+      if (session != null && sendSetpoint(session, batch, row, nowMillis)) {
+        companionCount += sendCompanions(session, nowMillis);
       }
     }
-    return rowCount;
+    return rowCount + companionCount;
   }
 
   /**
@@ -329,12 +346,17 @@ final class SetpointSender {
     }
     for (int row = firstRow; row < endRow; row++) {
       BatterySession session = region.findSession(batch.getOffset(row));
-      sum += session == null ? 0 : session.readParts();
+      sum += session == null ? 0 : session.prefetchState();
+    }
+    for (int row = firstRow; row < endRow; row++) {
+      BatterySession session = region.findSession(batch.getOffset(row));
+      sum += session == null ? 0 : sink.prefetchConnection(session);
     }
     region.prefetchSum = sum;
   }
 
-  private void sendSetpoint(BatterySession session, SetpointBatch batch, int row, long nowMillis) {
+  /** Returns whether the battery needed the setpoint and could take it. */
+  private boolean sendSetpoint(BatterySession session, SetpointBatch batch, int row, long nowMillis) {
     BatteryLink link = session.link;
     long setpointIndex = batch.key.setpointIndex();
     if (session.sentIndex == setpointIndex
@@ -343,7 +365,7 @@ final class SetpointSender {
         || session.getAttemptCount()
             >= Math.min(MAX_ATTEMPT_COUNT, 1 + link.getRoundTripMillis() / PIPELINE_INTERVAL_MILLIS)
         || nowMillis >= clock.toGatewayMillis(batch.endMillis)) {
-      return;
+      return false;
     }
     long deadlineMillis =
         Math.min(
@@ -367,6 +389,7 @@ final class SetpointSender {
     sentCount++;
     lastRecipient = session;
     isSliceFull = !sink.sendSetpoint(session, setpoint);
+    return true;
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.rubicell.simulator.fleet;
 
+import com.rubicell.transport.TimerWheel;
+import io.netty.channel.EventLoop;
 import com.rubicell.transport.mqtt.ByteStream;
 import java.util.Arrays;
 import java.util.Objects;
@@ -12,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class DelayedStream implements ByteStream, ByteStream.Receiver {
   private final ByteStream stream;
-  private final DelayWheel wheel;
+  private final TimerWheel wheel;
   private final long delayNanos;
   private @Nullable Receiver receiver;
 
-  DelayedStream(ByteStream stream, DelayWheel wheel, int roundTripMillis) {
+  DelayedStream(ByteStream stream, EventLoop eventLoop, int roundTripMillis) {
     this.stream = stream;
-    this.wheel = wheel;
+    this.wheel = TimerWheel.getWheel(eventLoop);
     this.delayNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMillis) / 2;
   }
 

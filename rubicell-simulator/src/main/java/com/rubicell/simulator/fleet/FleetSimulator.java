@@ -176,7 +176,7 @@ public final class FleetSimulator implements AutoCloseable {
       return receiverFactory;
     }
     return stream -> {
-      var delayed = new DelayedStream(stream, thread.delayWheel, roundTripMillis);
+      var delayed = new DelayedStream(stream, thread.eventLoop, roundTripMillis);
       delayed.startReceiving(receiverFactory.apply(delayed));
       return delayed;
     };

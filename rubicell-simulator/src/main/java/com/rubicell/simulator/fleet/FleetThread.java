@@ -9,7 +9,6 @@ final class FleetThread {
   final EventLoop eventLoop;
   final BatteryRecorder recorder;
   final SplittableRandom random;
-  final DelayWheel delayWheel;
   final ConnectQueue connectQueue;
   int connectedBatteryCount;
   long unacknowledgedReadingCount;
@@ -20,7 +19,6 @@ final class FleetThread {
     this.recorder = recorder;
     this.random = random;
     this.connectQueue = new ConnectQueue(eventLoop);
-    this.delayWheel = new DelayWheel(eventLoop);
   }
 
   FleetStatus getStatus() {

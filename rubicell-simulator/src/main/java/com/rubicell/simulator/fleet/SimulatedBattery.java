@@ -95,6 +95,11 @@ final class SimulatedBattery implements BatteryDevice {
   }
 
   @Override
+  public long prefetchState() {
+    return state.getEndUptimeMillis() + connection.getClient().toJournalTimeMillis(0) + openSecond;
+  }
+
+  @Override
   public ConfirmationResult applySetpoint(SetpointView setpoint) {
     long nowNanos = System.nanoTime();
     advanceMeter(nowNanos);

@@ -1,9 +1,11 @@
 package com.rubicell.transport.mqtt;
 
+import com.rubicell.transport.Prefetchable;
+
 /** An established connection, as plaintext bytes. Use it only on its event loop. */
-public interface ByteStream {
+public interface ByteStream extends Prefetchable {
   /** Receives a stream's input. */
-  interface Receiver {
+  interface Receiver extends Prefetchable {
     /** {@code bytes} is valid only during the call. An exception goes to {@link #handleFailure}. */
     void receiveBytes(byte[] bytes, int length);
 
@@ -21,6 +23,12 @@ public interface ByteStream {
 
   /** Sends at once what the socket takes, and copies the rest. Does nothing on a closed stream. */
   void sendBytes(byte[] bytes, int length);
+
+  /**
+   * Asks TCP to acknowledge the next input in the segment of its answer, where the platform allows.
+   * Linux reverts this after any input that gets no answer.
+   */
+  default void delayAcknowledgements() {}
 
   /** Returns the bytes that the socket has not taken yet. */
   long getUnsentByteCount();

@@ -2,52 +2,46 @@ package com.rubicell.transport.mqtt;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoRegistration;
-import io.netty.channel.epoll.EpollIoEvent;
-import io.netty.channel.epoll.EpollIoHandle;
-import io.netty.channel.epoll.EpollIoOps;
-import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLEngineResult;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A socket that is registered with Netty's epoll loop without a channel, a pipeline or buffers of
- * its own.
+ * A socket of a {@link StreamPoller}, without a channel, a pipeline or buffers of its own.
  *
  * <p>With thousands of connections, each of those objects is a cache miss on every packet; see
  * {@code journal/gateway-io.md}. A read is one level-triggered {@code recv}, and a write is one
  * {@code send}, through buffers that all streams of the thread share.
  */
-final class EpollStream implements ByteStream, EpollIoHandle {
+final class EpollStream implements ByteStream {
   private static final int TLS_RECORD_BYTES = 16 * 1024;
   private static final int MAX_TRANSFER_BYTES = 64 * 1024;
+  private static final int BUFFER_BYTES = MAX_TRANSFER_BYTES + 2 * TLS_RECORD_BYTES;
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_QUICKACK = 12;
   private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
 
   /** Only {@code received} holds data while a receiver runs, so a receiver may send. */
   private static final class Buffers {
-    private static final int CAPACITY = MAX_TRANSFER_BYTES + 2 * TLS_RECORD_BYTES;
-
-    final ByteBuffer wire = ByteBuffer.allocateDirect(CAPACITY);
+    final ByteBuffer wire = ByteBuffer.allocateDirect(BUFFER_BYTES);
     final long wireAddress = MemorySegment.ofBuffer(wire).address();
-    final ByteBuffer plaintext = ByteBuffer.allocateDirect(CAPACITY);
-    final byte[] received = new byte[CAPACITY];
+    final ByteBuffer plaintext = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    final long plaintextAddress = MemorySegment.ofBuffer(plaintext).address();
+    final byte[] received = new byte[BUFFER_BYTES];
   }
 
   private final IoEventLoop eventLoop;
+  private final StreamPoller poller;
   private final Socket socket;
-  private final @Nullable SSLEngine engine;
+  private final @Nullable TlsSession tls;
   private final Buffers buffers = BUFFERS.get();
-  private @Nullable IoRegistration registration;
   private @Nullable Receiver receiver;
   private @Nullable ByteBuf unsent;
   private boolean isClosed;
@@ -55,39 +49,48 @@ final class EpollStream implements ByteStream, EpollIoHandle {
   /**
    * Takes ownership of {@code socket} and {@code engine}. Call it on {@code eventLoop}.
    *
-   * @param engine a BoringSSL engine of an {@code SslHandler}, which buffers partial records
-   *     itself, after its handshake; null for plaintext
+   * @param engine a BoringSSL engine after its handshake; null for plaintext
    */
   EpollStream(IoEventLoop eventLoop, Socket socket, @Nullable SSLEngine engine) {
     this.eventLoop = eventLoop;
+    this.poller = StreamPoller.getPoller(eventLoop);
     this.socket = socket;
-    this.engine = engine;
+    this.tls = engine == null ? null : new TlsSession((ReferenceCountedOpenSslEngine) engine);
   }
 
   @Override
   public void startReceiving(Receiver started) {
     receiver = started;
-    // On the loop's own thread, registration completes before it returns.
-    var result = eventLoop.register(this);
-    if (result.isSuccess()) {
-      registration = result.getNow();
-      registration.submit(EpollIoOps.EPOLLIN);
-    } else {
-      started.handleFailure(result.cause());
+    try {
+      poller.addStream(getDescriptor(), this);
+    } catch (IOException e) {
+      started.handleFailure(e);
     }
   }
 
   @Override
   public void sendBytes(byte[] bytes, int length) {
+    poller.recordWrite();
     try {
       for (int offset = 0; offset < length && !isClosed; offset += MAX_TRANSFER_BYTES) {
         int byteCount = Math.min(length - offset, MAX_TRANSFER_BYTES);
-        if (engine == null) {
-          buffers.wire.clear().put(bytes, offset, byteCount);
-        } else {
-          encryptBytes(engine, buffers.plaintext.clear().put(bytes, offset, byteCount).flip());
-        }
-        writeWireBuffer();
+        (tls == null ? buffers.wire : buffers.plaintext).put(0, bytes, offset, byteCount);
+        writeWireBuffer(
+            tls == null
+                ? byteCount
+                : tls.encryptBytes(
+                    buffers.plaintextAddress, byteCount, buffers.wireAddress, BUFFER_BYTES));
+      }
+    } catch (IOException e) {
+      releaseSocket();
+    }
+  }
+
+  @Override
+  public void delayAcknowledgements() {
+    try {
+      if (!isClosed) {
+        socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
       }
     } catch (IOException e) {
       releaseSocket();
@@ -100,12 +103,16 @@ final class EpollStream implements ByteStream, EpollIoHandle {
   }
 
   @Override
+  public long prefetchState() {
+    return getDescriptor() + (tls == null || isClosed ? 0 : tls.prefetchState());
+  }
+
+  @Override
   public void close() {
     try {
-      if (!isClosed && engine != null && unsent == null) {
-        engine.closeOutbound();
-        engine.wrap(buffers.plaintext.limit(0), buffers.wire.clear());
-        socket.sendAddress(buffers.wireAddress, 0, buffers.wire.position());
+      if (!isClosed && tls != null && unsent == null) {
+        socket.sendAddress(
+            buffers.wireAddress, 0, tls.writeCloseAlert(buffers.wireAddress, BUFFER_BYTES));
       }
     } catch (IOException e) {
       // The peer is gone, so it needs no close_notify alert.
@@ -113,83 +120,62 @@ final class EpollStream implements ByteStream, EpollIoHandle {
     releaseSocket();
   }
 
-  @Override
-  public FileDescriptor fd() {
-    return socket;
+  int getDescriptor() {
+    return socket.intValue();
   }
 
-  @Override
-  public void handle(IoRegistration source, IoEvent event) {
-    Receiver target = Objects.requireNonNull(receiver);
+  Receiver getReceiver() {
+    return Objects.requireNonNull(receiver);
+  }
+
+  /** An earlier event of the same batch may have closed the stream. */
+  void handleEvent(boolean isWritable) {
     try {
-      if (unsent != null && ((EpollIoEvent) event).ops().contains(EpollIoOps.EPOLLOUT)) {
-        writeUnsent(unsent, source);
+      if (unsent != null && isWritable) {
+        writeUnsent(unsent);
       }
       if (!isClosed) {
-        readSocket(target);
+        readSocket();
       }
     } catch (IOException | RuntimeException e) {
-      target.handleFailure(e);
+      getReceiver().handleFailure(e);
     }
   }
 
-  private void readSocket(Receiver target) throws IOException {
-    int byteCount = socket.recvAddress(buffers.wireAddress, 0, MAX_TRANSFER_BYTES);
-    boolean hasEnded = byteCount < 0;
-    ByteBuffer input = buffers.wire.clear().limit(Math.max(0, byteCount));
-    if (engine != null) {
-      hasEnded |= !decryptBytes(engine, input);
-      input = buffers.plaintext.flip();
+  private void readSocket() throws IOException {
+    int length = socket.recvAddress(buffers.wireAddress, 0, MAX_TRANSFER_BYTES);
+    boolean hasEnded = length < 0;
+    if (tls != null && length > 0) {
+      length = tls.decryptBytes(buffers.wireAddress, length, buffers.plaintextAddress, BUFFER_BYTES);
+      hasEnded = tls.isInputEnded();
     }
-    int length = input.remaining();
     if (length > 0) {
-      input.get(buffers.received, 0, length);
-      target.receiveBytes(buffers.received, length);
+      (tls == null ? buffers.wire : buffers.plaintext).get(0, buffers.received, 0, length);
+      getReceiver().receiveBytes(buffers.received, length);
     }
     if (hasEnded) {
-      close();
+      releaseSocket();
     }
   }
 
-  /** Returns false if the peer has ended the TLS session. */
-  private boolean decryptBytes(SSLEngine tls, ByteBuffer input) throws SSLException {
-    ByteBuffer output = buffers.plaintext.clear();
-    while (input.hasRemaining()) {
-      SSLEngineResult result = tls.unwrap(input, output);
-      if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
-        return false;
-      }
-      checkProgress(result);
-    }
-    return true;
-  }
-
-  private void encryptBytes(SSLEngine tls, ByteBuffer input) throws SSLException {
-    ByteBuffer output = buffers.wire.clear();
-    while (input.hasRemaining()) {
-      checkProgress(tls.wrap(input, output));
-    }
-  }
-
-  private void writeWireBuffer() throws IOException {
-    int length = buffers.wire.position();
+  private void writeWireBuffer(int length) throws IOException {
     int sentCount = unsent == null ? socket.sendAddress(buffers.wireAddress, 0, length) : 0;
     if (sentCount < length) {
       if (unsent == null) {
         unsent = ByteBufAllocator.DEFAULT.directBuffer();
-        Objects.requireNonNull(registration).submit(EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLOUT));
+        poller.setWriteInterest(getDescriptor(), true);
       }
-      unsent.writeBytes(buffers.wire.limit(length).position(sentCount));
+      unsent.writeBytes(buffers.wire.slice(sentCount, length - sentCount));
     }
   }
 
-  private void writeUnsent(ByteBuf pending, IoRegistration source) throws IOException {
+  private void writeUnsent(ByteBuf pending) throws IOException {
     ByteBuffer view = pending.nioBuffer();
     pending.skipBytes(socket.send(view, view.position(), view.limit())).discardSomeReadBytes();
     if (!pending.isReadable()) {
       pending.release();
       unsent = null;
-      source.submit(EpollIoOps.EPOLLIN);
+      poller.setWriteInterest(getDescriptor(), false);
     }
   }
 
@@ -198,25 +184,19 @@ final class EpollStream implements ByteStream, EpollIoHandle {
       return;
     }
     isClosed = true;
-    if (registration != null) {
-      registration.cancel();
+    if (tls != null) {
+      tls.releaseEngine();
     }
-    ReferenceCountUtil.release(engine);
     ReferenceCountUtil.release(unsent);
     unsent = null;
     try {
+      poller.removeStream(getDescriptor());
       socket.close();
     } catch (IOException e) {
-      // Linux frees the descriptor whatever close returns.
+      // Removing an open descriptor cannot fail, and Linux frees it whatever close returns.
     }
     if (receiver != null && !eventLoop.isShutdown()) {
       eventLoop.execute(receiver::handleStreamClosed);
-    }
-  }
-
-  private static void checkProgress(SSLEngineResult result) throws SSLException {
-    if (result.bytesConsumed() == 0 && result.bytesProduced() == 0) {
-      throw new SSLException("the TLS engine made no progress: " + result);
     }
   }
 }

@@ -1,0 +1,200 @@
+package com.rubicell.transport.mqtt;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.epoll.Native;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.channels.ClosedChannelException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The epoll set of one event loop's {@link EpollStream}s. It is nested in the loop's own set, where
+ * it counts as one socket, so the loop's other sockets never wait for more than one batch.
+ *
+ * <p>Waking a thread costs the sender as much as the packet. So above 4,000 events a second the set
+ * stops waking the loop and is polled by a timer, as a network driver does. See {@code
+ * journal/gateway-io.md}.
+ */
+final class StreamPoller implements EpollIoHandle {
+  private static final int MAX_BATCH_EVENT_COUNT = 48;
+  private static final long MAX_EVENT_INTERVAL_NANOS = 250_000;
+
+  /** A burst must have about 16 events before polling starts. */
+  private static final long POLLING_LEVEL_NANOS = 16 * MAX_EVENT_INTERVAL_NANOS;
+
+  private static final long POLL_INTERVAL_NANOS = 1_000_000;
+
+  /** The first polls after a write come sooner, because a nearby peer is about to answer. */
+  private static final long ANSWER_POLL_INTERVAL_NANOS = 200_000;
+
+  private static final int ANSWER_POLL_COUNT = 4;
+
+  private static final int EVENT_BYTES = Native.sizeofEpollEvent();
+  private static final int DESCRIPTOR_OFFSET = Native.offsetofEpollData();
+  private static final MethodHandle EPOLL_WAIT = linkEpollWait();
+  private static final FastThreadLocal<StreamPoller> POLLERS = new FastThreadLocal<>();
+
+  /** Never read; see {@link com.rubicell.transport.Prefetchable}. */
+  long prefetchSum;
+
+  private final IoEventLoop eventLoop;
+  private final FileDescriptor epoll = Native.newEpollCreate();
+  private final MemorySegment events =
+      Arena.ofAuto().allocate((long) MAX_BATCH_EVENT_COUNT * EVENT_BYTES, Long.BYTES);
+  private final EpollStream[] batch = new EpollStream[MAX_BATCH_EVENT_COUNT];
+  private final IoRegistration registration;
+  private @Nullable EpollStream[] streamsByDescriptor = new EpollStream[0];
+
+  /** A leaky bucket: each event adds {@link #MAX_EVENT_INTERVAL_NANOS}, and time drains it. */
+  private long levelNanos;
+
+  private long lastPollNanos = System.nanoTime();
+  private int answerPollCount;
+  private boolean isPolling;
+
+  private StreamPoller(IoEventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+    // On the loop's own thread, registration completes before it returns.
+    registration = eventLoop.register(this).syncUninterruptibly().getNow();
+    registration.submit(EpollIoOps.EPOLLIN);
+  }
+
+  /** Returns the poller of {@code eventLoop}. Call it on that loop. */
+  static StreamPoller getPoller(IoEventLoop eventLoop) {
+    if (!POLLERS.isSet()) {
+      POLLERS.set(new StreamPoller(eventLoop));
+    }
+    return POLLERS.get();
+  }
+
+  void addStream(int descriptor, EpollStream stream) throws IOException {
+    if (!epoll.isOpen()) {
+      throw new ClosedChannelException();
+    }
+    Native.epollCtlAdd(epoll.intValue(), descriptor, Native.EPOLLIN);
+    if (descriptor >= streamsByDescriptor.length) {
+      streamsByDescriptor = Arrays.copyOf(streamsByDescriptor, 2 * descriptor + 1);
+    }
+    streamsByDescriptor[descriptor] = stream;
+  }
+
+  void setWriteInterest(int descriptor, boolean isEnabled) throws IOException {
+    Native.epollCtlMod(
+        epoll.intValue(), descriptor, Native.EPOLLIN | (isEnabled ? Native.EPOLLOUT : 0));
+  }
+
+  /** Does nothing if {@code descriptor} was not added. */
+  void removeStream(int descriptor) throws IOException {
+    if (descriptor < streamsByDescriptor.length && streamsByDescriptor[descriptor] != null) {
+      streamsByDescriptor[descriptor] = null;
+      Native.epollCtlDel(epoll.intValue(), descriptor);
+    }
+  }
+
+  void recordWrite() {
+    answerPollCount = ANSWER_POLL_COUNT;
+  }
+
+  @Override
+  public FileDescriptor fd() {
+    return epoll;
+  }
+
+  @Override
+  public void handle(IoRegistration source, IoEvent event) {
+    if (!isPolling) {
+      pollStreams();
+    }
+  }
+
+  /** Called when the event loop shuts down. */
+  @Override
+  public void close() throws IOException {
+    for (EpollStream stream : streamsByDescriptor) {
+      if (stream != null) {
+        stream.close();
+      }
+    }
+    epoll.close();
+  }
+
+  private void pollStreams() {
+    if (!epoll.isOpen()) {
+      return;
+    }
+    int eventCount = readEvents();
+    handleEvents(eventCount);
+
+    long nowNanos = System.nanoTime();
+    levelNanos = Math.max(0, levelNanos - (nowNanos - lastPollNanos));
+    levelNanos =
+        Math.min(levelNanos + eventCount * MAX_EVENT_INTERVAL_NANOS, 2 * POLLING_LEVEL_NANOS);
+    lastPollNanos = nowNanos;
+    if (isPolling != (levelNanos > POLLING_LEVEL_NANOS)) {
+      isPolling = !isPolling;
+      // With NONE Netty would remove the set, and adding it again visits each of its sockets.
+      registration.submit(isPolling ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN);
+    }
+    if (isPolling) {
+      long intervalNanos = answerPollCount > 0 ? ANSWER_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
+      answerPollCount = Math.max(0, answerPollCount - 1);
+      var _ =
+          eventLoop.schedule(
+              this::pollStreams,
+              eventCount == MAX_BATCH_EVENT_COUNT ? 0 : intervalNanos,
+              TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void handleEvents(int eventCount) {
+    for (int index = 0; index < eventCount; index++) {
+      int descriptor = events.get(JAVA_INT, (long) index * EVENT_BYTES + DESCRIPTOR_OFFSET);
+      batch[index] = Objects.requireNonNull(streamsByDescriptor[descriptor]);
+      prefetchSum += batch[index].getDescriptor();
+    }
+    for (int index = 0; index < eventCount; index++) {
+      prefetchSum += batch[index].prefetchState();
+    }
+    for (int index = 0; index < eventCount; index++) {
+      prefetchSum += batch[index].getReceiver().prefetchState();
+    }
+    for (int index = 0; index < eventCount; index++) {
+      int flags = events.get(JAVA_INT, (long) index * EVENT_BYTES);
+      batch[index].handleEvent((flags & Native.EPOLLOUT) != 0);
+    }
+  }
+
+  private int readEvents() {
+    try {
+      return Math.max(
+          0, (int) EPOLL_WAIT.invokeExact(epoll.intValue(), events, MAX_BATCH_EVENT_COUNT, 0));
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call epoll_wait on " + epoll, e);
+    }
+  }
+
+  /** Netty's own binding needs an event array that only its package can create. */
+  @SuppressWarnings("restricted")
+  private static MethodHandle linkEpollWait() {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("epoll_wait"),
+        FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT));
+  }
+}

@@ -1,6 +1,5 @@
 package com.rubicell.gateway;
 
-import java.util.List;
 import com.rubicell.dispatch.delivery.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.BatterySession;
 import com.rubicell.transport.AccessRole;
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

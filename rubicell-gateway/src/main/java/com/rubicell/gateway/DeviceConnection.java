@@ -1,6 +1,5 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.BatterySession;
 import com.rubicell.dispatch.delivery.BatteryEnrolment;
 import com.rubicell.model.battery.CommandWriter;
 import com.rubicell.model.battery.PayloadFormat;
@@ -224,17 +223,6 @@ final class DeviceConnection extends MqttConnection {
     } else if (nowMillis - timeSentMillis >= TIME_INTERVAL_MILLIS && isSubscriber()) {
       sendTime();
     }
-  }
-
-  @Override
-  public long prefetchState() {
-    BatterySession session = device == null ? null : device.findSession(0);
-    return inputMillis + limiter.getAllowanceBytes() + (session == null ? 0 : session.prefetchState());
-  }
-
-  /** Like {@link #prefetchState}, for writing instead of reading. */
-  long prefetchOutput() {
-    return super.prefetchState() + commands.getBytes()[0] + limiter.getAllowanceBytes() + getUnsentByteCount();
   }
 
   @Override

@@ -21,10 +21,6 @@ final class InputLimiter {
 
   private long leakMillis;
 
-  long getAllowanceBytes() {
-    return allowanceBytes;
-  }
-
   void addAllowance(long byteCount) {
     allowanceBytes += byteCount;
   }

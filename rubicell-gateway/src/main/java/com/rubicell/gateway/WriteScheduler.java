@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each connection's buffered output is written to its socket.
@@ -28,9 +29,6 @@ final class WriteScheduler implements BatterySink {
 
   /** A fan-out postpones deferred writes by up to this long, and carries many of them. */
   private static final int FAN_OUT_HOLD_MILLIS = 200;
-
-  /** Never read; see {@link com.rubicell.transport.Prefetchable}. */
-  long prefetchSum;
 
   private final Environment environment;
   private final DeviceRegistry devices;
@@ -83,13 +81,9 @@ final class WriteScheduler implements BatterySink {
   @Override
   public List<@Nullable BatterySession> listCompanions(BatterySession session) {
     Device device = devices.getDeviceByHandle(session.getHandle());
-    return device.isHub && device.getSlotCount() <= MAX_COMPANION_COUNT ? device.listSlots() : List.of();
-  }
-
-  @Override
-  public long prefetchConnection(BatterySession session) {
-    DeviceConnection connection = devices.getDeviceByHandle(session.getHandle()).findSubscriber();
-    return connection == null ? 0 : connection.prefetchOutput();
+    return device.isHub && device.getSlotCount() <= MAX_COMPANION_COUNT
+        ? device.listSlots()
+        : List.of();
   }
 
   @Override
@@ -123,7 +117,10 @@ final class WriteScheduler implements BatterySink {
     }
   }
 
-  /** Writes the output of the device's subscriber after {@code delayMillis}, or a little later in a fan-out. */
+  /**
+   * Writes the output of the device's subscriber after {@code delayMillis}, or a little later in a
+   * fan-out.
+   */
   void deferFlush(Device device, long delayMillis) {
     int length = deadlinesMillis.length;
     if (device.index >= length) {
@@ -165,9 +162,6 @@ final class WriteScheduler implements BatterySink {
 
   private void writeSlice() {
     for (DeviceConnection connection : slice) {
-      prefetchSum += connection.prefetchStream();
-    }
-    for (DeviceConnection connection : slice) {
       connection.isInSlice = false;
       connection.flushOutput();
     }
@@ -178,7 +172,6 @@ final class WriteScheduler implements BatterySink {
     for (int count = 0; count < SLICE_CONNECTION_COUNT && !flushQueue.isEmpty(); count++) {
       DeviceConnection connection = flushQueue.removeFirst();
       connection.isInFlushQueue = false;
-      prefetchSum += connection.prefetchOutput();
       addToSlice(connection);
     }
     writeSlice();

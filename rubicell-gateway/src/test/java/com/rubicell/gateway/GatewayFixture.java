@@ -29,7 +29,8 @@ import java.util.function.Consumer;
 
 /**
  * A gateway with real dispatch and metering replicas, in simulated time. Battery b1 connects
- * itself, b2 and b3 belong to hub h1, and b4 to hub h2. All are in one region.
+ * itself, b2 and b3 belong to hub h1, and b4 to hub h2. All are in one region. Instructions address
+ * the whole fleet.
  */
 final class GatewayFixture {
   static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -98,7 +99,7 @@ final class GatewayFixture {
         new InstructionRequest(
             "i" + simulation.getElapsedNanos(),
             simulation.getTimeMillis(),
-            List.of("north"),
+            List.of(),
             0,
             Optional.empty(),
             new int[] {0, 60_000},

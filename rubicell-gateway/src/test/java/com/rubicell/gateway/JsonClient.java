@@ -10,6 +10,8 @@ import com.rubicell.transport.mqtt.ChannelStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
 import io.netty.handler.codec.mqtt.MqttDecoder;
@@ -115,6 +117,17 @@ final class JsonClient {
     if (isOpen()) {
       gatewayChannel.writeInbound(Unpooled.wrappedBuffer(bytes));
     }
+  }
+
+  /** From now on the gateway's writes stay pending, as with a full socket buffer. */
+  void stopReading() {
+    gatewayChannel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
   }
 
   boolean isOpen() {

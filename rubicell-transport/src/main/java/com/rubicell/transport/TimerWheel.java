@@ -1,7 +1,5 @@
 package com.rubicell.transport;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -9,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs all tasks of one millisecond from one event-loop timer. Tasks with the same delay run in the
@@ -19,15 +19,8 @@ public final class TimerWheel {
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final FastThreadLocal<TimerWheel> WHEELS = new FastThreadLocal<>();
 
-  /** A task whose state is prefetched together with that of the others in its millisecond. */
-  @FunctionalInterface
-  public interface Task extends Runnable, Prefetchable {}
-
-  /** Never read; see {@link Prefetchable}. */
-  long prefetchSum;
-
   private final EventLoop eventLoop;
-  private final LongObjectHashMap<List<Task>> tasksByMillis = new LongObjectHashMap<>();
+  private final LongObjectHashMap<List<Runnable>> tasksByMillis = new LongObjectHashMap<>();
   private final PriorityQueue<Long> dueTimesMillis = new PriorityQueue<>();
 
   private TimerWheel(EventLoop eventLoop) {
@@ -43,10 +36,10 @@ public final class TimerWheel {
   }
 
   /** Runs {@code task} at the millisecond boundary nearest to the end of {@code delayNanos}. */
-  public void scheduleTask(long delayNanos, Task task) {
+  public void scheduleTask(long delayNanos, Runnable task) {
     long nowNanos = eventLoop.ticker().nanoTime();
     long dueMillis = Math.floorDiv(nowNanos + delayNanos + NANOS_PER_MILLI / 2, NANOS_PER_MILLI);
-    List<Task> tasks = tasksByMillis.get(dueMillis);
+    List<Runnable> tasks = tasksByMillis.get(dueMillis);
     if (tasks == null) {
       tasks = new ArrayList<>();
       tasksByMillis.put(dueMillis, tasks);
@@ -60,11 +53,8 @@ public final class TimerWheel {
 
   /** The loop's timers take relative delays, so a preemption in between can reorder them. */
   private void runEarliestTasks() {
-    List<Task> tasks = tasksByMillis.remove(dueTimesMillis.remove().longValue());
-    for (Task task : tasks) {
-      prefetchSum += task.prefetchState();
-    }
-    for (Task task : tasks) {
+    List<Runnable> tasks = tasksByMillis.remove(dueTimesMillis.remove().longValue());
+    for (Runnable task : tasks) {
       try {
         task.run();
       } catch (RuntimeException e) {

@@ -1,8 +1,8 @@
 package com.rubicell.client.battery;
 
-import com.rubicell.transport.TimerWheel;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.TimerWheel;
 import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -29,19 +29,8 @@ public final class BatteryClient {
 
   /** A report is due at a random phase of each second. */
   private static final int MIN_PHASE_MILLIS = 300;
+
   private static final int MAX_PHASE_MILLIS = 980;
-
-  private final class TickTask implements TimerWheel.Task {
-    @Override
-    public void run() {
-      handleTick();
-    }
-
-    @Override
-    public long prefetchState() {
-      return connection == null ? 0 : connection.prefetchState() + connection.prefetchStream();
-    }
-  }
 
   private final EventLoop eventLoop;
   private final BatteryClientOptions options;
@@ -49,8 +38,8 @@ public final class BatteryClient {
   private final Consumer<String> failureListener;
   private final ReadingStore store;
   private final boolean isHub;
-  private final int phaseMillis = ThreadLocalRandom.current().nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
-  private final TickTask tickTask = new TickTask();
+  private final int phaseMillis =
+      ThreadLocalRandom.current().nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
 
   private @Nullable GatewayConnection connection;
   private boolean isEnabled;
@@ -225,7 +214,8 @@ public final class BatteryClient {
   private void scheduleTick() {
     long nowNanos = System.nanoTime();
     long delayMillis = 1000 - Math.floorMod(toJournalTimeMillis(nowNanos) - phaseMillis, 1000L);
-    TimerWheel.getWheel(eventLoop).scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), tickTask);
+    TimerWheel.getWheel(eventLoop)
+        .scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::handleTick);
   }
 
   private void handleTick() {

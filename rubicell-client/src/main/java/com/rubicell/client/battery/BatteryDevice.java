@@ -1,6 +1,5 @@
 package com.rubicell.client.battery;
 
-import com.rubicell.transport.Prefetchable;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
@@ -10,7 +9,7 @@ import com.rubicell.model.battery.SetpointView;
  * A battery that a {@link BatteryClient} serves. Methods are called on the client's event loop.
  * {@link BatteryState} implements the rules for setpoints and renewals.
  */
-public interface BatteryDevice extends Prefetchable {
+public interface BatteryDevice {
   String getBatteryId();
 
   /** Returns the random number that the battery chose when it last started. */

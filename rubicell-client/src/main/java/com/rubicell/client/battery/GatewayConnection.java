@@ -241,16 +241,6 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   }
 
   @Override
-  public long prefetchState() {
-    return super.prefetchState()
-        + reports.getBytes()[0]
-        + attachedSlots.length()
-        + store.getUnacknowledgedMessageCount()
-        + (store.hasLiveReadings() ? 1 : 0)
-        + devices.get(0).prefetchState();
-  }
-
-  @Override
   public void handleFailure(Throwable cause) {
     closeWithReason(cause.toString());
   }

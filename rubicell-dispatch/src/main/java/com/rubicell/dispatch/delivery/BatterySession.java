@@ -87,10 +87,9 @@ public final class BatterySession {
             + Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
   }
 
-  /** Reads a field of each object of the session, to bring it into the cache. */
-  public long prefetchState() {
+  /** Reads a field of each object that sending a setpoint uses, to bring it into the cache. */
+  long readParts() {
     return link.getBootId()
-        + enrolment.batteryIndex()
         + link.getFailureCount()
         + firstAttempt.setpointIndex
         + (monitor.isObserving() ? 1 : 0);

@@ -1,9 +1,9 @@
 package com.rubicell.dispatch.delivery;
 
-import org.jspecify.annotations.Nullable;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The gateway's connections to batteries, as {@link GatewayDelivery} uses them. */
 public interface BatterySink {
@@ -29,11 +29,6 @@ public interface BatterySink {
    */
   default List<@Nullable BatterySession> listCompanions(BatterySession session) {
     return List.of();
-  }
-
-  /** Reads the state that sending to {@code session} uses, to bring it into the cache. */
-  default long prefetchConnection(BatterySession session) {
-    return 0;
   }
 
   /** Writes the queued setpoints and urgent renewals, and starts a new slice. */

@@ -254,6 +254,7 @@ public final class GatewayDelivery implements EnrolmentView {
     for (RegionFeed feed : update.regions()) {
       getRegion(feed.key().regionIndex())
           .applyFeed(feed, settings.deliveryWindowMillis(), dueMillis);
+      sender.recordInstruction();
     }
     hasGap = false;
     updateSequence = update.sequence();

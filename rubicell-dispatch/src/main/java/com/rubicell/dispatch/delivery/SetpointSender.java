@@ -78,6 +78,11 @@ final class SetpointSender {
     return new DeliveryStatistics(sentCount, appliedCount, expiredCount);
   }
 
+  /** Notes that new setpoints have arrived, so that more are likely to follow. */
+  void recordInstruction() {
+    pacer.recordInstruction(clock.getNowMillis());
+  }
+
   /** Continues sending after new setpoints or a new grant. */
   void resumeSending() {
     if (!queuedSessions.isEmpty() || findDueRegion() != null) {
@@ -317,7 +322,10 @@ final class SetpointSender {
     int rowCount = 0;
     int companionCount = 0;
     for (;
-        batch != null && region.remainingRowCount > 0 && rowCount + companionCount < maxRowCount && !isSliceFull;
+        batch != null
+            && region.remainingRowCount > 0
+            && rowCount + companionCount < maxRowCount
+            && !isSliceFull;
         rowCount++) {
       int row = region.cursorRow < batch.getBatteryCount() ? region.cursorRow : 0;
       if (rowCount % PREFETCH_ROW_COUNT == 0) {
@@ -346,17 +354,14 @@ final class SetpointSender {
     }
     for (int row = firstRow; row < endRow; row++) {
       BatterySession session = region.findSession(batch.getOffset(row));
-      sum += session == null ? 0 : session.prefetchState();
-    }
-    for (int row = firstRow; row < endRow; row++) {
-      BatterySession session = region.findSession(batch.getOffset(row));
-      sum += session == null ? 0 : sink.prefetchConnection(session);
+      sum += session == null ? 0 : session.readParts();
     }
     region.prefetchSum = sum;
   }
 
   /** Returns whether the battery needed the setpoint and could take it. */
-  private boolean sendSetpoint(BatterySession session, SetpointBatch batch, int row, long nowMillis) {
+  private boolean sendSetpoint(
+      BatterySession session, SetpointBatch batch, int row, long nowMillis) {
     BatteryLink link = session.link;
     long setpointIndex = batch.key.setpointIndex();
     if (session.sentIndex == setpointIndex

@@ -58,7 +58,7 @@ public final class BatteryState {
       return false;
     }
     stopUptimeMillis =
-        Math.clamp(renewal.holdUntilUptimeMillis(), uptimeMillis, getEndUptimeMillis());
+        Math.clamp(renewal.holdUntilUptimeMillis(), uptimeMillis, computeEndUptimeMillis(setpoint));
     return true;
   }
 
@@ -70,11 +70,6 @@ public final class BatteryState {
   /** Returns the uptime at which the held setpoint ends or its lease expires. */
   public long getStopUptimeMillis() {
     return stopUptimeMillis;
-  }
-
-  /** Returns the uptime at which the held setpoint ends; 0 before the first. */
-  public long getEndUptimeMillis() {
-    return setpoint.pointCount() == 0 ? 0 : computeEndUptimeMillis(setpoint);
   }
 
   /** Returns the index of the last applied setpoint, active or not; 0 before the first. */

@@ -1,8 +1,8 @@
 package com.rubicell.simulator.fleet;
 
 import com.rubicell.transport.TimerWheel;
-import io.netty.channel.EventLoop;
 import com.rubicell.transport.mqtt.ByteStream;
+import io.netty.channel.EventLoop;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;

@@ -95,11 +95,6 @@ final class SimulatedBattery implements BatteryDevice {
   }
 
   @Override
-  public long prefetchState() {
-    return state.getEndUptimeMillis() + connection.getClient().toJournalTimeMillis(0) + openSecond;
-  }
-
-  @Override
   public ConfirmationResult applySetpoint(SetpointView setpoint) {
     long nowNanos = System.nanoTime();
     advanceMeter(nowNanos);

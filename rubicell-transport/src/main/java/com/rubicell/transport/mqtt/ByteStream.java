@@ -1,11 +1,9 @@
 package com.rubicell.transport.mqtt;
 
-import com.rubicell.transport.Prefetchable;
-
 /** An established connection, as plaintext bytes. Use it only on its event loop. */
-public interface ByteStream extends Prefetchable {
+public interface ByteStream {
   /** Receives a stream's input. */
-  interface Receiver extends Prefetchable {
+  interface Receiver {
     /** {@code bytes} is valid only during the call. An exception goes to {@link #handleFailure}. */
     void receiveBytes(byte[] bytes, int length);
 

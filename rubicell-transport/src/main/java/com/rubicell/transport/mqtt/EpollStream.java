@@ -62,7 +62,7 @@ final class EpollStream implements ByteStream {
   public void startReceiving(Receiver started) {
     receiver = started;
     try {
-      poller.addStream(getDescriptor(), this);
+      poller.addStream(socket.intValue(), this);
     } catch (IOException e) {
       started.handleFailure(e);
     }
@@ -103,11 +103,6 @@ final class EpollStream implements ByteStream {
   }
 
   @Override
-  public long prefetchState() {
-    return getDescriptor() + (tls == null || isClosed ? 0 : tls.prefetchState());
-  }
-
-  @Override
   public void close() {
     try {
       if (!isClosed && tls != null && unsent == null) {
@@ -120,15 +115,6 @@ final class EpollStream implements ByteStream {
     releaseSocket();
   }
 
-  int getDescriptor() {
-    return socket.intValue();
-  }
-
-  Receiver getReceiver() {
-    return Objects.requireNonNull(receiver);
-  }
-
-  /** An earlier event of the same batch may have closed the stream. */
   void handleEvent(boolean isWritable) {
     try {
       if (unsent != null && isWritable) {
@@ -138,7 +124,7 @@ final class EpollStream implements ByteStream {
         readSocket();
       }
     } catch (IOException | RuntimeException e) {
-      getReceiver().handleFailure(e);
+      Objects.requireNonNull(receiver).handleFailure(e);
     }
   }
 
@@ -146,12 +132,13 @@ final class EpollStream implements ByteStream {
     int length = socket.recvAddress(buffers.wireAddress, 0, MAX_TRANSFER_BYTES);
     boolean hasEnded = length < 0;
     if (tls != null && length > 0) {
-      length = tls.decryptBytes(buffers.wireAddress, length, buffers.plaintextAddress, BUFFER_BYTES);
+      length =
+          tls.decryptBytes(buffers.wireAddress, length, buffers.plaintextAddress, BUFFER_BYTES);
       hasEnded = tls.isInputEnded();
     }
     if (length > 0) {
       (tls == null ? buffers.wire : buffers.plaintext).get(0, buffers.received, 0, length);
-      getReceiver().receiveBytes(buffers.received, length);
+      Objects.requireNonNull(receiver).receiveBytes(buffers.received, length);
     }
     if (hasEnded) {
       releaseSocket();
@@ -163,7 +150,7 @@ final class EpollStream implements ByteStream {
     if (sentCount < length) {
       if (unsent == null) {
         unsent = ByteBufAllocator.DEFAULT.directBuffer();
-        poller.setWriteInterest(getDescriptor(), true);
+        poller.setWriteInterest(socket.intValue(), true);
       }
       unsent.writeBytes(buffers.wire.slice(sentCount, length - sentCount));
     }
@@ -175,7 +162,7 @@ final class EpollStream implements ByteStream {
     if (!pending.isReadable()) {
       pending.release();
       unsent = null;
-      poller.setWriteInterest(getDescriptor(), false);
+      poller.setWriteInterest(socket.intValue(), false);
     }
   }
 
@@ -190,7 +177,7 @@ final class EpollStream implements ByteStream {
     ReferenceCountUtil.release(unsent);
     unsent = null;
     try {
-      poller.removeStream(getDescriptor());
+      poller.removeStream(socket.intValue());
       socket.close();
     } catch (IOException e) {
       // Removing an open descriptor cannot fail, and Linux frees it whatever close returns.

@@ -112,16 +112,6 @@ public abstract class MqttConnection implements ByteStream.Receiver {
   }
 
   @Override
-  public long prefetchState() {
-    return (long) output[0] + output[MIN_OUTPUT_CAPACITY - 1];
-  }
-
-  /** Like {@link #prefetchState}, for the stream. */
-  public final long prefetchStream() {
-    return stream.prefetchState();
-  }
-
-  @Override
   public final void handleStreamClosed() {
     isClosed = true;
     handleClosed();

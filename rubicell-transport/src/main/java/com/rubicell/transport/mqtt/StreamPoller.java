@@ -19,7 +19,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -50,14 +49,10 @@ final class StreamPoller implements EpollIoHandle {
   private static final MethodHandle EPOLL_WAIT = linkEpollWait();
   private static final FastThreadLocal<StreamPoller> POLLERS = new FastThreadLocal<>();
 
-  /** Never read; see {@link com.rubicell.transport.Prefetchable}. */
-  long prefetchSum;
-
   private final IoEventLoop eventLoop;
   private final FileDescriptor epoll = Native.newEpollCreate();
   private final MemorySegment events =
       Arena.ofAuto().allocate((long) MAX_BATCH_EVENT_COUNT * EVENT_BYTES, Long.BYTES);
-  private final EpollStream[] batch = new EpollStream[MAX_BATCH_EVENT_COUNT];
   private final IoRegistration registration;
   private @Nullable EpollStream[] streamsByDescriptor = new EpollStream[0];
 
@@ -164,19 +159,12 @@ final class StreamPoller implements EpollIoHandle {
 
   private void handleEvents(int eventCount) {
     for (int index = 0; index < eventCount; index++) {
-      int descriptor = events.get(JAVA_INT, (long) index * EVENT_BYTES + DESCRIPTOR_OFFSET);
-      batch[index] = Objects.requireNonNull(streamsByDescriptor[descriptor]);
-      prefetchSum += batch[index].getDescriptor();
-    }
-    for (int index = 0; index < eventCount; index++) {
-      prefetchSum += batch[index].prefetchState();
-    }
-    for (int index = 0; index < eventCount; index++) {
-      prefetchSum += batch[index].getReceiver().prefetchState();
-    }
-    for (int index = 0; index < eventCount; index++) {
-      int flags = events.get(JAVA_INT, (long) index * EVENT_BYTES);
-      batch[index].handleEvent((flags & Native.EPOLLOUT) != 0);
+      long offset = (long) index * EVENT_BYTES;
+      // An earlier event of the batch may have closed the stream.
+      EpollStream stream = streamsByDescriptor[events.get(JAVA_INT, offset + DESCRIPTOR_OFFSET)];
+      if (stream != null) {
+        stream.handleEvent((events.get(JAVA_INT, offset) & Native.EPOLLOUT) != 0);
+      }
     }
   }
 

@@ -78,11 +78,6 @@ final class TlsSession {
     return capacity - SSL.bioLengthByteBuffer(bioAddress);
   }
 
-  /** Prefetches the native structures through getters, because their layout is private. */
-  long prefetchState() {
-    return (long) SSL.getMaxWrapOverhead(sslAddress) + SSL.bioLengthByteBuffer(bioAddress);
-  }
-
   /** Frees the native session. No method may be called afterwards. */
   void releaseEngine() {
     engine.release();

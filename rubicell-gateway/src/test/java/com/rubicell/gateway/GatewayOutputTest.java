@@ -1,0 +1,82 @@
+package com.rubicell.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.FleetImportPart;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GatewayOutputTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+
+  @Test
+  void sendsTheSetpointsOfAllRegionsOfASmallHubInOneWrite() {
+    int hubCount = 60;
+    fixture.importRows(
+        IntStream.range(0, 2 * hubCount)
+            .mapToObj(
+                index ->
+                    new FleetImportPart.Row(
+                        "site-battery-" + index,
+                        "region-" + index % 2,
+                        new BatteryRating(5000, 5000, 13_500, "site-" + index / 2)))
+            .toArray(FleetImportPart.Row[]::new));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    List<JsonClient> hubs = IntStream.range(0, hubCount).mapToObj(this::connectSite).toList();
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    int previousCount = hubs.stream().mapToInt(JsonClient::getGatewayWriteCount).sum();
+
+    fixture.dispatchPower(60_000);
+
+    for (JsonClient hub : hubs) {
+      hub.awaitEvent("setpoint");
+      hub.awaitEvent("setpoint");
+    }
+    assertEquals(
+        previousCount + hubCount, hubs.stream().mapToInt(JsonClient::getGatewayWriteCount).sum());
+  }
+
+  @Test
+  void disconnectsOnlyTheClientThatLeavesTooMuchOutputUnread() {
+    JsonClient reader = JsonClient.connectSubscriber(fixture, "battery:b2");
+    JsonClient stalled = JsonClient.connectSubscriber(fixture, "battery:b1");
+    stalled.stopReading();
+
+    // The error and the PUBACK for each message have about 650 bytes, and the limit is 512 KiB.
+    sendInvalidMessages(750, reader, stalled);
+    assertTrue(stalled.isOpen());
+    sendInvalidMessages(100, reader, stalled);
+
+    assertFalse(stalled.isOpen());
+    assertTrue(reader.isOpen());
+    reader.expectPacket("PUBACK", 0x90, "the topic must be");
+  }
+
+  /** Stays within the input rate limit. */
+  private void sendInvalidMessages(int messageCount, JsonClient... clients) {
+    for (int count = 0; count < messageCount; count++) {
+      for (JsonClient client : clients) {
+        client.sendBytes(client.encodePublish("t".repeat(250), ""));
+      }
+      fixture.simulation.runFor(Duration.ofMillis(20));
+    }
+  }
+
+  private JsonClient connectSite(int hubIndex) {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:site-" + hubIndex);
+    for (int slot = 0; slot < 2; slot++) {
+      hub.sendReport(
+          "{'type':'attach','slot':%d,'battery_id':'site-battery-%d'}"
+              .formatted(slot, 2 * hubIndex + slot));
+      hub.awaitEvent("attached");
+      hub.sendReport(
+          "{'type':'status','slot':%d,'boot_id':7,'uptime_ms':1000,'soc_wh':6000}".formatted(slot));
+    }
+    return hub;
+  }
+}

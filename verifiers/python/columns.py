@@ -11,6 +11,9 @@ BLOCK_LENGTH = 128
 MAX_HIGH_PART_BYTES = 512
 MAX_COLUMN_LENGTH = 2**26
 MAX_BATCH_READINGS = 262_144
+PATCH_MARKERS = range(64, 65)
+BAND_MARKERS = range(96, 112)
+MAX_BAND_COUNT = 256
 
 
 def _wrap_i32(value: int) -> int:
@@ -63,6 +66,35 @@ def _read_values(reader: RecordReader, value_count: int) -> "array[int]":
     return array("i", chain.from_iterable(_iterate_blocks(reader, value_count)))
 
 
+def _read_marker(reader: RecordReader, markers: range) -> int | None:
+    next_byte = reader.content[reader.position : reader.position + 1]
+    return reader.read_byte() if next_byte and next_byte[0] in markers else None
+
+
+def _read_patched_values(reader: RecordReader, value_count: int) -> "array[int]":
+    has_patches = _read_marker(reader, PATCH_MARKERS) is not None
+    values = _read_values(reader, value_count)
+    row = 0
+    for _ in range(_read_varint(reader, "patch count", 0, value_count) if has_patches else 0):
+        row += _read_varint(reader, "patch row delta", 0, value_count - 1 - row)
+        values[row] = _wrap_i32(values[row] + _read_varint(reader, "patch addend", 0, 2**32 - 1))
+    return values
+
+
+def _read_reading_column(reader: RecordReader, value_count: int) -> "array[int]":
+    marker = _read_marker(reader, BAND_MARKERS)
+    if marker is None:
+        return _read_patched_values(reader, value_count)
+    width = marker - BAND_MARKERS.start
+    starts = _read_values(reader, _read_varint(reader, "band count", 0, MAX_BAND_COUNT))
+    stored_values = _read_patched_values(reader, value_count)
+    for stored in (min(stored_values), max(stored_values)):
+        check_range("band number", stored >> width, 0, len(starts) - 1)
+    addends = [start - (number << width) for number, start in enumerate(starts)]
+    values = [stored + addends[stored >> width] for stored in stored_values]
+    return array("i", values if max(values) < 2**31 else map(_wrap_i32, values))
+
+
 def sum_column(content: bytes) -> int:
     """Return the exact sum of an integer column, which is all that settlement reads of setpoints."""
     reader = RecordReader(content)
@@ -95,8 +127,9 @@ def decode_readings(payload: bytes, period_seconds: int) -> Iterator[tuple[int, 
         instruction_index += _read_varint(reader, "instruction delta", 0, 2**63 - 1 - instruction_index)
         group_size = _read_varint(reader, "group size", 1, remaining_count)
         remaining_count -= group_size
+        columns = [_read_reading_column(reader, group_size) for _ in range(3)]
         battery_index, second = 0, -1
-        for battery_delta, second_value, energy in zip(*[_read_values(reader, group_size) for _ in range(3)]):
+        for battery_delta, second_value, energy in zip(*columns):
             # A sum that would wrap is out of range both before and after wrapping.
             if battery_delta:
                 battery_index += battery_delta

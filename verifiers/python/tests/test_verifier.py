@@ -48,6 +48,14 @@ class SpecificationVectorsTest(unittest.TestCase):
         for damaged in [payload + b"\0", *(payload[:length] for length in range(len(payload)))]:
             self.assertRaises(VerificationError, list, decode_readings(damaged, 8))
 
+    def test_decodes_patches_and_bands(self) -> None:
+        text = "0301 0003 4000020100e707 000e 62020c000080bb0300c501"
+        expected = [(1000, 7, 3001, 0), (1001, 7, 0, 0), (1002, 7, 3003, 0)]
+        self.assertEqual(expected, list(decode_readings(bytes.fromhex(text), 8)))
+        for original, replacement, message in (("00e707", "03e707", "patch row"), ("6202", "6102", "band number")):
+            payload = bytes.fromhex(text.replace(original, replacement))
+            self.assertRaisesRegex(VerificationError, message, list, decode_readings(payload, 8))
+
     def test_connects_checkpoints_in_either_order(self) -> None:
         frontier = Frontier(read_vector("Frontier at size 3"))
         older = Checkpoint(3, frontier.compute_root(), 1)

@@ -23,7 +23,7 @@ class GoldenVectorsTest {
   @Test
   void verifiesTheBundlesOfTheFirstRelease(@TempDir Path directory) throws IOException {
     List<Path> bundles = extractGoldenBundles(directory);
-    assertEquals(11, bundles.size());
+    assertEquals(12, bundles.size());
     var digests = new ArrayList<String>();
     for (Path bundle : bundles) {
       Path trustFile = bundle.getParent().resolveSibling("trusted-keys.pem");

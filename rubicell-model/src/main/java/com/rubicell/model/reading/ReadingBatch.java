@@ -1,6 +1,6 @@
 package com.rubicell.model.reading;
 
-import com.rubicell.model.column.BlockDecoder;
+import com.rubicell.model.column.ReadingColumnReader;
 import com.rubicell.model.column.Varints;
 import com.rubicell.protocol.FormatException;
 import java.nio.ByteBuffer;
@@ -22,7 +22,7 @@ public final class ReadingBatch {
   /** The instruction index of a reading that follows no instruction. */
   public static final long NO_INSTRUCTION = 0;
 
-  private final BlockDecoder blocks = new BlockDecoder();
+  private final ReadingColumnReader columns = new ReadingColumnReader();
   private int readingCount;
   private int groupCount;
   private int[] batteryIndexes = new int[0];
@@ -55,10 +55,14 @@ public final class ReadingBatch {
       if (end == start) {
         throw new FormatException("group " + group + " has no readings");
       }
-      blocks.readValues(input, batteryIndexes, start, end);
-      blocks.readValues(input, secondOffsets, start, end);
-      blocks.readValues(input, energyJoules, start, end);
-      resolveDeltas(start, end, periodSeconds);
+      columns.readColumn(input, batteryIndexes, start, end);
+      columns.readColumn(input, secondOffsets, start, end);
+      columns.readColumn(input, energyJoules, start, end);
+      if (hasOnlyAbsoluteSeconds(start, end, periodSeconds)) {
+        resolveBatteryDeltas(batteryIndexes, start, end);
+      } else {
+        resolveDeltas(start, end, periodSeconds);
+      }
       instructionIndexes[group] = instructionIndex;
       groupStarts[group + 1] = end;
       start = end;
@@ -109,6 +113,28 @@ public final class ReadingBatch {
    */
   public long getInstructionIndex(int group) {
     return instructionIndexes[group];
+  }
+
+  /** Returns whether each reading has another battery and a valid second, as live readings do. */
+  private boolean hasOnlyAbsoluteSeconds(int start, int end, int periodSeconds) {
+    int[] batteries = batteryIndexes;
+    int[] seconds = secondOffsets;
+    int signs = 0;
+    for (int i = start; i < end; i++) {
+      signs |= batteries[i] | (batteries[i] - 1) | seconds[i] | (periodSeconds - 1 - seconds[i]);
+    }
+    return signs >= 0;
+  }
+
+  private static void resolveBatteryDeltas(int[] batteries, int start, int end) {
+    long batteryIndex = 0;
+    for (int i = start; i < end; i++) {
+      batteryIndex += batteries[i];
+      batteries[i] = (int) batteryIndex;
+    }
+    if (batteryIndex > Integer.MAX_VALUE) {
+      throw new FormatException("a battery index must be below 2^31, but was " + batteryIndex);
+    }
   }
 
   private void resolveDeltas(int start, int end, int periodSeconds) {

@@ -1,6 +1,7 @@
 package com.rubicell.model.reading;
 
-import com.rubicell.model.column.PackedBlocks;
+import com.rubicell.model.column.RadixSort;
+import com.rubicell.model.column.ReadingColumnWriter;
 import com.rubicell.model.column.Varints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -17,7 +18,6 @@ import java.util.Arrays;
  * removes the instruction column and narrows the others.
  */
 public final class ReadingBatchBuilder {
-  private static final int MAX_RADIX_BITS = 11;
 
   private final IntArrayList batteryIndexes = new IntArrayList();
   private final IntArrayList secondOffsets = new IntArrayList();
@@ -74,28 +74,30 @@ public final class ReadingBatchBuilder {
       groupSizes[groups[row]]++;
       rows[row] = row;
     }
-    rows = sortRows(rows, secondOffsets.elements());
-    rows = sortRows(rows, batteryIndexes.elements());
-    rows = sortRows(rows, groups);
+    rows = RadixSort.sortRows(rows, secondOffsets.elements());
+    rows = RadixSort.sortRows(rows, batteryIndexes.elements());
+    rows = RadixSort.sortRows(rows, groups);
 
     int maxSize = 2 * Varints.MAX_BYTES;
     for (int groupSize : groupSizes) {
-      maxSize += 2 * Varints.MAX_BYTES + 3 * PackedBlocks.computeMaxSize(groupSize);
+      maxSize += 2 * Varints.MAX_BYTES + 3 * ReadingColumnWriter.computeMaxSize(groupSize);
     }
     ByteBuffer output = ByteBuffer.allocate(maxSize);
     Varints.writeVarint(output, readingCount);
     Varints.writeVarint(output, instructions.length);
+    var writer = new ReadingColumnWriter();
     int start = 0;
     for (int group = 0; group < instructions.length; group++) {
       Varints.writeVarint(output, instructions[group] - (group == 0 ? 0 : instructions[group - 1]));
       Varints.writeVarint(output, groupSizes[group]);
-      writeColumns(output, rows, start, groupSizes[group]);
+      writeColumns(writer, output, rows, start, groupSizes[group]);
       start += groupSizes[group];
     }
     return Arrays.copyOf(output.array(), output.position());
   }
 
-  private void writeColumns(ByteBuffer output, int[] rows, int start, int groupSize) {
+  private void writeColumns(
+      ReadingColumnWriter writer, ByteBuffer output, int[] rows, int start, int groupSize) {
     int[] batteryColumn = new int[groupSize];
     int[] secondColumn = new int[groupSize];
     int[] energyColumn = new int[groupSize];
@@ -111,48 +113,8 @@ public final class ReadingBatchBuilder {
       previousBattery = battery;
       previousSecond = second;
     }
-    PackedBlocks.writeValues(output, batteryColumn, 0, groupSize);
-    PackedBlocks.writeValues(output, secondColumn, 0, groupSize);
-    PackedBlocks.writeValues(output, energyColumn, 0, groupSize);
-  }
-
-  /**
-   * Sorts {@code rows} by {@code keys[row]} with a stable radix sort over only the bits in which
-   * the keys differ, and returns the array that holds the result.
-   */
-  private static int[] sortRows(int[] rows, int[] keys) {
-    int differingBits = 0;
-    for (int row = 0; row < rows.length; row++) {
-      differingBits |= keys[row] ^ keys[0];
-    }
-    if (differingBits == 0) {
-      return rows;
-    }
-    int keyBits = countBits(differingBits);
-    int passCount = Math.ceilDiv(keyBits, Math.min(MAX_RADIX_BITS, countBits(rows.length)));
-    int radixBits = Math.ceilDiv(keyBits, passCount);
-    int mask = (1 << radixBits) - 1;
-    int[] source = rows;
-    int[] target = new int[rows.length];
-    for (int shift = 0; shift < keyBits; shift += radixBits) {
-      int[] positions = new int[mask + 2];
-      for (int row = 0; row < rows.length; row++) {
-        positions[((keys[row] >>> shift) & mask) + 1]++;
-      }
-      for (int digit = 0; digit < mask; digit++) {
-        positions[digit + 1] += positions[digit];
-      }
-      for (int row : source) {
-        target[positions[(keys[row] >>> shift) & mask]++] = row;
-      }
-      int[] sorted = target;
-      target = source;
-      source = sorted;
-    }
-    return source;
-  }
-
-  private static int countBits(int value) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(value);
+    writer.writeColumn(output, batteryColumn);
+    writer.writeColumn(output, secondColumn);
+    writer.writeClusteredColumn(output, energyColumn);
   }
 }

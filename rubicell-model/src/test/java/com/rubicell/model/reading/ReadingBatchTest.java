@@ -36,6 +36,34 @@ class ReadingBatchTest {
   }
 
   @Test
+  void decodesAndChecksTheSpecificationsPatchesAndBands() {
+    String hex = "0301" + "0003" + "4000020100e707" + "000e" + "62020c000080bb0300c501";
+    assertEquals(
+        List.of(
+            new Reading(0, 1000, 7, 3001),
+            new Reading(0, 1001, 7, 0),
+            new Reading(0, 1002, 7, 3003)),
+        decodeReadings(HexFormat.of().parseHex(hex)));
+    for (String invalidHex :
+        List.of(hex.replace("00e707", "03e707"), hex.replace("6202", "6102"))) {
+      byte[] payload = HexFormat.of().parseHex(invalidHex);
+      assertThrows(FormatException.class, () -> decodeReadings(payload));
+    }
+  }
+
+  @Test
+  void storesClusteredEnergiesOfDistantBatteriesInAboutTheirEntropy() {
+    var random = new SplittableRandom(4);
+    List<Reading> readings = new ArrayList<>();
+    for (int row = 0; row < 512; row++) {
+      readings.add(new Reading(1, 900_000 + row, 0, 1700 * random.nextInt(4) + random.nextInt(16)));
+    }
+    byte[] payload = encodeReadings(readings);
+    assertEquals(readings, decodeReadings(payload));
+    assertTrue(payload.length * Byte.SIZE < 7 * readings.size(), "length=" + payload.length);
+  }
+
+  @Test
   void decodesWhatItEncodesInStableSortedOrder() {
     var random = new SplittableRandom(1);
     for (int iteration = 0; iteration < 1000; iteration++) {
@@ -91,6 +119,9 @@ class ReadingBatchTest {
     int batteryBound = Integer.MAX_VALUE >> random.nextInt(31);
     int secondBound = 1 + random.nextInt(PERIOD_SECONDS);
     int energyShift = random.nextInt(32);
+    int firstLevel = random.nextInt();
+    int levelStep = random.nextInt(4000);
+    boolean hasOutliers = random.nextBoolean();
     List<Reading> readings = new ArrayList<>();
     for (int i = 0; i < readingCount; i++) {
       readings.add(
@@ -98,7 +129,11 @@ class ReadingBatchTest {
               random.nextLong(instructionBound),
               random.nextInt(batteryBound),
               random.nextInt(secondBound),
-              random.nextInt() >> energyShift));
+              random.nextInt(50) == 0 && hasOutliers
+                  ? random.nextInt()
+                  : firstLevel
+                      + levelStep * random.nextInt(5)
+                      + (random.nextInt() >> energyShift)));
     }
     return readings;
   }

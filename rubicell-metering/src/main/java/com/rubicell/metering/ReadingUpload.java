@@ -1,5 +1,6 @@
 package com.rubicell.metering;
 
+import com.rubicell.model.column.RadixSort;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
@@ -60,6 +61,22 @@ public record ReadingUpload(
 
   int getReadingCount() {
     return batteryIndexes.length;
+  }
+
+  /**
+   * Sorts backlog by battery and second, so that a shuffled one extends one interval of a {@link
+   * ReadingSet} instead of inserting hundreds. Copies of a reading keep their order.
+   */
+  int[] listRowsInProcessingOrder() {
+    int[] rows = new int[getReadingCount()];
+    int[] truncatedSeconds = new int[rows.length];
+    for (int row = 0; row < rows.length; row++) {
+      rows[row] = row;
+      truncatedSeconds[row] = (int) seconds[row];
+    }
+    return backlog
+        ? RadixSort.sortRows(RadixSort.sortRows(rows, truncatedSeconds), batteryIndexes)
+        : rows;
   }
 
   @Override

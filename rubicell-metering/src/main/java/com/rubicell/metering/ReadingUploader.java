@@ -25,7 +25,7 @@ public final class ReadingUploader {
   /** The most readings in one call to {@link #submitReadings}. */
   public static final int MAX_SUBMISSION_READINGS = 1 << 17;
 
-  static final int BACKLOG_CREDIT_READINGS = 1 << 18;
+  static final int BACKLOG_CREDIT_READINGS = 1 << 19;
 
   /** The bound of each queue, about 28 MiB. */
   static final int MAX_QUEUED_READINGS = 1 << 20;

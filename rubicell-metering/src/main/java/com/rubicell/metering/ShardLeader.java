@@ -80,7 +80,7 @@ final class ShardLeader {
     }
     var duplicateRows = new BitSet();
     var refusedRows = new BitSet();
-    for (int row = 0; row < upload.getReadingCount(); row++) {
+    for (int row : upload.listRowsInProcessingOrder()) {
       switch (acceptedReadings.addReading(upload.batteryIndexes()[row], upload.seconds()[row])) {
         case ADDED -> addToBatch(upload, row);
         case DUPLICATE -> duplicateRows.set(row);
@@ -114,7 +114,7 @@ final class ShardLeader {
     long second = upload.seconds()[row];
     long period = second / periodSeconds;
     builderByPeriod
-        .computeIfAbsent(period, _ -> new ReadingBatchBuilder())
+        .computeIfAbsent(period, (long _) -> new ReadingBatchBuilder())
         .addReading(
             upload.batteryIndexes()[row],
             (int) (second - period * periodSeconds),

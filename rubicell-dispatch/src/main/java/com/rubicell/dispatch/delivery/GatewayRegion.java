@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,6 +28,9 @@ final class GatewayRegion {
   boolean hasRosterChanged;
   boolean hasNewBattery;
 
+  /** Each session's availability when it was last examined; offline before that. */
+  byte[] stateByOffset = {};
+
   /**
    * By ascending index: the current batch, if any, and those whose outcomes are not yet committed.
    */
@@ -48,7 +52,9 @@ final class GatewayRegion {
   void addSession(BatterySession session) {
     if (session.offset >= sessionsByOffset.length) {
       sessionsByOffset = Arrays.copyOf(sessionsByOffset, session.offset + session.offset / 2 + 1);
+      stateByOffset = Arrays.copyOf(stateByOffset, sessionsByOffset.length);
     }
+    stateByOffset[session.offset] = RegionAvailability.OFFLINE;
     sessionsByOffset[session.offset] = session;
     attachedOffsets.set(session.offset);
     hasRosterChanged = true;

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -103,7 +104,7 @@ final class GatewayReporter {
       }
       boolean isScanDue = (tickCount + region.regionIndex) % SCAN_INTERVAL_TICKS == 0;
       if (isScanDue || region.hasRosterChanged) {
-        scanRegion(region, nowMillis);
+        scanRegion(region, isScanDue, nowMillis);
       }
       for (SetpointBatch batch : region.getBatches()) {
         if (isScanDue || !batch.isAwaitingAnswers()) {
@@ -118,23 +119,32 @@ final class GatewayReporter {
     }
   }
 
-  private void scanRegion(GatewayRegion region, long nowMillis) {
+  /**
+   * Between full scans, only batteries that were absent or offline are examined. In a reconnect
+   * storm every roster changes in every tick, and each session costs several cache misses.
+   */
+  private void scanRegion(GatewayRegion region, boolean isFullScan, long nowMillis) {
     RegionScan scan = getScan(region);
-    scan.meteredWatts = 0;
-    scan.reportingBatteryCount = 0;
+    if (isFullScan) {
+      scan.meteredWatts = 0;
+      scan.reportingBatteryCount = 0;
+    }
     long journalTimeMillis = clock.getJournalTimeMillis(nowMillis);
     BitSet offsets = region.getAttachedOffsets();
     byte[] states = new byte[offsets.cardinality()];
     int offset = -1;
     for (int row = 0; row < states.length; row++) {
       offset = offsets.nextSetBit(offset + 1);
-      BatterySession session = Objects.requireNonNull(region.findSession(offset));
-      expireUnanswered(session, nowMillis);
-      states[row] = session.computeAvailability(nowMillis, journalTimeMillis);
-      if (session.isReporting(nowMillis)) {
-        scan.meteredWatts += session.meteredWatts;
-        scan.reportingBatteryCount++;
+      if (isFullScan || region.stateByOffset[offset] == RegionAvailability.OFFLINE) {
+        BatterySession session = Objects.requireNonNull(region.findSession(offset));
+        expireUnanswered(session, nowMillis);
+        region.stateByOffset[offset] = session.computeAvailability(nowMillis, journalTimeMillis);
+        if (isFullScan && session.isReporting(nowMillis)) {
+          scan.meteredWatts += session.meteredWatts;
+          scan.reportingBatteryCount++;
+        }
       }
+      states[row] = region.stateByOffset[offset];
     }
     if (region.hasRosterChanged) {
       scan.offsets = PackedOffsets.encode(offsets);

@@ -189,6 +189,17 @@ final class CommandProcessor {
             .sorted()
             .distinct()
             .toArray();
+    long lastRetirementPeriod =
+        Arrays.stream(indexes)
+            .mapToLong(index -> fleet.getBattery(index).retirementPeriod())
+            .max()
+            .orElseThrow();
+    if (change.action() == DispatchRequest.BatteryAction.RETIRE
+        && lastRetirementPeriod != Battery.NOT_RETIRED) {
+      item.responder()
+          .accept(new Committed(log.getAppliedIndex(), Optional.of(lastRetirementPeriod)));
+      return;
+    }
     DispatchEntry entry =
         switch (change.action()) {
           case EXCLUDE -> new BatteryExclusion(change.caller(), true, indexes);

@@ -120,12 +120,10 @@ class AdministrationTest {
     assertEquals(
         new Imported(1, 0, 1, 1),
         fixture.importRows(List.of(new Row("north-0", "south", rating)), true));
-    Committed retirement =
-        assertInstanceOf(
-            Committed.class,
-            fixture.runCommand(
-                new DispatchRequest.ChangeBatteries(
-                    CALLER, DispatchRequest.BatteryAction.RETIRE, List.of("north-1"))));
+    var retireCommand =
+        new DispatchRequest.ChangeBatteries(
+            CALLER, DispatchRequest.BatteryAction.RETIRE, List.of("north-1"));
+    Committed retirement = assertInstanceOf(Committed.class, fixture.runCommand(retireCommand));
     assertEquals(Optional.of(getCurrentPeriod() + 1), retirement.effectivePeriod());
     assertEquals(rating, findBattery("north-0").rating());
     assertEquals(List.of(10, 10), countBatteries());
@@ -135,6 +133,9 @@ class AdministrationTest {
             - fixture.simulation.getTimeMillis());
     assertEquals(List.of(8, 11), countBatteries());
     assertTrue(findBattery("north-1").retired());
+    assertEquals(
+        retirement.effectivePeriod(),
+        assertInstanceOf(Committed.class, fixture.runCommand(retireCommand)).effectivePeriod());
     assertInstanceOf(
         Rejected.class, fixture.importRows(List.of(new Row("north-1", "north", rating)), true));
   }

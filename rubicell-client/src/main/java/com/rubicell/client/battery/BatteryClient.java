@@ -5,9 +5,12 @@ import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.TimerWheel;
 import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps one battery, or the batteries of one hub, connected to a cluster. It reports every second,
  * confirms setpoints, holds readings in memory until they are committed, and changes gateway after
  * a failure. Call every method on its event loop.
+ *
+ * <p>It later returns to its preferred gateway. The two connections overlap, so its batteries stay
+ * available throughout.
  */
 public final class BatteryClient {
   /** The unacknowledged readings held for each battery: 31 days. */
@@ -27,6 +33,11 @@ public final class BatteryClient {
   private static final int MIN_BACKOFF_MILLIS = 1000;
   private static final int MAX_BACKOFF_MILLIS = 30_000;
 
+  private static final int MOVE_TIMEOUT_SECONDS = 10;
+
+  /** Covers the previous gateway's last PUBACK, and the new one's report of the batteries. */
+  private static final int MOVE_OVERLAP_SECONDS = 4;
+
   /** A report is due at a random phase of each second. */
   private static final int MIN_PHASE_MILLIS = 300;
 
@@ -37,15 +48,22 @@ public final class BatteryClient {
   private final List<BatteryDevice> devices;
   private final Consumer<String> failureListener;
   private final ReadingStore store;
+  private final GatewaySelector selector;
   private final boolean isHub;
   private final int phaseMillis =
       ThreadLocalRandom.current().nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
 
   private @Nullable GatewayConnection connection;
+
+  /**
+   * During a move: the new connection until a battery has attached to it, then the previous one.
+   */
+  private @Nullable GatewayConnection standby;
+
+  private int standbyTimeoutSeconds;
   private boolean isEnabled;
   private boolean isConnecting;
   private boolean isClosed;
-  private int gatewayIndex;
   private int failureCount;
   private boolean hasJournalTime;
   private long journalOffsetMillis;
@@ -76,6 +94,7 @@ public final class BatteryClient {
     this.options = options;
     this.devices = List.copyOf(devices);
     this.failureListener = failureListener;
+    this.selector = new GatewaySelector(options.gateways(), options.preferredGateway());
     this.store = new ReadingStore(this.devices);
   }
 
@@ -83,13 +102,26 @@ public final class BatteryClient {
   public void connect() {
     isEnabled = !isClosed;
     failureCount = 0;
-    gatewayIndex = options.preferredGateway();
+    if (connection == null && !isConnecting) {
+      selector.selectGateway(selector.getPreferred());
+    }
     openConnection();
+  }
+
+  /**
+   * Replaces the gateways, for example after resolving their DNS name again. An equal share of all
+   * clients then moves to each added gateway, within 150 s.
+   */
+  public void setGateways(List<InetSocketAddress> gateways) {
+    selector.setGateways(gateways);
   }
 
   /** Goes offline until {@link #connect}. Readings are still collected. */
   public void disconnect() {
     isEnabled = false;
+    if (standby != null) {
+      standby.closeConnection();
+    }
     if (connection != null) {
       connection.closeConnection();
     }
@@ -159,20 +191,58 @@ public final class BatteryClient {
 
   void reportFailure(String description) {
     failureListener.accept(
-        options.identity() + " at " + options.gateways().get(gatewayIndex) + ": " + description);
+        options.identity() + " at " + selector.getCurrent() + ": " + description);
   }
 
-  void handleConnectionClosed(String reason, boolean wasStable) {
-    connection = null;
+  /** Returns whether {@code source} is the connection that sends readings. */
+  boolean isPrimary(GatewayConnection source) {
+    return source.equals(connection);
+  }
+
+  void handleSlotAttached(GatewayConnection source, int slot, boolean isFirstSlot) {
+    if (isFirstSlot && source.equals(standby)) {
+      standby = connection;
+      standbyTimeoutSeconds = MOVE_OVERLAP_SECONDS;
+      connection = source;
+      selector.selectGateway(source.address);
+    }
+    if (!isAttachedElsewhere(source, slot)) {
+      devices.get(slot).handleAttached();
+    }
+  }
+
+  void handleSlotDetached(GatewayConnection source, int slot) {
+    if (!isAttachedElsewhere(source, slot)) {
+      devices.get(slot).handleDetached();
+    }
+  }
+
+  void handleConnectionClosed(GatewayConnection source, String reason, boolean wasStable) {
+    if (source.equals(standby)) {
+      standby = null;
+    } else if (source.equals(connection)) {
+      connection = null;
+      if (standby != null) {
+        standby.closeConnection();
+      }
+      scheduleReconnection(reason, wasStable);
+    }
+  }
+
+  private boolean isAttachedElsewhere(GatewayConnection source, int slot) {
+    GatewayConnection other = isPrimary(source) ? standby : connection;
+    return other != null && other.isAttached(slot);
+  }
+
+  private void scheduleReconnection(String reason, boolean wasStable) {
     isConnecting = false;
     if (!isEnabled || eventLoop.isShuttingDown()) {
       return;
     }
     reportFailure(reason);
-    int gatewayCount = options.gateways().size();
     failureCount = wasStable ? 0 : failureCount + 1;
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    gatewayIndex = (gatewayIndex + random.nextInt(1, Math.max(2, gatewayCount))) % gatewayCount;
+    selector.selectOther();
     long backoffMillis =
         Math.min(
             MAX_BACKOFF_MILLIS, (long) MIN_BACKOFF_MILLIS << Math.min(failureCount, Short.SIZE));
@@ -188,11 +258,11 @@ public final class BatteryClient {
     isConnecting = true;
     options
         .connector()
-        .openStream(options.gateways().get(gatewayIndex), eventLoop, this::createConnection)
+        .openStream(selector.getCurrent(), eventLoop, this::createConnection)
         .addListener(
             result -> {
               if (!result.isSuccess()) {
-                handleConnectionClosed(result.cause().toString(), false);
+                scheduleReconnection(result.cause().toString(), false);
               } else if (connection != null && isEnabled) {
                 connection.startSession();
                 var _ =
@@ -207,8 +277,35 @@ public final class BatteryClient {
   }
 
   private ByteStream.Receiver createConnection(ByteStream stream) {
-    connection = new GatewayConnection(stream, this, options, devices, store);
+    connection =
+        new GatewayConnection(stream, selector.getCurrent(), this, options, devices, store);
     return connection;
+  }
+
+  /** A failed move changes nothing, and the selector schedules the next one. */
+  private void startMove(InetSocketAddress address) {
+    var opened = new AtomicReference<GatewayConnection>();
+    options
+        .connector()
+        .openStream(
+            address,
+            eventLoop,
+            stream -> {
+              var created = new GatewayConnection(stream, address, this, options, devices, store);
+              opened.set(created);
+              return created;
+            })
+        .addListener(_ -> Optional.ofNullable(opened.get()).ifPresent(this::startStandby));
+  }
+
+  private void startStandby(GatewayConnection opened) {
+    if (connection == null || standby != null) {
+      opened.closeConnection();
+    } else {
+      standby = opened;
+      standbyTimeoutSeconds = MOVE_TIMEOUT_SECONDS;
+      opened.startSession();
+    }
   }
 
   private void scheduleTick() {
@@ -224,6 +321,12 @@ public final class BatteryClient {
     }
     if (connection != null) {
       connection.advanceTimers();
+      if (selector.advanceReturnTimer()) {
+        startMove(selector.getPreferred());
+      }
+    }
+    if (standby != null && --standbyTimeoutSeconds == 0) {
+      standby.closeConnection();
     }
     if (sendReportIfDue() && connection != null) {
       connection.delayAcknowledgements();

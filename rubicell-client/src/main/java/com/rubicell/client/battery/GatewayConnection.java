@@ -24,6 +24,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.net.InetSocketAddress;
 import java.util.BitSet;
 import java.util.List;
 
@@ -51,6 +52,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
         }
       };
 
+  final InetSocketAddress address;
+
   private final BatteryClient client;
   private final Identity identity;
   private final PayloadFormat format;
@@ -61,17 +64,21 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private final BitSet refusedSlots = new BitSet(0);
   private String closeReason = "the gateway closed the connection";
   private boolean isEstablished;
+  private boolean hasAttachedSlot;
   private boolean hasRequestedCredit;
+  private int unacknowledgedCount;
   private int silentSeconds;
   private int ageSeconds;
 
   GatewayConnection(
       ByteStream stream,
+      InetSocketAddress address,
       BatteryClient client,
       BatteryClientOptions options,
       List<? extends BatteryDevice> devices,
       ReadingStore store) {
     super(stream, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
+    this.address = address;
     this.client = client;
     this.identity = options.identity();
     this.format = options.format();
@@ -106,6 +113,10 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   boolean isEstablished() {
     return isEstablished;
+  }
+
+  boolean isAttached(int slot) {
+    return attachedSlots.get(slot);
   }
 
   void closeUnlessEstablished() {
@@ -202,7 +213,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   @Override
   public void handleAttached(int slot) {
     attachedSlots.set(slot);
-    devices.get(slot).handleAttached();
+    client.handleSlotAttached(this, slot, !hasAttachedSlot);
+    hasAttachedSlot = true;
     writeStatus(slot);
   }
 
@@ -210,7 +222,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   public void handleDetached(int slot, String reason) {
     if (attachedSlots.get(slot)) {
       attachedSlots.clear(slot);
-      devices.get(slot).handleDetached();
+      client.handleSlotDetached(this, slot);
       requestAttachment(slot);
     } else {
       refusedSlots.set(slot);
@@ -258,6 +270,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   @Override
   protected void handleAcknowledgement(int packetId, byte reasonCode) {
     silentSeconds = 0;
+    unacknowledgedCount--;
     store.completeMessage(packetId, reasonCode);
   }
 
@@ -275,9 +288,13 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   @Override
   protected void handleClosed() {
-    store.requeueMessages();
-    attachedSlots.stream().forEach(slot -> devices.get(slot).handleDetached());
-    client.handleConnectionClosed(closeReason, isEstablished && ageSeconds > STABLE_AGE_SECONDS);
+    // The store may also hold the messages of the connection that replaced this one.
+    if (unacknowledgedCount != 0) {
+      store.requeueMessages();
+    }
+    attachedSlots.stream().forEach(slot -> client.handleSlotDetached(this, slot));
+    client.handleConnectionClosed(
+        this, closeReason, isEstablished && ageSeconds > STABLE_AGE_SECONDS);
   }
 
   private void closeWithReason(String reason) {
@@ -299,7 +316,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   }
 
   private void requestCredit() {
-    if (!hasRequestedCredit) {
+    if (!hasRequestedCredit && client.isPrimary(this)) {
       int readingCount = store.countSendableBacklog(attachedSlots);
       if (readingCount > 0 && store.getUnacknowledgedMessageCount() < MAX_BACKLOG_MESSAGE_COUNT) {
         hasRequestedCredit = true;
@@ -317,6 +334,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
           message.getInstructionIndex(row));
     }
     if (message.getReadingCount() > 0) {
+      unacknowledgedCount++;
       publishRecords(kind, store.registerMessage(message));
     }
   }

@@ -3,6 +3,7 @@ package com.rubicell.client.battery;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.battery.ConfirmationResult;
@@ -34,6 +35,7 @@ class BatteryClientTest {
 
   private final EmbeddedChannel loop = new EmbeddedChannel();
   private final List<String> events = new ArrayList<>();
+  private final List<Boolean> attachmentChanges = new ArrayList<>();
   private final List<InetSocketAddress> attempts = new ArrayList<>();
   private final BatteryClient client =
       new BatteryClient(
@@ -113,6 +115,88 @@ class BatteryClientTest {
     assertEquals(GATEWAYS, attempts);
   }
 
+  @Test
+  void returnsToItsPreferredGatewayWithoutDetachingOrResending() {
+    stream.close();
+    runUntilReconnected();
+    RecordingStream previous = stream;
+    runUntilAttemptCount(3);
+    RecordingStream next = stream;
+    stream = previous;
+    reportReadings(11);
+
+    stream = next;
+    sendTime();
+    reportReadings(12);
+    stream = previous;
+    sendAcknowledgement(1, 0);
+    assertFalse(previous.isClosed);
+    runSeconds(4);
+    stream = next;
+    sendAcknowledgement(2, 0);
+
+    assertEquals(GATEWAYS.getFirst(), attempts.getLast());
+    assertTrue(previous.isClosed);
+    assertEquals(List.of("acknowledged 11", "acknowledged 12"), events);
+    assertEquals(List.of(true, false, true), attachmentChanges);
+    runSeconds(200);
+    assertEquals(3, attempts.size());
+    assertFalse(next.isClosed || next.hasSent("'second':11") || next.hasSent("credit_request"));
+  }
+
+  @Test
+  void staysOnItsGatewayWhileThePreferredOneDoesNotAnswer() {
+    stream.close();
+    runUntilReconnected();
+    RecordingStream current = stream;
+
+    runUntilAttemptCount(3);
+    RecordingStream unanswered = stream;
+    runUntilAttemptCount(4);
+
+    assertTrue(unanswered.isClosed);
+    assertFalse(current.isClosed);
+    assertEquals(List.of(true, false, true), attachmentChanges);
+  }
+
+  @Test
+  void movesWhenItsGatewayIsReplaced() {
+    var added = InetSocketAddress.createUnresolved("third", 1);
+
+    client.setGateways(List.of(added));
+    runUntilAttemptCount(2);
+
+    assertEquals(added, attempts.getLast());
+  }
+
+  @Test
+  void anAddedGatewayIsPreferredByAnEqualShareOfClients() {
+    var added = InetSocketAddress.createUnresolved("third", 1);
+    int movedCount = 0;
+    for (int count = 0; count < 9000; count++) {
+      var selector = new GatewaySelector(GATEWAYS, 0);
+      selector.setGateways(List.of(GATEWAYS.get(0), GATEWAYS.get(1), added));
+      assertNotEquals(GATEWAYS.get(1), selector.getPreferred());
+      movedCount += selector.getPreferred().equals(added) ? 1 : 0;
+    }
+
+    assertEquals(3000.0, movedCount, 400);
+  }
+
+  private void runUntilAttemptCount(int expectedCount) {
+    for (int second = 0; second < 160 && attempts.size() < expectedCount; second++) {
+      runSeconds(1);
+    }
+    assertEquals(expectedCount, attempts.size());
+  }
+
+  private void runSeconds(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      loop.advanceTimeBy(1010, TimeUnit.MILLISECONDS);
+      loop.runPendingTasks();
+    }
+  }
+
   /** Sends the readings with the answer to a probe in a new second. */
   private void reportReadings(long... seconds) {
     for (long second : seconds) {
@@ -127,8 +211,7 @@ class BatteryClientTest {
   private void runUntilReconnected() {
     for (int second = 0; second < 12 && attempts.size() == 1; second++) {
       sendCommand(PROBE);
-      loop.advanceTimeBy(1010, TimeUnit.MILLISECONDS);
-      loop.runPendingTasks();
+      runSeconds(1);
     }
     sendTime();
   }
@@ -164,6 +247,7 @@ class BatteryClientTest {
   private final class RecordingStream implements ByteStream {
     private final StringBuilder sentText = new StringBuilder();
     private Receiver receiver;
+    private boolean isClosed;
 
     boolean hasSent(String text) {
       return sentText.indexOf(text.replace('\'', '"')) >= 0;
@@ -186,6 +270,7 @@ class BatteryClientTest {
 
     @Override
     public void close() {
+      isClosed = true;
       loop.eventLoop().execute(receiver::handleStreamClosed);
     }
   }
@@ -225,10 +310,14 @@ class BatteryClientTest {
     public void collectReadings() {}
 
     @Override
-    public void handleAttached() {}
+    public void handleAttached() {
+      attachmentChanges.add(true);
+    }
 
     @Override
-    public void handleDetached() {}
+    public void handleDetached() {
+      attachmentChanges.add(false);
+    }
 
     @Override
     public void handleReadingAcknowledged(long second, int energyJoules) {

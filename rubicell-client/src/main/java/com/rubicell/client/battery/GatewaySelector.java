@@ -1,0 +1,72 @@
+package com.rubicell.client.battery;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Chooses a client's gateway so that a fleet spreads evenly again after a failure or a change. */
+final class GatewaySelector {
+  /** A client returns after a random time in this range, so that handshakes do not coincide. */
+  private static final int MIN_RETURN_DELAY_SECONDS = 30;
+
+  private static final int MAX_RETURN_DELAY_SECONDS = 150;
+
+  private List<InetSocketAddress> gateways;
+  private InetSocketAddress preferred;
+  private InetSocketAddress current;
+  private int returnDelaySeconds = drawReturnDelaySeconds();
+
+  GatewaySelector(List<InetSocketAddress> gateways, int preferredIndex) {
+    this.gateways = gateways;
+    preferred = gateways.get(preferredIndex);
+    current = preferred;
+  }
+
+  InetSocketAddress getCurrent() {
+    return current;
+  }
+
+  InetSocketAddress getPreferred() {
+    return preferred;
+  }
+
+  /** Changes the preference of just enough clients to give each added gateway an equal share. */
+  void setGateways(List<InetSocketAddress> updated) {
+    if (updated.isEmpty()) {
+      throw new IllegalArgumentException("gateways must not be empty");
+    }
+    InetSocketAddress drawn = drawAddress(updated);
+    if (!gateways.contains(drawn) || !updated.contains(preferred)) {
+      preferred = drawn;
+    }
+    gateways = List.copyOf(updated);
+  }
+
+  void selectGateway(InetSocketAddress address) {
+    current = address;
+  }
+
+  /** Selects a random gateway other than the current one, if there is any. */
+  void selectOther() {
+    List<InetSocketAddress> others =
+        gateways.stream().filter(each -> !each.equals(current)).toList();
+    current = others.isEmpty() ? current : drawAddress(others);
+  }
+
+  /** Counts one connected second, and returns whether to try the preferred gateway now. */
+  boolean advanceReturnTimer() {
+    if (current.equals(preferred) || --returnDelaySeconds > 0) {
+      return false;
+    }
+    returnDelaySeconds = drawReturnDelaySeconds();
+    return true;
+  }
+
+  private static InetSocketAddress drawAddress(List<InetSocketAddress> addresses) {
+    return addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
+  }
+
+  private static int drawReturnDelaySeconds() {
+    return ThreadLocalRandom.current().nextInt(MIN_RETURN_DELAY_SECONDS, MAX_RETURN_DELAY_SECONDS);
+  }
+}

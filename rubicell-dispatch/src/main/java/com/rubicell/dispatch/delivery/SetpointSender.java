@@ -50,6 +50,7 @@ final class SetpointSender {
   private final MutableSetpoint setpoint = new MutableSetpoint();
   private final ArrayDeque<BatterySession> queuedSessions = new ArrayDeque<>();
   private final FanOutPacer pacer = new FanOutPacer();
+  private final CongestionControl congestion = new CongestionControl();
   private final long holdTimeoutMillis;
   private @Nullable BatterySession lastRecipient;
   private boolean isSliceScheduled;
@@ -93,6 +94,7 @@ final class SetpointSender {
   /** Sends what a battery that has just reported is missing: a probe, its setpoint or a renewal. */
   void serveSession(BatterySession session, long nowMillis) {
     BatteryLink link = session.link;
+    congestion.recordStatus(nowMillis);
     // A gateway without a grant stays silent, so that its batteries time out and move to another.
     if (link.needsProbe()
         && session.probeSentMillis == BatterySession.NO_TIME
@@ -191,6 +193,10 @@ final class SetpointSender {
     session.link.recordRoundTrip(
         nowMillis - attempt.sentMillis, nowMillis, settings.deliveryWindowMillis());
     session.link.recordOutcome(result != ConfirmationResult.EXPIRED);
+    congestion.recordAnswer(
+        result == ConfirmationResult.EXPIRED,
+        nowMillis - attempt.sentMillis - session.link.getMinRoundTripMillis(),
+        nowMillis);
     if (result == ConfirmationResult.APPLIED) {
       appliedCount++;
       session.appliedIndex = Math.max(session.appliedIndex, attempt.setpointIndex);
@@ -254,10 +260,12 @@ final class SetpointSender {
     GatewayRegion dueRegion = findDueRegion();
     boolean isLate =
         dueRegion != null && nowMillis - dueRegion.dueMillis >= MAX_PACING_DELAY_MILLIS;
-    if (pacer.isCongested(nowMillis) && !isLate) {
+    if ((pacer.isCongested(nowMillis) && !isLate) || congestion.mustWait(nowMillis)) {
       scheduleSlice(CONGESTION_POLL_NANOS);
     } else if (clock.canSend(nowMillis)) {
+      long previousCount = sentCount;
       fillSlice(nowMillis);
+      congestion.recordSent(sentCount - previousCount, nowMillis);
       resumeSending();
     }
     sink.flush();

@@ -43,6 +43,32 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void sharedBottleneckStopsCausingExpiriesAndLimitIsLiftedWithoutIt() {
+    DeliveryCluster distant = new DeliveryCluster(1, 2_000, 30);
+    TestGateway gateway = distant.gateways.get(0);
+    gateway.bottleneckNanos = 200_000;
+    long earlierExpiredCount = 0;
+    for (int watts = 1; watts <= 6; watts++) {
+      earlierExpiredCount = gateway.delivery.getStatistics().expiredCount();
+      distant.submitInstruction(0, watts);
+      distant.submitInstruction(1, watts);
+      distant.runForMillis(1200);
+    }
+    distant.assertRegionFollows(1, 6);
+    long expiredCount = gateway.delivery.getStatistics().expiredCount() - earlierExpiredCount;
+    assertTrue(expiredCount < 200, expiredCount + " of the last 2000 setpoints expired");
+
+    gateway.bottleneckNanos = 0;
+    for (int watts = 7; watts <= 20; watts++) {
+      distant.submitInstruction(0, watts);
+      distant.runForMillis(300);
+    }
+    distant.submitInstruction(1, 21);
+    distant.runForMillis(120);
+    distant.assertRegionFollows(1, 21);
+  }
+
+  @Test
   void regionKeepsItsDueTimeOnlyUntilItsFanOutStarts() {
     GatewayRegion region = new GatewayRegion(0);
     byte[] column = IntColumn.encode(new int[] {0, 1});

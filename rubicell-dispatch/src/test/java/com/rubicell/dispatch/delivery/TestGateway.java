@@ -18,6 +18,11 @@ final class TestGateway implements BatterySink {
   final SimulatedEnvironment environment;
   final GatewayDelivery delivery;
   List<String> revokedSerialNumbers = List.of();
+
+  /** The time that each setpoint takes at a bottleneck that all batteries share. */
+  long bottleneckNanos;
+
+  private long queueEndNanos;
   private final DeliveryCluster cluster;
   private int unflushedCount;
 
@@ -37,7 +42,11 @@ final class TestGateway implements BatterySink {
     assertTrue(unflushedCount < SLICE_SIZE, "the sender continued a full slice");
     MutableSetpoint copy = new MutableSetpoint();
     copy.copyFrom(setpoint);
-    cluster.batteries.get(session.getHandle()).transmitSetpoint(this, session, copy);
+    TestBattery battery = cluster.batteries.get(session.getHandle());
+    long nowNanos = cluster.simulation.getElapsedNanos();
+    queueEndNanos = Math.max(queueEndNanos, nowNanos) + bottleneckNanos;
+    cluster.simulation.schedule(
+        queueEndNanos - nowNanos, () -> battery.transmitSetpoint(this, session, copy));
     return ++unflushedCount < SLICE_SIZE;
   }
 

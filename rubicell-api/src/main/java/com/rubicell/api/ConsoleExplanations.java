@@ -10,21 +10,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.commons.io.FileUtils;
 
 /**
- * Answers the console's drill-down with {@code explain --csv}. A replay reads every reading of a
- * period, so it runs in a child process at the lowest priority, one at a time: its memory and
- * garbage collection cannot pause the api node. The last bundle stays on disk for the next request.
+ * Answers the console's drill-down with the tables of {@code explain --csv}. A replay reads every
+ * reading of a period, so it runs in a child process at the lowest priority, one at a time: its
+ * memory and garbage collection cannot pause the api node. The last bundle stays on disk, and its
+ * process stays until it is idle, so further requests need no replay.
  */
 final class ConsoleExplanations {
   private static final int QUEUE_TIMEOUT_SECONDS = 30;
   private static final int REPLAY_TIMEOUT_SECONDS = 180;
   private static final long MAX_BUNDLE_BYTES = 2L << 30;
-  private static final int USAGE_EXIT_STATUS = 2;
+  private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+  /** The answers of the verifier's {@code ExplanationWorker}. */
+  private static final String SUCCESS = "OK";
+
+  private static final String UNKNOWN_ID_PREFIX = "UNKNOWN ";
 
   private final StatementRoutes statements;
   private final List<String> verifierCommand;
@@ -32,10 +44,11 @@ final class ConsoleExplanations {
   private final Path outputFile;
   private final Path errorFile;
 
-  /** Guards the three paths and {@link #storedStatementDigest}. */
+  /** Guards the three paths, the child process and the fields below. */
   private final Semaphore permit = new Semaphore(1, true);
 
   private String storedStatementDigest = "";
+  private long queryCount;
   private volatile Optional<Process> lastProcess = Optional.empty();
 
   ConsoleExplanations(NodeContext node, StatementRoutes statements, List<String> verifierCommand) {
@@ -48,9 +61,9 @@ final class ConsoleExplanations {
   }
 
   void sendExplanation(ApiRequest request, BlockingResponseStream output) throws IOException {
-    List<String> command = createCommand(request);
+    String query = createQuery(request);
     BundleListing listing = statements.findBundle(request);
-    try (InputStream input = openExplanation(listing, command)) {
+    try (InputStream input = openExplanation(listing, query)) {
       output.startResponse("text/csv; charset=utf-8", response -> response.setChunked(true));
       input.transferTo(output);
       output.endResponse();
@@ -60,24 +73,18 @@ final class ConsoleExplanations {
     }
   }
 
-  private List<String> createCommand(ApiRequest request) {
-    List<String> command = new ArrayList<>(List.of("nice", "-n", "19"));
-    command.addAll(verifierCommand);
-    command.addAll(List.of("explain", "--csv", bundleDirectory.toString()));
+  private static String createQuery(ApiRequest request) {
+    var query = new StringJoiner(",");
     for (String name : List.of("region", "instruction", "battery")) {
-      request
-          .findParameter(name)
-          .ifPresent(
-              id -> {
-                Fields.requireIdentifier(name, id);
-                command.add("--" + name + "=" + id);
-              });
+      Optional<String> id = request.findParameter(name);
+      id.ifPresent(value -> Fields.requireIdentifier(name, value));
+      query.add(id.orElse(""));
     }
-    return command;
+    return query.toString();
   }
 
   /** Returns an open, unlinked file, so that a slow client does not delay the next replay. */
-  private InputStream openExplanation(BundleListing listing, List<String> command)
+  private InputStream openExplanation(BundleListing listing, String query)
       throws IOException, InterruptedException {
     if (!permit.tryAcquire(QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       throw new ApiException(
@@ -85,7 +92,7 @@ final class ConsoleExplanations {
     }
     try {
       storeBundle(listing);
-      runReplay(command);
+      runQuery(query);
       InputStream input = Files.newInputStream(outputFile);
       Files.delete(outputFile);
       return input;
@@ -109,6 +116,7 @@ final class ConsoleExplanations {
               + "; download it and run rubicell explain");
     }
     storedStatementDigest = "";
+    stopProcess();
     FileUtils.deleteDirectory(bundleDirectory.toFile());
     for (BundleListing.Document document : listing.documents()) {
       Files.writeString(prepareFile(document.path()), document.text());
@@ -125,33 +133,67 @@ final class ConsoleExplanations {
     return file;
   }
 
-  private void runReplay(List<String> command) throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder(command)
-            .redirectOutput(outputFile.toFile())
-            .redirectError(errorFile.toFile())
-            .start();
-    lastProcess = Optional.of(process);
+  private void runQuery(String query) throws IOException, InterruptedException {
+    if (lastProcess.filter(Process::isAlive).isEmpty()) {
+      List<String> command = new ArrayList<>(List.of("nice", "-n", "19"));
+      command.addAll(verifierCommand);
+      command.addAll(List.of(bundleDirectory.toString(), outputFile.toString()));
+      lastProcess =
+          Optional.of(new ProcessBuilder(command).redirectError(errorFile.toFile()).start());
+    }
+    long queryNumber = ++queryCount;
+    CompletableFuture.delayedExecutor(
+            IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS, Thread::startVirtualThread)
+        .execute(() -> stopIdleProcess(queryNumber));
+    String answer = readAnswer(lastProcess.orElseThrow(), query);
+    if (answer.startsWith(UNKNOWN_ID_PREFIX)) {
+      throw new ApiException(404, "not_found", answer.substring(UNKNOWN_ID_PREFIX.length()));
+    }
+    if (!answer.equals(SUCCESS)) {
+      stopProcess();
+      throw new ApiException(500, "internal_error", answer);
+    }
+  }
+
+  private String readAnswer(Process process, String query) throws InterruptedException {
+    var answer =
+        new FutureTask<>(
+            () -> {
+              process.outputWriter().append(query).append('\n').flush();
+              return Objects.requireNonNullElse(
+                  process.inputReader().readLine(), "the replay exited; see " + errorFile);
+            });
+    Thread.ofPlatform().daemon().name("console-replay").start(answer);
     try {
-      if (!process.waitFor(REPLAY_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        throw new ApiException(
-            503,
-            "overloaded",
-            "the replay exceeded "
-                + REPLAY_TIMEOUT_SECONDS
-                + " s; download the bundle and run rubicell explain");
+      return answer.get(REPLAY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      return "the replay failed: " + e.getCause();
+    } catch (TimeoutException _) {
+      stopProcess();
+      throw new ApiException(
+          503,
+          "overloaded",
+          "the replay exceeded "
+              + REPLAY_TIMEOUT_SECONDS
+              + " s; download the bundle and run rubicell explain");
+    } catch (InterruptedException e) {
+      stopProcess();
+      throw e;
+    }
+  }
+
+  private void stopIdleProcess(long lastQueryNumber) {
+    permit.acquireUninterruptibly();
+    try {
+      if (queryCount == lastQueryNumber) {
+        stopProcess();
       }
     } finally {
-      process.destroyForcibly().waitFor();
+      permit.release();
     }
-    if (process.exitValue() != 0) {
-      String detail =
-          Files.readAllLines(errorFile).stream()
-              .findFirst()
-              .orElse("the replay exited with status " + process.exitValue());
-      throw process.exitValue() == USAGE_EXIT_STATUS
-          ? new ApiException(404, "not_found", detail)
-          : new ApiException(500, "internal_error", detail);
-    }
+  }
+
+  private void stopProcess() {
+    lastProcess.ifPresent(process -> process.destroyForcibly().onExit().join());
   }
 }

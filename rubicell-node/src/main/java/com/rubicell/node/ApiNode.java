@@ -17,7 +17,7 @@ import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.protocol.Environment;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
-import com.rubicell.verifier.VerifierMain;
+import com.rubicell.verifier.command.ExplanationWorker;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class ApiNode {
   private static final long QUORUM_POLL_NANOS = 10_000_000;
   private static final List<String> REPLAY_JVM_OPTIONS =
-      List.of("-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-Xmx2g");
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:ActiveProcessorCount=2",
+          "-Xmx2g",
+          "-Xlog:disable",
+          "-XX:+DisplayVMOutputToStderr");
 
   private ApiNode() {}
 
@@ -56,7 +61,7 @@ public final class ApiNode {
         client,
         instructionRoutes,
         statementRoutes,
-        NodeProcesses.createJavaCommand(REPLAY_JVM_OPTIONS, VerifierMain.class.getName()));
+        NodeProcesses.createJavaCommand(REPLAY_JVM_OPTIONS, ExplanationWorker.class.getName()));
     ApiServer server =
         ApiServer.start(
             context,

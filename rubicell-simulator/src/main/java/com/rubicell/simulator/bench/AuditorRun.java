@@ -25,6 +25,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -67,6 +71,7 @@ public final class AuditorRun {
             historyDirectory.resolve(OperatorRun.RECEIPTS_FILE));
     List<PublishedStatement> statements = new ArrayList<>();
     Map<Long, Long> netPenceByPeriod = new HashMap<>();
+    ExecutorService exporter = Executors.newSingleThreadExecutor();
     try (ApiClient auditor = cluster.createApiClient(AccessRole.AUDITOR);
         TaskGroup<Map<String, Answer>> lookup = new TaskGroup<>()) {
       Queue<InstructionRecord> remaining =
@@ -77,15 +82,15 @@ public final class AuditorRun {
       StatementClient client = new StatementClient(auditor);
       List<StatementSummary> summaries = waitForSettlement(client, checker);
       progress.accept("Exporting and verifying " + summaries.size() + " statements");
-      for (StatementSummary summary : summaries) {
-        Path bundle = bundlesDirectory.resolve(summary.formatBundleName());
-        Polling.waitForValue(
-            "bundle " + summary.formatBundleName(),
-            () -> {
-              client.exportBundle(summary.period(), summary.revision(), bundle);
-              return Optional.of(bundle);
-            });
-        statements.add(reader.readBundle(bundle, summary.equals(summaries.getLast())));
+      List<Future<Path>> bundles =
+          summaries.stream()
+              .map(
+                  summary -> exporter.submit(() -> exportBundle(client, summary, bundlesDirectory)))
+              .toList();
+      for (int i = 0; i < summaries.size(); i++) {
+        StatementSummary summary = summaries.get(i);
+        statements.add(
+            reader.readBundle(bundles.get(i).get(), summary.equals(summaries.getLast())));
         netPenceByPeriod.put(summary.period(), Long.parseLong(summary.netPence()));
       }
       progress.accept("Checking the client histories");
@@ -97,7 +102,23 @@ public final class AuditorRun {
           .put(
               "bytes_per_reading", Math.round(1e3 * reader.getMeteringBytes() / readingCount) / 1e3)
           .put("net_pence", netPenceByPeriod.values().stream().mapToLong(Long::longValue).sum());
+    } catch (ExecutionException e) {
+      throw new IOException("an export failed: " + e.getCause(), e);
+    } finally {
+      exporter.shutdownNow();
     }
+  }
+
+  private static Path exportBundle(
+      StatementClient client, StatementSummary summary, Path parentDirectory)
+      throws IOException, InterruptedException {
+    Path bundle = parentDirectory.resolve(summary.formatBundleName());
+    return Polling.waitForValue(
+        "bundle " + summary.formatBundleName(),
+        () -> {
+          client.exportBundle(summary.period(), summary.revision(), bundle);
+          return Optional.of(bundle);
+        });
   }
 
   /**

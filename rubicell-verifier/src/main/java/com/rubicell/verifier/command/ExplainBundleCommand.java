@@ -50,7 +50,9 @@ public class ExplainBundleCommand implements Callable<Integer> {
     }
     try {
       var replay = new BundleReplay(bundleDirectory, Verification.getDefaultThreadCount());
-      printExplanation(new StatementExplanation(replay, regionId, instructionId, batteryId));
+      printExplanation(
+          new StatementExplanation(
+              replay, replay.replayStatement(), regionId, instructionId, batteryId));
       return 0;
     } catch (VerificationException e) {
       spec.commandLine().getErr().println("FAILED " + bundleDirectory + ": " + e.getMessage());
@@ -61,14 +63,7 @@ public class ExplainBundleCommand implements Callable<Integer> {
   }
 
   private void printExplanation(StatementExplanation explanation) {
-    Table table;
-    if (batteryId != null) {
-      table = explanation.listReadings();
-    } else if (instructionId != null) {
-      table = explanation.listBatteries();
-    } else {
-      table = regionId != null ? explanation.listLines() : explanation.listRegions();
-    }
+    Table table = explanation.createTable();
     PrintWriter output = spec.commandLine().getOut();
     if (printsCsv) {
       table.printCsv(output);

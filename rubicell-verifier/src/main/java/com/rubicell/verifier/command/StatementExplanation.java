@@ -49,11 +49,12 @@ final class StatementExplanation {
   /** Throws an {@link IllegalArgumentException} for an id that the bundle does not know. */
   StatementExplanation(
       BundleReplay replay,
+      ReplayedBundle bundle,
       @Nullable String regionId,
       @Nullable String instructionId,
       @Nullable String batteryId) {
     this.replay = replay;
-    bundle = replay.replayStatement();
+    this.bundle = bundle;
     fleet = bundle.inputs().fleet();
     long instructionIndex = ANY;
     for (List<RegionInstruction> schedule : bundle.inputs().schedules()) {
@@ -70,7 +71,18 @@ final class StatementExplanation {
         (int) requireKnown("--battery", batteryId, fleet.batteryIds().indexOf(batteryId));
   }
 
-  Table listRegions() {
+  /** Returns the table of the most specific id that is selected. */
+  Table createTable() {
+    if (selectedBattery != ANY) {
+      return listReadings();
+    }
+    if (selectedInstruction != ANY) {
+      return listBatteries();
+    }
+    return selectedRegion != ANY ? listLines() : listRegions();
+  }
+
+  private Table listRegions() {
     var table =
         new Table(
             "region_id",
@@ -94,7 +106,7 @@ final class StatementExplanation {
   }
 
   /** Lists the amounts that add up to the selected region's net. */
-  Table listLines() {
+  private Table listLines() {
     String regionId = fleet.regionIds().get(selectedRegion);
     Region region =
         bundle.statement().regions().stream()
@@ -167,7 +179,7 @@ final class StatementExplanation {
   }
 
   /** Lists the batteries whose counted readings name the selected instruction. */
-  Table listBatteries() {
+  private Table listBatteries() {
     long[] readingCounts = new long[fleet.getBatteryCount()];
     long[] deliveredJoules = new long[fleet.getBatteryCount()];
     long[] invalidJoules = new long[fleet.getBatteryCount()];
@@ -197,7 +209,7 @@ final class StatementExplanation {
   }
 
   /** Lists the selected battery's readings by time, each duplicate after the one that counted. */
-  Table listReadings() {
+  private Table listReadings() {
     var readings = new ArrayList<ClassifiedReading>();
     readSelectedReadings(readings::add);
     readings.sort(Comparator.comparingInt(classified -> classified.reading().secondOffset()));

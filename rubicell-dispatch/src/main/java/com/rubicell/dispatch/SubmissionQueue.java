@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  */
 final class SubmissionQueue {
   /** After this many setpoints, heartbeats and replication get a turn on the node thread. */
-  private static final long SETPOINTS_PER_TURN = 100_000;
+  private static final long SETPOINTS_PER_TURN = 400_000;
 
   private static final long RETRY_DELAY_NANOS = 5_000_000;
 

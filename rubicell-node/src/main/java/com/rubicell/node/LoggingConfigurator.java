@@ -1,11 +1,13 @@
 package com.rubicell.node;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
@@ -35,8 +37,33 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     var rootLogger = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     rootLogger.setLevel(
         Level.toLevel(System.getenv("RUBICELL_LOG_LEVEL"), isServer ? Level.INFO : Level.WARN));
-    rootLogger.addAppender(appender);
+    rootLogger.addAppender(isServer ? createAsyncAppender(loggerContext, appender) : appender);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /**
+   * Keeps encoding and blocking writes off the node thread. An error is written before the call
+   * returns, because the process may halt next.
+   */
+  private static Appender<ILoggingEvent> createAsyncAppender(
+      LoggerContext loggerContext, Appender<ILoggingEvent> delegate) {
+    var appender =
+        new AsyncAppender() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            if (event.getLevel().isGreaterOrEqual(Level.ERROR)) {
+              delegate.doAppend(event);
+            } else {
+              super.append(event);
+            }
+          }
+        };
+    appender.setContext(loggerContext);
+    appender.setName("log");
+    appender.setDiscardingThreshold(0);
+    appender.addAppender(delegate);
+    appender.start();
+    return appender;
   }
 
   private static JsonEncoder createJsonEncoder() {

@@ -14,8 +14,10 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +27,8 @@ import java.util.stream.IntStream;
 
 /** Endpoints that enrol, change and describe batteries and regions. */
 public final class FleetRoutes {
+  private static final int MAX_CONFLICT_COUNT = 10_000;
+
   private final DispatchAccess access;
   private final SecureRandom random = new SecureRandom();
 
@@ -97,22 +101,56 @@ public final class FleetRoutes {
               return IntStream.range(0, parts.size())
                   .mapToObj(
                       index ->
-                          new DispatchRequest.Append(
-                              new FleetImportPart(
-                                  request.getCaller().toString(),
-                                  importId,
-                                  index,
-                                  parts.size(),
-                                  enrolledFromSecond,
-                                  allowChanges,
-                                  parts.get(index))))
+                          new FleetImportPart(
+                              request.getCaller().toString(),
+                              importId,
+                              index,
+                              parts.size(),
+                              enrolledFromSecond,
+                              allowChanges,
+                              parts.get(index)))
                   .toList();
             })
-        .onSuccess(
-            commands ->
-                access.sendCommands(
-                    request, commands.iterator(), rejected -> reportRejection(request, rejected)))
+        .onSuccess(parts -> stageParts(request, parts))
         .onFailure(request.getRouting()::fail);
+  }
+
+  private void stageParts(ApiRequest request, List<FleetImportPart> parts) {
+    Iterator<DispatchRequest.Append> commands =
+        parts.stream().map(DispatchRequest.Append::new).iterator();
+    access.sendCommands(
+        request,
+        commands,
+        rejected ->
+            collectConflicts(
+                request, commands, rejected.detail(), new ArrayList<>(rejected.batteryErrors())));
+  }
+
+  /**
+   * Adds the conflicts of the parts that were not sent to {@code errors}, then reports them all.
+   */
+  private void collectConflicts(
+      ApiRequest request,
+      Iterator<DispatchRequest.Append> unsentCommands,
+      String detail,
+      List<DispatchReply.BatteryError> errors) {
+    if (errors.isEmpty() || !unsentCommands.hasNext()) {
+      reportRejection(request, new DispatchReply.Rejected(detail, errors));
+    } else if (errors.size() >= MAX_CONFLICT_COUNT) {
+      reportRejection(
+          request,
+          new DispatchReply.Rejected(
+              detail + "; the search stopped after " + errors.size() + " conflicts", errors));
+    } else {
+      access.fetchReply(
+          request,
+          new DispatchRequest.FindImportConflicts((FleetImportPart) unsentCommands.next().entry()),
+          DispatchReply.Rejected.class,
+          reply -> {
+            errors.addAll(reply.batteryErrors());
+            collectConflicts(request, unsentCommands, detail, errors);
+          });
+    }
   }
 
   /** Reads the file again to name the line of each battery that the leader rejected. */

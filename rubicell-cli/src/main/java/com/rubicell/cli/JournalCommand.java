@@ -4,19 +4,27 @@ import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.LogAnchor;
 import com.rubicell.consensus.storage.ReplicaDirectory;
 import com.rubicell.consensus.storage.ReplicaMetadata;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.journal.disk.Disk;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.replica.FileDisk;
 import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,7 +33,7 @@ import picocli.CommandLine.Spec;
 /** Reads a replica's files without modifying them, so the node may be running. */
 @Command(
     name = "journal",
-    description = "Inspect, tail or check the committed entries on a replica's disk.")
+    description = "Inspect, tail or check the entries on a replica's disk or in the archive.")
 public final class JournalCommand {
   private static final String DIRECTORY_LABEL = "NODE_DIR";
   private static final String DIRECTORY_DESCRIPTION =
@@ -144,6 +152,30 @@ public final class JournalCommand {
       return 0;
     } catch (FormatException e) {
       return reportDamage(e);
+    }
+  }
+
+  @Command(
+      name = "history",
+      description = "Print the archived dispatch entries as JSON lines, checking their hash chain.")
+  void printHistory(
+      @Mixin ClusterOption cluster,
+      @Mixin ArchiveOption archive,
+      @Option(
+              names = "--type",
+              split = ",",
+              paramLabel = "TYPE",
+              description = "Only these types, such as revocation,ruleset (default: all).")
+          @Nullable List<DispatchEntryType> types)
+      throws IOException {
+    PrintWriter output = specification.commandLine().getOut();
+    Iterator<Entry> entries = archive.openHistory(cluster.open()).readEntries(JournalIds.DISPATCH);
+    while (entries.hasNext() && !output.checkError()) {
+      Entry entry = entries.next();
+      if (types == null
+          || types.stream().anyMatch(type -> type.getNumber() == entry.header().type())) {
+        output.println(EntryFormatter.formatJson(entry));
+      }
     }
   }
 

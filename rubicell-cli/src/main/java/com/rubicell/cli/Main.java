@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.rubicell.attestation.AttestationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -136,12 +137,17 @@ public final class Main {
         switch (cause) {
           case NoSuchFileException e -> e.getFile() + " does not exist";
           case AccessDeniedException e -> "permission denied for " + e.getFile();
-          case IOException _, IllegalArgumentException _, TimeoutException _ ->
+          case IOException _,
+              IllegalArgumentException _,
+              AttestationException _,
+              TimeoutException _ ->
               Objects.requireNonNullElse(cause.getMessage(), cause.toString());
           default -> throw failure;
         };
     command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
-    return cause instanceof IllegalArgumentException || cause instanceof NoSuchFileException
+    return cause instanceof IllegalArgumentException
+            || cause instanceof AttestationException
+            || cause instanceof NoSuchFileException
         ? 2
         : 1;
   }

@@ -1,14 +1,9 @@
 package com.rubicell.cli;
 
-import com.rubicell.attestation.AttestationException;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterRestorer;
-import com.rubicell.settler.archive.Archive;
-import com.rubicell.settler.archive.ArchiveConfiguration;
-import com.rubicell.settler.archive.ArchivedHistory;
-import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -34,11 +30,7 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Cluster directory.")
   private Path clusterDirectory = Path.of("");
 
-  @Option(
-      names = "--archive",
-      paramLabel = "DIR",
-      description = "Archive directory to read (default: the [archive] table).")
-  private @Nullable Path archiveDirectory;
+  @Mixin private ArchiveOption archive = new ArchiveOption();
 
   @Option(
       names = "--receipts",
@@ -74,22 +66,11 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private ClusterRestorer createRestorer(ClusterDirectory cluster) throws IOException {
-    Archive archive =
-        archiveDirectory == null
-            ? cluster
-                .configuration()
-                .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class)
-                .createArchive(cluster.root())
-            : new DirectoryArchive(archiveDirectory);
-    try {
-      return new ClusterRestorer(
-          cluster,
-          epoch == null ? cluster.configuration().getSettings().epoch() + 1 : epoch,
-          new ArchivedHistory(archive, TrustInputs.readTrustFile(cluster.getTrustFile())),
-          receiptsFile == null ? List.of() : TrustInputs.readReceipts(receiptsFile));
-    } catch (AttestationException e) {
-      throw new IllegalArgumentException(e.getMessage(), e);
-    }
+    return new ClusterRestorer(
+        cluster,
+        epoch == null ? cluster.configuration().getSettings().epoch() + 1 : epoch,
+        archive.openHistory(cluster),
+        receiptsFile == null ? List.of() : TrustInputs.readReceipts(receiptsFile));
   }
 
   private void printReport(ClusterRestorer.Report report, PrintWriter output) {

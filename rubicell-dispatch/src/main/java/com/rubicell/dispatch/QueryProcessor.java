@@ -9,6 +9,7 @@ import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.seal.SealCoordinator;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -99,6 +100,7 @@ final class QueryProcessor {
           case DispatchReply.Events events -> events.events().size() * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Batteries batteries ->
               batteries.batteries().size() * PAUSE_NANOS_PER_ROW;
+          case DispatchReply.Rejected _ -> FleetImportPart.MAX_ROW_COUNT * PAUSE_NANOS_PER_ROW;
           default -> 0;
         };
   }
@@ -121,6 +123,9 @@ final class QueryProcessor {
                   .filter(index -> index >= 0)
                   .mapToObj(this::describeBattery)
                   .toList());
+      case DispatchRequest.FindImportConflicts(FleetImportPart part) ->
+          EntryValidator.findImportError(state, part)
+              .orElse(new DispatchReply.Rejected("", List.of()));
       case DispatchRequest.ListRulesets _ ->
           new DispatchReply.Rulesets(
               List.copyOf(state.getRegistry().getRulesets()), state.getPeriod(log.getTimeMillis()));

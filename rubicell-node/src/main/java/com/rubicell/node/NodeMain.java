@@ -1,9 +1,11 @@
 package com.rubicell.node;
 
 import com.rubicell.node.cluster.JvmOptions;
+import com.rubicell.transport.ConfigurationException;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -13,6 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs the node of one node directory until the process is stopped. */
 public final class NodeMain {
+  private static final int EXIT_CONFIGURATION_ERROR = 2;
   private static final int EXIT_SOFTWARE_ERROR = 70;
 
   private NodeMain() {}
@@ -30,10 +33,13 @@ public final class NodeMain {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(context), "shutdown"));
       getLogger().info("{} started", context.getNodeId());
     } catch (ExecutionException e) {
-      haltNode(Objects.requireNonNullElse(e.getCause(), e));
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      if (cause instanceof ConfigurationException || cause instanceof BindException) {
+        refuseStart(nodeDirectory, cause);
+      }
+      haltNode(cause);
     } catch (IOException | IllegalArgumentException e) {
-      getLogger().error("cannot start the node in {}: {}", nodeDirectory, e.toString());
-      Runtime.getRuntime().halt(2);
+      refuseStart(nodeDirectory, e);
     }
     new CountDownLatch(1).await();
   }
@@ -67,6 +73,11 @@ public final class NodeMain {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static void refuseStart(Path nodeDirectory, Throwable cause) {
+    getLogger().error("cannot start the node in {}: {}", nodeDirectory, cause.toString());
+    Runtime.getRuntime().halt(EXIT_CONFIGURATION_ERROR);
   }
 
   /** Stops without shutdown tasks, because state in memory may violate an invariant. */

@@ -9,12 +9,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.node.cluster.LocalTopology;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.ExternalPrograms;
 import com.rubicell.transport.AccessRole;
@@ -246,6 +248,24 @@ class OperationsTest {
     }
     assertTrue(
         CommandResult.runRubicell(arguments).standardError().contains("already holds a cluster"));
+  }
+
+  @Test
+  void exitsWithStatus2WithoutTheCredentialsOfItsArchive() throws Exception {
+    ObjectNode document = LocalTopology.createDocument(1, 1, 1);
+    document
+        .putObject("archive")
+        .put("endpoint", cluster.getDirectory().getApiEndpoints().getFirst().toString())
+        .put("region", "eu-west-2")
+        .put("bucket", "rubicell")
+        .put("credentials_file", "absent");
+    try (LocalCluster other = LocalCluster.create(directory.resolve("s3"), document)) {
+      CommandResult result =
+          CommandResult.runRubicell(
+              "node", other.getDirectory().getNodeDirectory(NodeId.parse("settler-0")));
+      assertEquals(2, result.exitStatus(), result::toString);
+      assertTrue(result.standardError().contains("archive.credentials_file"), result::toString);
+    }
   }
 
   private static void editHosts(UnaryOperator<String> editor) throws Exception {

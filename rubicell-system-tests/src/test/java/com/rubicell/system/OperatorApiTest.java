@@ -40,6 +40,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -250,6 +251,18 @@ class OperatorApiTest {
     post(administrator, "/v1/fleet/exclude", "{\"battery_ids\": [\"e3\"]}", 200);
     assertTrue(get("/v1/batteries/e3", 200).get("excluded").asBoolean());
     assertEquals(1, get("/v1/regions", 200).at("/regions/0/excluded_count").asInt());
+  }
+
+  @Test
+  void namesConflictsInEveryPartOfAnImport() throws IOException {
+    String newRows =
+        IntStream.range(0, 4_500)
+            .mapToObj(index -> "new-" + index + ",east,1,1,1\n")
+            .collect(Collectors.joining());
+    String file = FLEET_HEADER + "e1,east,2,2,2\n" + newRows + "e2,east,2,2,2\n";
+    String detail = post(administrator, "/v1/fleet", file, 422).get("detail").asText();
+    assertTrue(detail.contains("line 2: e1") && detail.contains("line 4503: e2"), detail);
+    get("/v1/batteries/new-3000", 404);
   }
 
   @Test

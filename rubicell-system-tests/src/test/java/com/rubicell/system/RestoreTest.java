@@ -59,6 +59,11 @@ class RestoreTest {
       cluster.getNodes().stream()
           .filter(node -> node.role() != NodeRole.SETTLER)
           .forEach(cluster::killNode);
+      String enrolments =
+          TestCluster.runCommand(cluster, "journal", "history", "--type=enrolment")
+              .requireSuccess();
+      assertEquals(2, enrolments.lines().count(), enrolments);
+      assertTrue(enrolments.contains("\"caller\":\"administrator:administrator\""), enrolments);
       assertDamagedArchiveIsRefused(cluster, oldStatement);
       JsonNode report =
           new ObjectMapper()

@@ -63,6 +63,7 @@ function renderToolbar(revisions, summary, path) {
       `Period ${summary.settlement_period} · ${summary.settlement_date} ${formatTime(summary.period_start)}`,
     ),
     select,
+    ...(summary === revisions.at(-1) ? [] : [createSpan("badge warning", "Superseded")]),
     createSpan(
       "toolbar align-right",
       createDownloadLink("Bundle (zip)", `${path}/bundle.zip`, `${name}.zip`),

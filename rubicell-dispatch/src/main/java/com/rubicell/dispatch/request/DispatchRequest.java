@@ -2,6 +2,7 @@ package com.rubicell.dispatch.request;
 
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.List;
 import java.util.Optional;
@@ -69,7 +70,7 @@ public sealed interface DispatchRequest
 
   /** A read that reflects every entry committed before it was sent. */
   sealed interface Query extends DispatchRequest
-      permits FindOutcome, ListEvents, GetFleet, FindBatteries, ListRulesets {}
+      permits FindOutcome, ListEvents, GetFleet, FindBatteries, ListRulesets, FindImportConflicts {}
 
   /** Answered with {@link DispatchReply.Events} that holds the id's outcome, or nothing. */
   record FindOutcome(String instructionId) implements Query {}
@@ -107,4 +108,7 @@ public sealed interface DispatchRequest
 
   /** Answered with {@link DispatchReply.Rulesets}. */
   record ListRulesets() implements Query {}
+
+  /** Answered with {@link DispatchReply.Rejected}, whose errors are empty if no row conflicts. */
+  record FindImportConflicts(FleetImportPart part) implements Query {}
 }

@@ -51,13 +51,11 @@ final class Device {
     return slotsByBatteryIndex.getOrDefault(batteryIndex, 0);
   }
 
-  int getSlotCount() {
-    return sessions.length;
-  }
-
-  /** Returns a view of the sessions by slot. */
-  List<@Nullable BatterySession> listSlots() {
-    return Arrays.asList(sessions);
+  /** Returns a view of the aligned block of at most {@code blockSize} slots around {@code slot}. */
+  List<@Nullable BatterySession> listSlotBlock(int slot, int blockSize) {
+    int firstSlot = slot - slot % blockSize;
+    return Arrays.asList(sessions)
+        .subList(firstSlot, Math.min(sessions.length, firstSlot + blockSize));
   }
 
   int getSessionCount() {

@@ -24,8 +24,8 @@ final class WriteScheduler implements BatterySink {
   private static final int RENEWAL_DELAY_MILLIS = 1000;
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  /** A larger hub has enough batteries in each region to repay a write for that region alone. */
-  private static final int MAX_COMPANION_COUNT = 256;
+  /** Bounds the time for which one hub can extend a slice. */
+  private static final int MAX_COMPANION_COUNT = 1024;
 
   /** A fan-out postpones deferred writes by up to this long, and carries many of them. */
   private static final int FAN_OUT_HOLD_MILLIS = 200;
@@ -81,8 +81,8 @@ final class WriteScheduler implements BatterySink {
   @Override
   public List<@Nullable BatterySession> listCompanions(BatterySession session) {
     Device device = devices.getDeviceByHandle(session.getHandle());
-    return device.isHub && device.getSlotCount() <= MAX_COMPANION_COUNT
-        ? device.listSlots()
+    return device.isHub
+        ? device.listSlotBlock(DeviceRegistry.getSlot(session.getHandle()), MAX_COMPANION_COUNT)
         : List.of();
   }
 

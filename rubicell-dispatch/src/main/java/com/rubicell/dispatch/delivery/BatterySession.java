@@ -30,6 +30,9 @@ public final class BatterySession {
   int stateOfChargeWattHours;
   int meteredWatts;
 
+  /** The battery's row in an earlier batch. It changes only with the gateway's roster. */
+  int lastRow;
+
   /** The last setpoint sent, or 0 if it must be sent again. */
   long sentIndex;
 

@@ -16,6 +16,9 @@ final class SetpointBatch {
   /** The first report that holds the latest results; 0 if there are none. */
   long reportSequence;
 
+  /** The rows that the fan-out can skip without reading their sessions. */
+  final BitSet sentRows = new BitSet();
+
   private final int[] pointOffsetsMillis;
   private final DeadlineCounter deadlines;
   private final BitSet applied = new BitSet();
@@ -42,6 +45,7 @@ final class SetpointBatch {
     }
     List<int[]> columns = feed.columns().stream().map(IntColumn::decode).toList();
     offsets = PackedOffsets.decode(feed.offsets());
+    sentRows.clear();
     batteryCount = columns.getFirst().length;
     wattsByPoint = new int[pointOffsetsMillis.length][];
     Arrays.setAll(wattsByPoint, point -> columns.get(feed.columnIndexByPoint()[point]));
@@ -62,9 +66,14 @@ final class SetpointBatch {
     return offsets[row];
   }
 
-  /** Returns the row of the battery at {@code offset}, or a negative number if it has none. */
-  int findRow(int offset) {
-    return Arrays.binarySearch(offsets, 0, batteryCount, offset);
+  /** Returns the row of {@code session}, or a negative number if it has none. */
+  int findRow(BatterySession session) {
+    int row = session.lastRow;
+    if (row < 0 || row >= batteryCount || offsets[row] != session.offset) {
+      row = Arrays.binarySearch(offsets, 0, batteryCount, session.offset);
+      session.lastRow = row;
+    }
+    return row;
   }
 
   void copyProfile(int row, MutableSetpoint setpoint) {

@@ -168,7 +168,7 @@ final class SetpointSender {
     if (batch == null || session.appliedIndex != batch.key.setpointIndex()) {
       return;
     }
-    int row = batch.findRow(session.offset);
+    int row = batch.findRow(session);
     if (row >= 0) {
       batch.copyProfile(row, setpoint);
       session.monitor.startObservation(
@@ -237,10 +237,13 @@ final class SetpointSender {
         || session.link.isSlow()) {
       return;
     }
-    int row = batch.findRow(session.offset);
-    if (row >= 0
-        && Math.floorMod(row - session.region.cursorRow, batch.getBatteryCount())
-            >= session.region.remainingRowCount) {
+    int row = batch.findRow(session);
+    if (row < 0) {
+      return;
+    }
+    batch.sentRows.clear(row);
+    if (Math.floorMod(row - session.region.cursorRow, batch.getBatteryCount())
+        >= session.region.remainingRowCount) {
       session.isQueued = true;
       queuedSessions.addLast(session);
       scheduleSlice(0);
@@ -285,7 +288,7 @@ final class SetpointSender {
         region = findDueRegion()) {
       rowBudget -= sendRows(region, rowBudget, nowMillis);
     }
-    if (lastRecipient != null && (isSliceFull || rowBudget == 0)) {
+    if (lastRecipient != null && (isSliceFull || rowBudget <= 0)) {
       pacer.addMarker(lastRecipient, setpoint, nowMillis);
     }
   }
@@ -308,7 +311,7 @@ final class SetpointSender {
   private void sendCurrent(BatterySession session, long nowMillis) {
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch != null && session.isAttached && session.sentIndex != batch.key.setpointIndex()) {
-      int row = batch.findRow(session.offset);
+      int row = batch.findRow(session);
       if (row >= 0) {
         sendSetpoint(session, batch, row, nowMillis);
       }
@@ -325,28 +328,39 @@ final class SetpointSender {
     return due;
   }
 
+  /** Returns the number of sessions visited. */
   private int sendRows(GatewayRegion region, int maxRowCount, long nowMillis) {
     SetpointBatch batch = region.findCurrentBatch();
+    boolean hasCompanions = isAnotherRegionDue(region);
     int rowCount = 0;
-    int companionCount = 0;
-    for (;
-        batch != null
-            && region.remainingRowCount > 0
-            && rowCount + companionCount < maxRowCount
-            && !isSliceFull;
-        rowCount++) {
+    while (batch != null
+        && region.remainingRowCount > 0
+        && rowCount < maxRowCount
+        && !isSliceFull) {
       int row = region.cursorRow < batch.getBatteryCount() ? region.cursorRow : 0;
-      if (rowCount % PREFETCH_ROW_COUNT == 0) {
-        prefetchSessions(region, batch, row);
-      }
       region.cursorRow = row + 1;
       region.remainingRowCount--;
+      if (batch.sentRows.get(row)) {
+        continue;
+      }
+      if (rowCount++ % PREFETCH_ROW_COUNT == 0) {
+        prefetchSessions(region, batch, row);
+      }
       BatterySession session = region.findSession(batch.getOffset(row));
-      if (session != null && sendSetpoint(session, batch, row, nowMillis)) {
-        companionCount += sendCompanions(session, nowMillis);
+      if (session != null && sendSetpoint(session, batch, row, nowMillis) && hasCompanions) {
+        rowCount += sendCompanions(session, nowMillis);
       }
     }
-    return rowCount + companionCount;
+    return rowCount;
+  }
+
+  private boolean isAnotherRegionDue(GatewayRegion region) {
+    for (GatewayRegion other : regions) {
+      if (other.remainingRowCount > 0 && other.regionIndex != region.regionIndex) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -398,6 +412,7 @@ final class SetpointSender {
     }
     session.sentIndex = setpointIndex;
     session.addAttempt(setpointIndex, applyByUptimeMillis, deadlineMillis, nowMillis);
+    batch.sentRows.set(row);
     batch.recordSent(deadlineMillis);
     sentCount++;
     lastRecipient = session;

@@ -17,7 +17,8 @@ run_verifier() {
   # The jars of the replay come first, so that it starts before the others are opened.
   class_path=$(printf '%s:' "$library_directory"/{rubicell-,jackson-,fastutil-,picocli-}*.jar)$library_directory/'*'
   local java=("$JAVA_HOME/bin/java" -cp "$class_path" "-Drubicell.commandName=${0##*/}" "-Xlog:cds*=off,aot*=off"
-    -XX:+UseParallelGC -Xmn256m -XX:FreqInlineSize=80 -XX:InlineSmallCode=800)
+    -XX:+UseParallelGC -Xms640m -Xmn256m -XX:+AlwaysTenure -XX:SurvivorRatio=100
+    -XX:FreqInlineSize=80 -XX:InlineSmallCode=800)
 
   # An AOT cache holds loaded classes and method profiles. It is valid for one JDK and one build.
   cache_file=$library_directory/verifier-$(cksum <"$JAVA_HOME/release" | cut -d ' ' -f 1).aot

@@ -8,7 +8,6 @@ import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
-import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.PreparedSeal;
 import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.store.RangeSpool;
@@ -109,11 +108,11 @@ final class ReplaySession {
         && System.nanoTime() - lastUnsealedReplayNanos >= UNSEALED_REPLAY_INTERVAL_NANOS) {
       try {
         store.getSettlement().replayUnsealedEntries(spool);
-      } catch (VerificationException | IllegalArgumentException | ArithmeticException e) {
+      } catch (RuntimeException e) {
         LOGGER.warn(
             "seal {} will be replayed from its first entry: {}",
             spool.getLastSealNumber() + 1,
-            e.getMessage());
+            e.toString());
       }
       lastUnsealedReplayNanos = System.nanoTime();
     }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -14,6 +15,7 @@ import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.BundleVerifier;
+import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,10 +40,10 @@ class RandomJournalsTest {
     var entries = new ArrayList<Entry>();
     RandomJournals.writeJournals(seed, entries::add);
     var settler = new SyntheticSettler(directory.resolve("store"), 1);
-    entries.forEach(settler::appendEntry);
+
     var verifier = BundleVerifier.forTrustFile(BundleSigner.writeTrustFile(directory), 2);
     var latestByPeriod = new HashMap<Long, SettledStatement>();
-    for (SettledStatement settled : settler.settleNewSeals()) {
+    for (SettledStatement settled : settleOnArrival(settler, entries)) {
       Statement statement = settled.statement();
       assertEquals(
           statement, verifier.verifyBundle(settler.writeBundle(settled, directory)).statement());
@@ -52,6 +54,22 @@ class RandomJournalsTest {
     }
     assertFalse(latestByPeriod.isEmpty());
     assertEquals(latestByPeriod.size(), verifier.finish().periods().size());
+  }
+
+  private static List<SettledStatement> settleOnArrival(
+      SyntheticSettler settler, List<Entry> entries) throws IOException {
+    var statements = new ArrayList<SettledStatement>();
+    for (Entry entry : entries) {
+      settler.appendEntry(entry);
+      statements.addAll(settler.settleNewSeals());
+      try {
+        settler.replayUnsealedEntries();
+      } catch (VerificationException e) {
+        // Unlike a metering leader, the generator journals readings long before their second.
+        assertTrue(e.getMessage().contains("second offset"), e.getMessage());
+      }
+    }
+    return statements;
   }
 
   private static void checkCorrection(SettledStatement previous, Statement statement) {

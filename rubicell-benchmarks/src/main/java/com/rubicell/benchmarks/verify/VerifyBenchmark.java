@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -32,11 +31,16 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public final class VerifyBenchmark implements Callable<Integer> {
   private static final double CLOCK_TICKS_PER_SECOND = 100;
+  private static final List<String> SORT_ORDERS =
+      List.of("", "battery, second_offset", "second_offset, battery");
 
   @Parameters(index = "0", paramLabel = "BUNDLE")
   private Path bundleDirectory;
 
-  @Parameters(index = "1", paramLabel = "OUTPUT_DIRECTORY", description = "For the Parquet files.")
+  @Parameters(
+      index = "1",
+      paramLabel = "OUTPUT_DIRECTORY",
+      description = "For the Parquet files. A later run reuses them.")
   private Path outputDirectory;
 
   @Option(names = "--trust", required = true)
@@ -60,29 +64,10 @@ public final class VerifyBenchmark implements Callable<Integer> {
     try (var database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:")) {
       executeSql(database, "SET threads = " + Runtime.getRuntime().availableProcessors());
       executeSql(database, "SET temp_directory = " + quotePath(outputDirectory.resolve("temp")));
-      executeSql(
-          database,
-          "CREATE TABLE readings (battery INTEGER, second_offset SMALLINT, energy INTEGER, instruction BIGINT)");
-      try (DuckDBAppender appender = database.createAppender("readings")) {
-        // One thread keeps the journal order.
-        new BundleReplay(bundleDirectory, 1)
-            .selectReadings(
-                bundle,
-                (header, batch) -> {
-                  appendBatch(appender, header, batch);
-                  return List.of(EntryHeader.BYTES + header.payloadLength());
-                },
-                entryBytes -> meteringBytes += entryBytes);
+      if (listParquetFiles().size() < 2 * SORT_ORDERS.size()) {
+        compareSizes(database, bundle);
       }
-      printSize("metering entries with headers", meteringBytes, statement);
-      try (Stream<Path> files = Files.walk(bundleDirectory)) {
-        printSize(
-            "whole bundle",
-            files.filter(Files::isRegularFile).mapToLong(file -> file.toFile().length()).sum(),
-            statement);
-      }
-      List<Path> parquetFiles = writeParquetFiles(database, statement);
-      executeSql(database, "DROP TABLE readings");
+      List<Path> parquetFiles = listParquetFiles();
       for (int repeat = 0; repeat < repeatCount; repeat++) {
         measureTask("rubicell verify", this::verifyBundle);
         for (Path file : parquetFiles) {
@@ -91,6 +76,40 @@ public final class VerifyBenchmark implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private List<Path> listParquetFiles() throws IOException {
+    try (Stream<Path> files = Files.list(outputDirectory)) {
+      return files.filter(file -> file.toString().endsWith(".parquet")).sorted().toList();
+    }
+  }
+
+  private void compareSizes(DuckDBConnection database, ReplayedBundle bundle)
+      throws SQLException, IOException {
+    Statement statement = bundle.statement();
+    executeSql(
+        database,
+        "CREATE TABLE readings (battery INTEGER, second_offset SMALLINT, energy INTEGER, instruction BIGINT)");
+    try (DuckDBAppender appender = database.createAppender("readings")) {
+      // One thread keeps the journal order.
+      new BundleReplay(bundleDirectory, 1)
+          .selectReadings(
+              bundle,
+              (header, batch) -> {
+                appendBatch(appender, header, batch);
+                return List.of(EntryHeader.BYTES + header.payloadLength());
+              },
+              entryBytes -> meteringBytes += entryBytes);
+    }
+    printSize("metering entries with headers", meteringBytes, statement);
+    try (Stream<Path> files = Files.walk(bundleDirectory)) {
+      printSize(
+          "whole bundle",
+          files.filter(Files::isRegularFile).mapToLong(file -> file.toFile().length()).sum(),
+          statement);
+    }
+    writeParquetFiles(database, statement);
+    executeSql(database, "DROP TABLE readings");
   }
 
   private void appendBatch(DuckDBAppender appender, EntryHeader header, ReadingBatch batch) {
@@ -112,10 +131,10 @@ public final class VerifyBenchmark implements Callable<Integer> {
     }
   }
 
-  private List<Path> writeParquetFiles(DuckDBConnection database, Statement statement)
+  private void writeParquetFiles(DuckDBConnection database, Statement statement)
       throws SQLException, IOException {
-    var files = new ArrayList<Path>();
-    for (String order : List.of("", "battery, second_offset", "second_offset, battery")) {
+
+    for (String order : SORT_ORDERS) {
       // Version 2 adds delta encoding, and version 1 is DuckDB's default.
       for (String version : List.of("V1", "V2")) {
         String orderName = order.isEmpty() ? "arrival" : order.substring(0, order.indexOf(','));
@@ -130,10 +149,8 @@ public final class VerifyBenchmark implements Callable<Integer> {
                 + version
                 + ")");
         printSize(file.getFileName().toString(), Files.size(file), statement);
-        files.add(file);
       }
     }
-    return files;
   }
 
   /**

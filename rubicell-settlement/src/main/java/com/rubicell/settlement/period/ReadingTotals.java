@@ -18,7 +18,7 @@ public final class ReadingTotals {
   /** A battery's reading count shares a word with its energy, so a reading touches one word. */
   private static final int COUNT_BITS = 16;
 
-  /** The most distinct seconds for which a vectorized pass each beats one scalar pass. */
+  /** The most seconds for which a vectorized pass each beats one scalar pass. */
   private static final int MAX_PASS_COUNT = 8;
 
   private final PeriodFleet fleet;
@@ -160,32 +160,30 @@ public final class ReadingTotals {
             : invalidJoulesByBattery;
     int runEnd = findRunEnd(fleet.partitionKeys(), batteries, start, limit);
 
-    int windowStart = seconds[start] - Integer.SIZE / 2;
-    int secondsMask = maskSeconds(seconds, start, runEnd, windowStart);
-    int attributedMask =
-        secondsMask
-            & maskBitsBelow(attribution.getEndSecond(line) - windowStart)
-            & ~maskBitsBelow(attribution.getStartSecond(line) - windowStart);
-    if (secondsMask == 0
-        || Integer.bitCount(secondsMask) > MAX_PASS_COUNT
-        || (attributedMask != 0 && attributedMask != secondsMask)) {
+    int firstSecond = seconds[start];
+    int minSecond = Math.max(0, firstSecond - boundDistance(seconds, start, runEnd, -1));
+    int maxSecond =
+        Math.min(periodSeconds - 1, firstSecond + boundDistance(seconds, start, runEnd, 1));
+    boolean isAttributed =
+        minSecond >= attribution.getStartSecond(line) && maxSecond < attribution.getEndSecond(line);
+    boolean isUnattributed =
+        maxSecond < attribution.getStartSecond(line) || minSecond >= attribution.getEndSecond(line);
+    if (maxSecond - minSecond >= MAX_PASS_COUNT || !(isAttributed || isUnattributed)) {
       addEachReading(batch, start, runEnd, region, line, unattributedJoules);
       return runEnd;
     }
 
-    int minSecond = windowStart + Integer.numberOfTrailingZeros(secondsMask);
-    int maxSecond = windowStart + Integer.SIZE - 1 - Integer.numberOfLeadingZeros(secondsMask);
     int offset = start;
     while (offset < runEnd) {
       int end =
           countedReadings.addWhileAbsent(batteries, seconds, offset, runEnd, minSecond, maxSecond);
       addEnergiesAndCounts(batteries, energies, offset, end, joulesAndCountByBattery);
-      if (attributedMask == 0) {
+      if (isAttributed) {
+        for (int second = minSecond; second <= maxSecond; second++) {
+          addAttributed(region, line, second, sumSecond(seconds, energies, offset, end, second));
+        }
+      } else {
         addEnergies(batteries, energies, offset, end, unattributedJoules);
-      }
-      for (int mask = attributedMask; mask != 0; mask &= mask - 1) {
-        int second = windowStart + Integer.numberOfTrailingZeros(mask);
-        addAttributed(region, line, second, sumSecond(seconds, energies, offset, end, second));
       }
       duplicateCount += end < runEnd ? 1 : 0;
       offset = end + 1;
@@ -226,20 +224,18 @@ public final class ReadingTotals {
     return offset;
   }
 
-  /** Returns a bit for each second from {@code windowStart}, or 0 if one is outside those 32. */
-  private static int maskSeconds(int[] seconds, int start, int end, int windowStart) {
-    int mask = 0;
+  /**
+   * Returns an upper bound, below twice the maximum, of the seconds' distance from the first in
+   * {@code direction}.
+   */
+  private static int boundDistance(int[] seconds, int start, int end, int direction) {
+    int firstSecond = seconds[start];
     int distanceBits = 0;
     for (int offset = start; offset < end; offset++) {
-      int distance = seconds[offset] - windowStart;
-      mask |= 1 << distance;
-      distanceBits |= distance;
+      int distance = (seconds[offset] - firstSecond) * direction;
+      distanceBits |= distance & ~(distance >> 31);
     }
-    return (distanceBits & -Integer.SIZE) == 0 ? mask : 0;
-  }
-
-  private static int maskBitsBelow(int bitIndex) {
-    return (int) ((1L << Math.clamp(bitIndex, 0, Integer.SIZE)) - 1);
+    return distanceBits;
   }
 
   private static void addEnergiesAndCounts(

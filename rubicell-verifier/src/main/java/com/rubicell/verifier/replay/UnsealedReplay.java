@@ -79,6 +79,9 @@ final class UnsealedReplay {
         .advanceWhile(header -> header.timeMillis() < endMillis)
         .ifPresent(chunk -> dispatch.applyChunk(SpoolCursor.CHUNK_READER, chunk));
     updateRegistry();
+    if (cursor.getPassedHeaders().isEmpty()) {
+      return;
+    }
 
     long timeMillis = cursor.getPassedHeaders().getLast().timeMillis();
     long startMillis =

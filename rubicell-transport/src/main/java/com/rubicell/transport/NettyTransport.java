@@ -84,7 +84,7 @@ public final class NettyTransport {
    * Closes a connection whose peer is silent, so that the end of a partition does not wait for
    * TCP's exponential backoff.
    */
-  static void enableDeadPeerDetection(Channel channel) {
+  public static void enableDeadPeerDetection(Channel channel) {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 10);
     channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);

@@ -1,5 +1,16 @@
 package com.rubicell.client.operator;
 
+import java.util.Map;
+import java.util.HashMap;
+import com.rubicell.transport.NettyTransport;
+import io.netty.channel.EventLoopGroup;
+import org.jspecify.annotations.Nullable;
+import javax.net.ssl.SSLException;
+import java.io.UncheckedIOException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.transport.Credentials;
 import java.io.IOException;
@@ -27,6 +38,9 @@ public final class ApiClient implements AutoCloseable {
 
   private final List<URI> endpoints;
   private final HttpClient httpClient;
+  private final Optional<Credentials> credentials;
+  private final Map<URI, ApiConnection> connections = new HashMap<>();
+  private @Nullable EventLoopGroup eventLoopGroup;
   private volatile int preferredIndex;
 
   /** {@code credentials} is empty only for a plaintext loopback cluster. */
@@ -35,6 +49,7 @@ public final class ApiClient implements AutoCloseable {
       throw new IllegalArgumentException("endpoints must name at least one api node");
     }
     this.endpoints = List.copyOf(endpoints);
+    this.credentials = credentials;
     HttpClient.Builder builder = HttpClient.newBuilder().connectTimeout(Duration.ofSeconds(5));
     credentials.ifPresent(present -> builder.sslContext(present.createJdkContext()));
     // Decoding responses on the selector thread saves thread switches. Callers' callbacks still run
@@ -125,9 +140,43 @@ public final class ApiClient implements AutoCloseable {
         .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  /** Returns the persistent connection to {@code uri}, which ends when this client is closed. */
+  synchronized ApiConnection getConnection(URI uri) {
+    return connections.computeIfAbsent(uri, this::createConnection);
+  }
+
+  private ApiConnection createConnection(URI uri) {
+    if (eventLoopGroup == null) {
+      eventLoopGroup = NettyTransport.createEventLoopGroup("operator", 1);
+    }
+    Optional<SslContext> tlsContext =
+        uri.getScheme().equalsIgnoreCase("https") ? Optional.of(createHttp2Context()) : Optional.empty();
+    return new ApiConnection(eventLoopGroup.next(), uri, tlsContext);
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
     httpClient.shutdownNow();
+    if (eventLoopGroup != null) {
+      var _ = eventLoopGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  private SslContext createHttp2Context() {
+    try {
+      return credentials
+          .map(Credentials::createClientBuilder)
+          .orElseGet(SslContextBuilder::forClient)
+          .applicationProtocolConfig(
+              new ApplicationProtocolConfig(
+                  ApplicationProtocolConfig.Protocol.ALPN,
+                  ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                  ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                  ApplicationProtocolNames.HTTP_2))
+          .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot create a TLS context for " + endpoints, e);
+    }
   }
 
   /** The JDK's client reports a refused connection and an unknown host without a message. */

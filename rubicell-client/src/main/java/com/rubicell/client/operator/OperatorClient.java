@@ -1,5 +1,6 @@
 package com.rubicell.client.operator;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * time, and is resubmitted until its outcome is known. Thread-safe.
  */
 public final class OperatorClient {
+  private static final URI SUBMISSION_PATH = URI.create("/v1/instructions");
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(60);
 
@@ -28,34 +30,27 @@ public final class OperatorClient {
             apiClient.getEndpoints().stream()
                 .map(
                     endpoint ->
-                        apiClient
-                            .sendAsync(
-                                endpoint.resolve("/v1/regions"),
-                                "GET",
-                                "",
-                                new byte[0],
-                                ATTEMPT_TIMEOUT)
+getConnection(endpoint).connect()
                             .handle((_, _) -> endpoint))
                 .toArray(CompletableFuture<?>[]::new))
         .join();
   }
 
-  /** Submits without blocking. The future never fails. Call it in the order of {@code issuedAt}. */
+  /** Submits without blocking. Call it in the order of {@code issuedAt}. The future never fails. It completes on the I/O thread, so a dependent action must not block. */
   public synchronized CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
     var submission =
         new OrderedSubmission(
             instruction.toJson(),
             apiClient.getEndpoints(),
             (endpoint, body) ->
-                apiClient.sendAsync(
-                    endpoint.resolve("/v1/instructions"),
-                    "POST",
-                    "application/json",
-                    body,
-                    ATTEMPT_TIMEOUT),
+                getConnection(endpoint).postJson(body, ATTEMPT_TIMEOUT),
             RESOLUTION_TIMEOUT);
     CompletableFuture<InstructionResult> result = submission.startAfter(lastSubmission);
     lastSubmission = submission;
     return result;
+  }
+
+  private ApiConnection getConnection(URI endpoint) {
+    return apiClient.getConnection(endpoint.resolve(SUBMISSION_PATH));
   }
 }

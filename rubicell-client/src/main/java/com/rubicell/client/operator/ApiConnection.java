@@ -1,0 +1,136 @@
+package com.rubicell.client.operator;
+
+import com.rubicell.transport.NettyTransport;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.ssl.SslContext;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Posts JSON to one URI over a single HTTP/2 connection, which it reopens in the background. It
+ * exists because the JDK's client is too slow for a burst; see journal/api-latency.md. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure completes a caller's future.
+final class ApiConnection {
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+  private static final int RECONNECT_DELAY_MILLIS = 500;
+
+  private final EventLoop eventLoop;
+  private final URI uri;
+  private final int port;
+  private final Optional<SslContext> tlsContext;
+  private final Http2Headers headers;
+
+  /** The end of a chain of stages, so that requests that wait for the session keep their order. */
+  private @Nullable CompletableFuture<Http2Session> session;
+
+  /** {@code tlsContext} is empty for plaintext. Futures complete on {@code eventLoop}. */
+  ApiConnection(EventLoop eventLoop, URI uri, Optional<SslContext> tlsContext) {
+    this.eventLoop = eventLoop;
+    this.uri = uri;
+    this.tlsContext = tlsContext;
+    int defaultPort = tlsContext.isPresent() ? 443 : 80;
+    port = uri.getPort() < 0 ? defaultPort : uri.getPort();
+    headers =
+        new DefaultHttp2Headers()
+            .method(HttpMethod.POST.asciiName())
+            .scheme(uri.getScheme())
+            .authority(uri.getRawAuthority())
+            .path(uri.getRawPath())
+            .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+  }
+
+  /** Opens the connection unless it is open. */
+  CompletableFuture<?> connect() {
+    return CompletableFuture.supplyAsync(this::getSession, eventLoop).thenCompose(opening -> opening);
+  }
+
+  /** Sends {@code body}. The result fails with a {@link ConnectException} only if nothing was sent. */
+  CompletableFuture<ApiResponse> postJson(byte[] body, Duration timeout) {
+    if (eventLoop.isShuttingDown()) {
+      return CompletableFuture.failedFuture(new ConnectException("the client is closed"));
+    }
+    var response = new CompletableFuture<ApiResponse>();
+    eventLoop.execute(
+        () ->
+            session =
+                getSession()
+                    .whenComplete(
+                        (open, failure) -> {
+                          if (failure == null) {
+                            open.sendRequest(headers, body, response);
+                            scheduleTimeout(response, timeout);
+                          } else {
+                            response.completeExceptionally(failure);
+                          }
+                        }));
+    return response;
+  }
+
+  private void scheduleTimeout(CompletableFuture<ApiResponse> response, Duration timeout) {
+    var timer =
+        eventLoop.schedule(
+            () -> response.completeExceptionally(new TimeoutException("no response in " + timeout.toMillis() + " ms")),
+            timeout.toNanos(),
+            TimeUnit.NANOSECONDS);
+    response.whenComplete((_, _) -> timer.cancel(false));
+  }
+
+  private CompletableFuture<Http2Session> getSession() {
+    if (session == null) {
+      eventLoop.scheduleWithFixedDelay(this::getSession, RECONNECT_DELAY_MILLIS, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    if (session == null || session.isCompletedExceptionally() || (session.isDone() && !session.join().isOpen())) {
+      var opening = new CompletableFuture<Http2Session>();
+      session = opening;
+      // A name look-up blocks.
+      CompletableFuture.supplyAsync(() -> new InetSocketAddress(uri.getHost(), port), Thread::startVirtualThread)
+          .thenAcceptAsync(address -> openSession(address, opening), eventLoop);
+    }
+    return session;
+  }
+
+  private void openSession(InetSocketAddress address, CompletableFuture<Http2Session> opening) {
+    var newSession = new Http2Session(opening);
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NettyTransport.getSocketChannelClass())
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(NettyTransport.createInitializer(channel -> initializeChannel(channel, newSession)))
+            .connect(address);
+    Channel channel = connection.channel();
+    connection.addListener(
+        result ->
+            channel
+                .closeFuture()
+                .addListener(
+_ -> newSession.failOpening(result.isSuccess() ? "no HTTP/2 settings arrived" : result.cause().toString())));
+    var timer = eventLoop.schedule(() -> channel.close(), CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    opening.thenRun(() -> timer.cancel(false));
+  }
+
+  private void initializeChannel(Channel channel, Http2Session newSession) {
+    NettyTransport.enableDeadPeerDetection(channel);
+    tlsContext.ifPresent(
+        tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc(), uri.getHost(), port, Thread::startVirtualThread)));
+    newSession.attachChannel(channel);
+  }
+}

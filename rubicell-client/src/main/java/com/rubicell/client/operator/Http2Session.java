@@ -1,0 +1,129 @@
+package com.rubicell.client.operator;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The client's end of one HTTP/2 connection. Used only on its channel's event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes its stream.
+final class Http2Session extends Http2EventAdapter {
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  private static final class Exchange {
+    private final CompletableFuture<ApiResponse> response;
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private int status;
+
+    private Exchange(CompletableFuture<ApiResponse> response) {
+      this.response = response;
+    }
+  }
+
+  private final CompletableFuture<Http2Session> opening;
+  private final Map<Integer, Exchange> exchangesByStream = new HashMap<>();
+  private final Http2ConnectionHandler handler =
+      new Http2ConnectionHandlerBuilder().server(false).gracefulShutdownTimeoutMillis(0).frameListener(this).build();
+  private @Nullable ChannelHandlerContext context;
+
+  /** {@code opening} completes when the server's settings arrive. */
+  Http2Session(CompletableFuture<Http2Session> opening) {
+    this.opening = opening;
+    handler.connection().addListener(this);
+  }
+
+  void attachChannel(Channel channel) {
+    channel
+        .pipeline()
+        .addLast(
+            handler,
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void exceptionCaught(ChannelHandlerContext source, Throwable cause) {
+                failOpening(cause.toString());
+                source.close();
+              }
+            });
+    context = channel.pipeline().context(handler);
+  }
+
+  /** Fails the opening, unless it has completed. */
+  void failOpening(String reason) {
+    opening.completeExceptionally(new ConnectException(reason));
+  }
+
+  /** Returns whether the server takes further requests on this connection. */
+  boolean isOpen() {
+    Http2Connection connection = handler.connection();
+    return context != null && context.channel().isActive() && !connection.goAwayReceived() && !connection.goAwaySent();
+  }
+
+  void sendRequest(Http2Headers headers, byte[] body, CompletableFuture<ApiResponse> response) {
+    ChannelHandlerContext output = Objects.requireNonNull(context);
+    int streamId = handler.connection().local().incrementAndGetNextStreamId();
+    Throwable failure = handler.encoder().writeHeaders(output, streamId, headers, 0, false, output.newPromise()).cause();
+    if (failure != null) {
+      response.completeExceptionally(failure);
+      return;
+    }
+    exchangesByStream.put(streamId, new Exchange(response));
+    handler.encoder().writeData(output, streamId, Unpooled.wrappedBuffer(body), 0, true, output.newPromise());
+    output.channel().flush();
+  }
+
+  @Override
+  public void onSettingsRead(ChannelHandlerContext source, Http2Settings settings) {
+    opening.complete(this);
+  }
+
+  @Override
+  public void onHeadersRead(ChannelHandlerContext source, int streamId, Http2Headers headers,
+      int streamDependency, short weight, boolean isExclusive, int padding, boolean endsStream) {
+    Exchange exchange = exchangesByStream.get(streamId);
+    if (exchange != null && headers.status() != null) {
+      exchange.status = Integer.parseInt(headers.status().toString());
+    }
+    onDataRead(source, streamId, Unpooled.EMPTY_BUFFER, 0, endsStream);
+  }
+
+  @Override
+  public int onDataRead(ChannelHandlerContext source, int streamId, ByteBuf data, int padding, boolean endsStream) {
+    Exchange exchange = exchangesByStream.get(streamId);
+    if (exchange != null) {
+      if (exchange.body.size() + data.readableBytes() > MAX_RESPONSE_BYTES) {
+        throw new IllegalStateException("a response exceeds " + MAX_RESPONSE_BYTES + " bytes");
+      }
+      exchange.body.writeBytes(ByteBufUtil.getBytes(data));
+      if (endsStream) {
+        exchangesByStream.remove(streamId);
+        exchange.response.complete(new ApiResponse(exchange.status, exchange.body.toByteArray()));
+      }
+    }
+    return data.readableBytes() + padding;
+  }
+
+  @Override
+  public void onStreamClosed(Http2Stream stream) {
+    Exchange exchange = exchangesByStream.remove(stream.id());
+    if (exchange != null) {
+      exchange.response.completeExceptionally(new IOException("stream " + stream.id() + " closed without a response"));
+    }
+  }
+}

@@ -158,7 +158,7 @@ public final class ApiWarmUp {
 
   private static Future<Buffer> sendInstruction(HttpClient client, int number) {
     String body =
-        "{\"instruction_id\":\"instruction-"
+        "{\"instruction_id\":\"example-"
             + number
             + "\",\"issued_at\":\""
             + Instant.ofEpochMilli(System.currentTimeMillis())

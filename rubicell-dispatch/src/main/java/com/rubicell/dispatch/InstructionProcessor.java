@@ -81,6 +81,13 @@ final class InstructionProcessor {
       }
       DispatchEntry entry = decideEntry(submission, requestDigest, timeMillis);
       long index = log.appendEntry(entry, timeMillis);
+      if (entry instanceof Instruction instruction) {
+        delivery.announceInstruction(
+            index,
+            instruction.startMillis() <= timeMillis
+                ? instruction.regions().stream().mapToInt(RegionSplit::regionIndex).toArray()
+                : new int[0]);
+      }
       unappliedIndexById.put(instructionId, index);
       log.awaitApplied(index, () -> unappliedIndexById.remove(instructionId));
       setpointCount =

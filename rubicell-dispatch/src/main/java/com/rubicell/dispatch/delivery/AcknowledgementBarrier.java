@@ -51,6 +51,7 @@ final class AcknowledgementBarrier {
   }
 
   private final Environment environment;
+  private final FeedState state;
   private final long grantExpiryNanos;
   private final NavigableMap<GatewayKey, Gateway> gateways = new TreeMap<>();
   private final ArrayDeque<CommitTime> commitTimes = new ArrayDeque<>();
@@ -62,8 +63,9 @@ final class AcknowledgementBarrier {
   /** A snapshot omits deregistered gateways, whose grants may be valid until this time. */
   private long unknownGatewayExpiryNanos;
 
-  AcknowledgementBarrier(Environment environment, ClusterSettings settings) {
+  AcknowledgementBarrier(Environment environment, ClusterSettings settings, FeedState state) {
     this.environment = environment;
+    this.state = state;
     this.grantExpiryNanos = DeliveryTiming.getGrantExpiryNanos(settings);
     this.unknownGatewayExpiryNanos = environment.getMonotonicNanos();
   }
@@ -156,7 +158,7 @@ final class AcknowledgementBarrier {
   private boolean isCleared(Waiter waiter) {
     for (Gateway gateway : gateways.values()) {
       if (gateway.report == null
-          || !gateway.report.clearsEntry(waiter.entryIndex, waiter.regions)) {
+          || !gateway.report.clearsEntry(waiter.entryIndex, waiter.regions, state)) {
         return false;
       }
     }

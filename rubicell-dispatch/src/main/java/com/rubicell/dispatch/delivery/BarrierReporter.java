@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import java.util.function.IntFunction;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
@@ -18,6 +19,8 @@ final class BarrierReporter {
   private final List<GatewayRegion> regions;
   private BarrierReport report;
   private long appliedIndex;
+  private long fenceTerm;
+  private long fenceIndex;
   private long broadcastSequence;
   private long heldUntilMillis;
   private long timerMillis = Long.MAX_VALUE;
@@ -35,7 +38,7 @@ final class BarrierReporter {
     this.clock = clock;
     this.leaderTracker = leaderTracker;
     this.regions = regions;
-    this.report = new BarrierReport(incarnation, 0, 0, List.of());
+    this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of());
   }
 
   BarrierReport getReport() {
@@ -44,7 +47,33 @@ final class BarrierReporter {
 
   void setAppliedIndex(long index) {
     appliedIndex = index;
+    removeAnnouncements(index);
     sendIfChanged();
+  }
+
+  /**
+   * Records that an entry of {@code term} is applied. Entries of earlier terms that are not applied
+   * can then never commit, so their pauses end.
+   */
+  void setTerm(long term) {
+    if (term > fenceTerm) {
+      fenceTerm = term;
+      fenceIndex = 0;
+      removeAnnouncements(Long.MAX_VALUE);
+      sendIfChanged();
+    }
+  }
+
+  /** Pauses the regions of {@code fence}, unless it is outdated or an earlier fence is missing. */
+  void handleFence(SetpointFence fence, IntFunction<GatewayRegion> regionByIndex) {
+    long knownIndex = Math.max(appliedIndex, fenceIndex);
+    if (fence.term() == fenceTerm && fence.previousIndex() <= knownIndex && fence.index() > knownIndex) {
+      fenceIndex = fence.index();
+      for (int regionIndex : fence.regionIndexes()) {
+        regionByIndex.apply(regionIndex).fence.addAnnouncement(fenceIndex, clock.getNowMillis());
+      }
+      sendIfChanged();
+    }
   }
 
   /**
@@ -85,6 +114,13 @@ final class BarrierReporter {
     }
   }
 
+  private void removeAnnouncements(long entryIndex) {
+    long nowMillis = clock.getNowMillis();
+    for (GatewayRegion region : regions) {
+      region.fence.removeAnnouncements(entryIndex, nowMillis);
+    }
+  }
+
   private void sendIfChanged() {
     long nowMillis = clock.getNowMillis();
     boolean isHeld = nowMillis < heldUntilMillis;
@@ -95,13 +131,23 @@ final class BarrierReporter {
       if (batch != null) {
         oldestInFlight.add(batch.key);
         nextCheckMillis = Math.min(nextCheckMillis, batch.findLatestDeadlineMillis(nowMillis));
+      } else if (region.fence.maySendSuperseded()) {
+        oldestInFlight.add(
+            new DeliveryKey(region.regionIndex, Math.max(appliedIndex, region.fence.getPausedUntilIndex())));
       }
     }
     long reportedIndex = isHeld ? report.appliedIndex() : appliedIndex;
-    if (reportedIndex != report.appliedIndex() || !oldestInFlight.equals(report.oldestInFlight())) {
+    // Applying an entry that a fence has covered clears nothing, so it waits for a grant request.
+    boolean isUrgent =
+        fenceIndex != report.fenceIndex()
+            || reportedIndex > Math.max(report.appliedIndex(), fenceIndex)
+            || !oldestInFlight.equals(report.oldestInFlight());
+    if (isUrgent || reportedIndex != report.appliedIndex()) {
       report =
           new BarrierReport(
-              report.incarnation(), report.sequence() + 1, reportedIndex, oldestInFlight);
+              report.incarnation(), report.sequence() + 1, reportedIndex, fenceTerm, fenceIndex, oldestInFlight);
+    }
+    if (isUrgent) {
       leaderTracker
           .findLeader(JournalIds.DISPATCH)
           .ifPresent(leader -> environment.send(leader, report));

@@ -29,6 +29,7 @@ public final class DeliveryCoordinator {
   private final DeliveryLedger ledger;
   private final AcknowledgementBarrier barrier;
   private @Nullable DeliveryLeader leader;
+  private @Nullable FenceSender fenceSender;
   private long entryTimeMillis;
 
   public DeliveryCoordinator(
@@ -41,7 +42,7 @@ public final class DeliveryCoordinator {
     this.journal = journal;
     this.host = host;
     this.ledger = new DeliveryLedger(host);
-    this.barrier = new AcknowledgementBarrier(environment, settings);
+    this.barrier = new AcknowledgementBarrier(environment, settings, feedState);
     Set<NodeRole> sources = Set.of(NodeRole.GATEWAY);
     environment.registerHandler(BarrierReport.class, sources, barrier::handleReport);
     environment.registerHandler(GrantRequest.class, sources, this::handleGrantRequest);
@@ -51,7 +52,7 @@ public final class DeliveryCoordinator {
 
   public void beginEntry(EntryHeader header) {
     entryTimeMillis = header.timeMillis();
-    feedState.setAppliedIndex(header.index());
+    feedState.setAppliedEntry(header.term(), header.index());
     barrier.recordCommit(header.index());
   }
 
@@ -105,12 +106,24 @@ public final class DeliveryCoordinator {
     for (GatewayKey key : barrier.getRegisteredGateways()) {
       leader.handleRegistrationApplied(key, true);
     }
+    fenceSender = new FenceSender(environment, barrier, feedState);
   }
 
   public void onLeadershipLost() {
     if (leader != null) {
       leader.stop();
       leader = null;
+      fenceSender = null;
+    }
+  }
+
+  /**
+   * Starts the barrier of an instruction that this leader has just appended. It must be called for
+   * every instruction, with the regions that {@link #awaitBarrier} will get.
+   */
+  public void announceInstruction(long entryIndex, int[] regionIndexes) {
+    if (fenceSender != null) {
+      fenceSender.addInstruction(entryIndex, regionIndexes);
     }
   }
 

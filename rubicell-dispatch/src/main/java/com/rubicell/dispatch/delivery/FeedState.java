@@ -19,6 +19,7 @@ final class FeedState {
   private final ArrayDeque<BatteryChange> fleetChanges = new ArrayDeque<>();
   private long appliedIndex;
   private long lastSetpointIndex;
+  private long appliedTerm;
   private long revocationIndex;
 
   /** The last fleet change that {@link #fleetChanges} no longer holds. */
@@ -28,7 +29,13 @@ final class FeedState {
     return appliedIndex;
   }
 
-  void setAppliedIndex(long index) {
+  /** Returns the term of the last applied entry, or 0 directly after a snapshot. */
+  long getAppliedTerm() {
+    return appliedTerm;
+  }
+
+  void setAppliedEntry(long term, long index) {
+    appliedTerm = term;
     appliedIndex = index;
   }
 
@@ -87,6 +94,7 @@ final class FeedState {
   }
 
   void restoreSnapshot(DeliverySnapshot snapshot, List<RegionSetpoints> currentSetpoints) {
+    appliedTerm = 0;
     appliedIndex = snapshot.appliedIndex();
     revocationIndex = snapshot.revocationIndex();
     discardedChangeIndex = snapshot.fleetChangeIndex();

@@ -67,6 +67,7 @@ public final class GatewayDelivery implements EnrolmentView {
     sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
     environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
+    environment.registerHandler(SetpointFence.class, Set.of(NodeRole.DISPATCH), (_, fence) -> handleFence(fence));
     int grantIntervalMillis =
         Math.clamp(settings.deliveryWindowMillis() / 8, 1, MAX_GRANT_INTERVAL_MILLIS);
     environment.scheduleRepeating(
@@ -234,6 +235,11 @@ public final class GatewayDelivery implements EnrolmentView {
         new GrantRequest(clock.getNowMillis(), appliedIndex, hasGap, barrierReporter.getReport()));
   }
 
+  private void handleFence(SetpointFence fence) {
+    barrierReporter.handleFence(fence, this::getRegion);
+    sender.recordInstruction();
+  }
+
   private void handleUpdate(NodeId source, GatewayUpdate update) {
     if (update.incarnation() != incarnation
         || update.index() < appliedIndex
@@ -263,6 +269,7 @@ public final class GatewayDelivery implements EnrolmentView {
       barrierReporter.setAppliedIndex(appliedIndex);
     }
     update.grant().ifPresent(clock::acceptGrant);
+    update.grant().ifPresent(grant -> barrierReporter.setTerm(grant.term()));
     if (update.feedId() > feedId) {
       feedId = update.feedId();
       reporter.startFeed(source, feedId, appliedIndex);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A gateway's batteries and setpoints in one region. */
 final class GatewayRegion {
   final int regionIndex;
+  final RegionFence fence = new RegionFence();
 
   /**
    * The next row to send. It survives a change of setpoints, so that the last rows never starve.
@@ -125,14 +126,19 @@ final class GatewayRegion {
     return !isCurrent(batch) && !batch.isAwaitingAnswers();
   }
 
-  /** Returns the oldest batch, other than the current, with a setpoint that can still start. */
+  /** Returns the oldest superseded batch with a setpoint that can still start. */
   @Nullable SetpointBatch findOldestInFlight(long nowMillis) {
     for (SetpointBatch batch : batches) {
-      if (!isCurrent(batch) && batch.findLatestDeadlineMillis(nowMillis) > nowMillis) {
+      if (isSuperseded(batch) && batch.findLatestDeadlineMillis(nowMillis) > nowMillis) {
         return batch;
       }
     }
     return null;
+  }
+
+  /** Returns whether an applied or announced instruction supersedes {@code batch}. */
+  boolean isSuperseded(SetpointBatch batch) {
+    return !isCurrent(batch) || fence.hasAnnouncement();
   }
 
   boolean isCurrent(SetpointBatch batch) {

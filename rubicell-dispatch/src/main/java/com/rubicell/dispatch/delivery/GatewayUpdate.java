@@ -28,9 +28,10 @@ public record GatewayUpdate(
    * Permission to send the setpoints that are current at the update's index, with deadlines up to
    * one delivery window after {@code requestMillis}.
    *
+   * @param term the term of the leader, which has committed an entry in it
    * @param journalTimeMillis the journal time when the leader sent the grant
    */
-  public record Grant(long requestMillis, long journalTimeMillis) {}
+  public record Grant(long term, long requestMillis, long journalTimeMillis) {}
 
   /**
    * Batteries whose enrolment changed.

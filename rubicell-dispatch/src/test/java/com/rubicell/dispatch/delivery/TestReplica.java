@@ -44,6 +44,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
   record Revoke(String serialNumber) implements Command {}
 
   final SimulatedEnvironment environment;
+  final SimulatedDisk disk;
   final JournalReplica journal;
   final DeliveryCoordinator coordinator;
   private final DeliveryCluster cluster;
@@ -56,7 +57,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
     this.cluster = cluster;
     availability = new byte[REGION_COUNT][cluster.regionSize + 1];
     environment = cluster.simulation.startNode(nodeId);
-    SimulatedDisk disk = new SimulatedDisk(cluster.simulation);
+    disk = new SimulatedDisk(cluster.simulation);
     JournalReplica.format(disk, DeliveryCluster.SETTINGS, nodeId);
     disk.attach(environment);
     journal =
@@ -70,9 +71,13 @@ final class TestReplica implements StateMachine, DeliveryHost {
   }
 
   long appendCommand(Command command) {
-    return journal
+    long index = journal
         .append(COMMAND_TYPE, EntryHeader.NO_PERIOD, RecordCodec.of(Command.class).encode(command))
         .index();
+    if (command instanceof Instruct instruct) {
+      coordinator.announceInstruction(index, new int[] {instruct.regionIndex()});
+    }
+    return index;
   }
 
   DeliveryCounts getDelivery(long instructionIndex) {

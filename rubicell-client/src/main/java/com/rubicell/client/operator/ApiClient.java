@@ -1,20 +1,16 @@
 package com.rubicell.client.operator;
 
-import java.util.Map;
-import java.util.HashMap;
-import com.rubicell.transport.NettyTransport;
-import io.netty.channel.EventLoopGroup;
-import org.jspecify.annotations.Nullable;
-import javax.net.ssl.SSLException;
-import java.io.UncheckedIOException;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.ApplicationProtocolNames;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.transport.Credentials;
+import com.rubicell.transport.NettyTransport;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,13 +19,16 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** HTTP access to a cluster's api nodes under one identity. Thread-safe. */
 public final class ApiClient implements AutoCloseable {
@@ -150,7 +149,9 @@ public final class ApiClient implements AutoCloseable {
       eventLoopGroup = NettyTransport.createEventLoopGroup("operator", 1);
     }
     Optional<SslContext> tlsContext =
-        uri.getScheme().equalsIgnoreCase("https") ? Optional.of(createHttp2Context()) : Optional.empty();
+        uri.getScheme().equalsIgnoreCase("https")
+            ? Optional.of(createHttp2Context())
+            : Optional.empty();
     return new ApiConnection(eventLoopGroup.next(), uri, tlsContext);
   }
 

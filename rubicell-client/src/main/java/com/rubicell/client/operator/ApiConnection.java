@@ -58,10 +58,13 @@ final class ApiConnection {
 
   /** Opens the connection unless it is open. */
   CompletableFuture<?> connect() {
-    return CompletableFuture.supplyAsync(this::getSession, eventLoop).thenCompose(opening -> opening);
+    return CompletableFuture.supplyAsync(this::getSession, eventLoop)
+        .thenCompose(opening -> opening);
   }
 
-  /** Sends {@code body}. The result fails with a {@link ConnectException} only if nothing was sent. */
+  /**
+   * Sends {@code body}. The result fails with a {@link ConnectException} only if nothing was sent.
+   */
   CompletableFuture<ApiResponse> postJson(byte[] body, Duration timeout) {
     if (eventLoop.isShuttingDown()) {
       return CompletableFuture.failedFuture(new ConnectException("the client is closed"));
@@ -86,7 +89,9 @@ final class ApiConnection {
   private void scheduleTimeout(CompletableFuture<ApiResponse> response, Duration timeout) {
     var timer =
         eventLoop.schedule(
-            () -> response.completeExceptionally(new TimeoutException("no response in " + timeout.toMillis() + " ms")),
+            () ->
+                response.completeExceptionally(
+                    new TimeoutException("no response in " + timeout.toMillis() + " ms")),
             timeout.toNanos(),
             TimeUnit.NANOSECONDS);
     response.whenComplete((_, _) -> timer.cancel(false));
@@ -94,13 +99,17 @@ final class ApiConnection {
 
   private CompletableFuture<Http2Session> getSession() {
     if (session == null) {
-      eventLoop.scheduleWithFixedDelay(this::getSession, RECONNECT_DELAY_MILLIS, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      eventLoop.scheduleWithFixedDelay(
+          this::getSession, RECONNECT_DELAY_MILLIS, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
-    if (session == null || session.isCompletedExceptionally() || (session.isDone() && !session.join().isOpen())) {
+    if (session == null
+        || session.isCompletedExceptionally()
+        || (session.isDone() && !session.join().isOpen())) {
       var opening = new CompletableFuture<Http2Session>();
       session = opening;
       // A name look-up blocks.
-      CompletableFuture.supplyAsync(() -> new InetSocketAddress(uri.getHost(), port), Thread::startVirtualThread)
+      CompletableFuture.supplyAsync(
+              () -> new InetSocketAddress(uri.getHost(), port), Thread::startVirtualThread)
           .thenAcceptAsync(address -> openSession(address, opening), eventLoop);
     }
     return session;
@@ -114,7 +123,8 @@ final class ApiConnection {
             .channel(NettyTransport.getSocketChannelClass())
             .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(NettyTransport.createInitializer(channel -> initializeChannel(channel, newSession)))
+            .handler(
+                NettyTransport.createInitializer(channel -> initializeChannel(channel, newSession)))
             .connect(address);
     Channel channel = connection.channel();
     connection.addListener(
@@ -122,15 +132,25 @@ final class ApiConnection {
             channel
                 .closeFuture()
                 .addListener(
-_ -> newSession.failOpening(result.isSuccess() ? "no HTTP/2 settings arrived" : result.cause().toString())));
-    var timer = eventLoop.schedule(() -> channel.close(), CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                    _ ->
+                        newSession.failOpening(
+                            result.isSuccess()
+                                ? "no HTTP/2 settings arrived"
+                                : result.cause().toString())));
+    var timer =
+        eventLoop.schedule(() -> channel.close(), CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     opening.thenRun(() -> timer.cancel(false));
   }
 
   private void initializeChannel(Channel channel, Http2Session newSession) {
     NettyTransport.enableDeadPeerDetection(channel);
     tlsContext.ifPresent(
-        tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc(), uri.getHost(), port, Thread::startVirtualThread)));
+        tls ->
+            channel
+                .pipeline()
+                .addLast(
+                    tls.newHandler(
+                        channel.alloc(), uri.getHost(), port, Thread::startVirtualThread)));
     newSession.attachChannel(channel);
   }
 }

@@ -40,7 +40,11 @@ final class Http2Session extends Http2EventAdapter {
   private final CompletableFuture<Http2Session> opening;
   private final Map<Integer, Exchange> exchangesByStream = new HashMap<>();
   private final Http2ConnectionHandler handler =
-      new Http2ConnectionHandlerBuilder().server(false).gracefulShutdownTimeoutMillis(0).frameListener(this).build();
+      new Http2ConnectionHandlerBuilder()
+          .server(false)
+          .gracefulShutdownTimeoutMillis(0)
+          .frameListener(this)
+          .build();
   private @Nullable ChannelHandlerContext context;
 
   /** {@code opening} completes when the server's settings arrive. */
@@ -72,19 +76,28 @@ final class Http2Session extends Http2EventAdapter {
   /** Returns whether the server takes further requests on this connection. */
   boolean isOpen() {
     Http2Connection connection = handler.connection();
-    return context != null && context.channel().isActive() && !connection.goAwayReceived() && !connection.goAwaySent();
+    return context != null
+        && context.channel().isActive()
+        && !connection.goAwayReceived()
+        && !connection.goAwaySent();
   }
 
   void sendRequest(Http2Headers headers, byte[] body, CompletableFuture<ApiResponse> response) {
     ChannelHandlerContext output = Objects.requireNonNull(context);
     int streamId = handler.connection().local().incrementAndGetNextStreamId();
-    Throwable failure = handler.encoder().writeHeaders(output, streamId, headers, 0, false, output.newPromise()).cause();
+    Throwable failure =
+        handler
+            .encoder()
+            .writeHeaders(output, streamId, headers, 0, false, output.newPromise())
+            .cause();
     if (failure != null) {
       response.completeExceptionally(failure);
       return;
     }
     exchangesByStream.put(streamId, new Exchange(response));
-    handler.encoder().writeData(output, streamId, Unpooled.wrappedBuffer(body), 0, true, output.newPromise());
+    handler
+        .encoder()
+        .writeData(output, streamId, Unpooled.wrappedBuffer(body), 0, true, output.newPromise());
     output.channel().flush();
   }
 
@@ -94,8 +107,15 @@ final class Http2Session extends Http2EventAdapter {
   }
 
   @Override
-  public void onHeadersRead(ChannelHandlerContext source, int streamId, Http2Headers headers,
-      int streamDependency, short weight, boolean isExclusive, int padding, boolean endsStream) {
+  public void onHeadersRead(
+      ChannelHandlerContext source,
+      int streamId,
+      Http2Headers headers,
+      int streamDependency,
+      short weight,
+      boolean isExclusive,
+      int padding,
+      boolean endsStream) {
     Exchange exchange = exchangesByStream.get(streamId);
     if (exchange != null && headers.status() != null) {
       exchange.status = Integer.parseInt(headers.status().toString());
@@ -104,7 +124,8 @@ final class Http2Session extends Http2EventAdapter {
   }
 
   @Override
-  public int onDataRead(ChannelHandlerContext source, int streamId, ByteBuf data, int padding, boolean endsStream) {
+  public int onDataRead(
+      ChannelHandlerContext source, int streamId, ByteBuf data, int padding, boolean endsStream) {
     Exchange exchange = exchangesByStream.get(streamId);
     if (exchange != null) {
       if (exchange.body.size() + data.readableBytes() > MAX_RESPONSE_BYTES) {
@@ -123,7 +144,8 @@ final class Http2Session extends Http2EventAdapter {
   public void onStreamClosed(Http2Stream stream) {
     Exchange exchange = exchangesByStream.remove(stream.id());
     if (exchange != null) {
-      exchange.response.completeExceptionally(new IOException("stream " + stream.id() + " closed without a response"));
+      exchange.response.completeExceptionally(
+          new IOException("stream " + stream.id() + " closed without a response"));
     }
   }
 }

@@ -28,22 +28,21 @@ public final class OperatorClient {
   public void connect() {
     CompletableFuture.allOf(
             apiClient.getEndpoints().stream()
-                .map(
-                    endpoint ->
-getConnection(endpoint).connect()
-                            .handle((_, _) -> endpoint))
+                .map(endpoint -> getConnection(endpoint).connect().handle((_, _) -> endpoint))
                 .toArray(CompletableFuture<?>[]::new))
         .join();
   }
 
-  /** Submits without blocking. Call it in the order of {@code issuedAt}. The future never fails. It completes on the I/O thread, so a dependent action must not block. */
+  /**
+   * Submits without blocking. Call it in the order of {@code issuedAt}. The future never fails. It
+   * completes on the I/O thread, so a dependent action must not block.
+   */
   public synchronized CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
     var submission =
         new OrderedSubmission(
             instruction.toJson(),
             apiClient.getEndpoints(),
-            (endpoint, body) ->
-                getConnection(endpoint).postJson(body, ATTEMPT_TIMEOUT),
+            (endpoint, body) -> getConnection(endpoint).postJson(body, ATTEMPT_TIMEOUT),
             RESOLUTION_TIMEOUT);
     CompletableFuture<InstructionResult> result = submission.startAfter(lastSubmission);
     lastSubmission = submission;

@@ -55,11 +55,15 @@ final class ApiConnectionTest {
             new ServerBootstrap().group(group),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             channel -> {
-              channel.pipeline().addLast(Http2FrameCodecBuilder.forServer().build(), new EchoHandler());
+              channel
+                  .pipeline()
+                  .addLast(Http2FrameCodecBuilder.forServer().build(), new EchoHandler());
               acceptedChannels.add(channel);
             });
     int port = ((InetSocketAddress) listener.localAddress()).getPort();
-    connection = new ApiConnection(group.next(), URI.create("http://localhost:" + port + "/echo"), Optional.empty());
+    connection =
+        new ApiConnection(
+            group.next(), URI.create("http://localhost:" + port + "/echo"), Optional.empty());
   }
 
   @AfterEach
@@ -124,8 +128,13 @@ final class ApiConnectionTest {
       int value = frame.content().getByte(frame.content().readerIndex());
       receivedBytes.add(value);
       if (value != UNANSWERED_BYTE) {
-        var _ = context.write(new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("202")).stream(frame.stream()));
-        var _ = context.writeAndFlush(new DefaultHttp2DataFrame(frame.content().retain(), true).stream(frame.stream()));
+        var _ =
+            context.write(
+                new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("202"))
+                    .stream(frame.stream()));
+        var _ =
+            context.writeAndFlush(
+                new DefaultHttp2DataFrame(frame.content().retain(), true).stream(frame.stream()));
       }
     }
   }

@@ -16,9 +16,16 @@ import java.util.List;
  *     that is neither confirmed nor past its deadline, or that the gateway may still send
  */
 public record BarrierReport(
-    long incarnation, long sequence, long appliedIndex, long fenceTerm, long fenceIndex, List<DeliveryKey> oldestInFlight)
+    long incarnation,
+    long sequence,
+    long appliedIndex,
+    long fenceTerm,
+    long fenceIndex,
+    List<DeliveryKey> oldestInFlight)
     implements Message {
-  /** Returns whether this gateway allows the acknowledgement of an entry that {@code state} holds. */
+  /**
+   * Returns whether this gateway allows the acknowledgement of an entry that {@code state} holds.
+   */
   boolean clearsEntry(long entryIndex, BitSet regions, FeedState state) {
     // Another term may have other entries at the same indexes. A fence is by region, so it does not
     // cover a battery that has moved without the gateway's knowledge.

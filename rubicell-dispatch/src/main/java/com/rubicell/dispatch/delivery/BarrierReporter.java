@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery;
 
-import java.util.function.IntFunction;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
@@ -9,6 +8,7 @@ import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Tells the replicas which instructions this gateway allows them to acknowledge. */
 final class BarrierReporter {
@@ -67,7 +67,9 @@ final class BarrierReporter {
   /** Pauses the regions of {@code fence}, unless it is outdated or an earlier fence is missing. */
   void handleFence(SetpointFence fence, IntFunction<GatewayRegion> regionByIndex) {
     long knownIndex = Math.max(appliedIndex, fenceIndex);
-    if (fence.term() == fenceTerm && fence.previousIndex() <= knownIndex && fence.index() > knownIndex) {
+    if (fence.term() == fenceTerm
+        && fence.previousIndex() <= knownIndex
+        && fence.index() > knownIndex) {
       fenceIndex = fence.index();
       for (int regionIndex : fence.regionIndexes()) {
         regionByIndex.apply(regionIndex).fence.addAnnouncement(fenceIndex, clock.getNowMillis());
@@ -133,7 +135,8 @@ final class BarrierReporter {
         nextCheckMillis = Math.min(nextCheckMillis, batch.findLatestDeadlineMillis(nowMillis));
       } else if (region.fence.maySendSuperseded()) {
         oldestInFlight.add(
-            new DeliveryKey(region.regionIndex, Math.max(appliedIndex, region.fence.getPausedUntilIndex())));
+            new DeliveryKey(
+                region.regionIndex, Math.max(appliedIndex, region.fence.getPausedUntilIndex())));
       }
     }
     long reportedIndex = isHeld ? report.appliedIndex() : appliedIndex;
@@ -145,7 +148,12 @@ final class BarrierReporter {
     if (isUrgent || reportedIndex != report.appliedIndex()) {
       report =
           new BarrierReport(
-              report.incarnation(), report.sequence() + 1, reportedIndex, fenceTerm, fenceIndex, oldestInFlight);
+              report.incarnation(),
+              report.sequence() + 1,
+              reportedIndex,
+              fenceTerm,
+              fenceIndex,
+              oldestInFlight);
     }
     if (isUrgent) {
       leaderTracker

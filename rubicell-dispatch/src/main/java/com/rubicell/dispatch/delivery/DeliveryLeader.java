@@ -197,7 +197,9 @@ final class DeliveryLeader {
   private void sendGrant(GatewayKey key, long requestMillis) {
     GatewayFeed feed = feeds.get(key);
     if (feed != null && feed.registration == GatewayFeed.Registration.REGISTERED) {
-      var grant = new GatewayUpdate.Grant(state.getAppliedTerm(), requestMillis, journal.getNextEntryTimeMillis());
+      var grant =
+          new GatewayUpdate.Grant(
+              state.getAppliedTerm(), requestMillis, journal.getNextEntryTimeMillis());
       feed.sendUpdate(new BitSet(), Optional.of(grant));
     }
   }

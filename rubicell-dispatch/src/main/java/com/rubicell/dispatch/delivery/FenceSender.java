@@ -1,13 +1,15 @@
 package com.rubicell.dispatch.delivery;
 
-import java.util.List;
 import com.rubicell.protocol.Environment;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** Sends the {@link SetpointFence}s of one leadership. */
 final class FenceSender {
-  /** Rounds are this far apart for each gateway, which bounds the leader's rate of socket writes. */
+  /**
+   * Rounds are this far apart for each gateway, which bounds the leader's rate of socket writes.
+   */
   private static final long INTERVAL_NANOS_PER_GATEWAY = 100_000;
 
   private final Environment environment;
@@ -31,7 +33,8 @@ final class FenceSender {
   /** Announces an appended instruction in the next round. */
   void addInstruction(long entryIndex, int[] regionIndexes) {
     if (appendedIndex == sentIndex) {
-      environment.schedule(Math.max(0, nextRoundNanos - environment.getMonotonicNanos()), this::sendFence);
+      environment.schedule(
+          Math.max(0, nextRoundNanos - environment.getMonotonicNanos()), this::sendFence);
     }
     appendedIndex = entryIndex;
     Arrays.stream(regionIndexes).forEach(unsentRegions::set);

@@ -67,7 +67,8 @@ public final class GatewayDelivery implements EnrolmentView {
     sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
     environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
-    environment.registerHandler(SetpointFence.class, Set.of(NodeRole.DISPATCH), (_, fence) -> handleFence(fence));
+    environment.registerHandler(
+        SetpointFence.class, Set.of(NodeRole.DISPATCH), (_, fence) -> handleFence(fence));
     int grantIntervalMillis =
         Math.clamp(settings.deliveryWindowMillis() / 8, 1, MAX_GRANT_INTERVAL_MILLIS);
     environment.scheduleRepeating(

@@ -25,7 +25,9 @@ final class RegionFence {
     return announcedIndex != NO_INDEX;
   }
 
-  /** Returns whether the gateway may still send setpoints that an announced instruction supersedes. */
+  /**
+   * Returns whether the gateway may still send setpoints that an announced instruction supersedes.
+   */
   boolean maySendSuperseded() {
     return announcedIndex > pausedUntilIndex;
   }

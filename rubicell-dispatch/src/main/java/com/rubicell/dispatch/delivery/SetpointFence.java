@@ -3,8 +3,8 @@ package com.rubicell.dispatch.delivery;
 import com.rubicell.protocol.Message;
 
 /**
- * Announces instructions that the leader of {@code term} has appended but not yet committed, so that
- * older setpoints drain during the commit. It carries no setpoint.
+ * Announces instructions that the leader of {@code term} has appended but not yet committed, so
+ * that older setpoints drain during the commit. It carries no setpoint.
  *
  * @param regionIndexes the regions in which the instructions after {@code previousIndex}, up to
  *     {@code index}, supersede older setpoints

@@ -310,7 +310,10 @@ final class SetpointSender {
 
   private void sendCurrent(BatterySession session, long nowMillis) {
     SetpointBatch batch = session.region.findCurrentBatch();
-    if (batch != null && session.isAttached && !session.region.fence.isPaused() && session.sentIndex != batch.key.setpointIndex()) {
+    if (batch != null
+        && session.isAttached
+        && !session.region.fence.isPaused()
+        && session.sentIndex != batch.key.setpointIndex()) {
       int row = batch.findRow(session);
       if (row >= 0) {
         sendSetpoint(session, batch, row, nowMillis);
@@ -321,7 +324,9 @@ final class SetpointSender {
   private @Nullable GatewayRegion findDueRegion() {
     GatewayRegion due = null;
     for (GatewayRegion region : regions) {
-      if (region.remainingRowCount > 0 && !region.fence.isPaused() && (due == null || region.dueMillis < due.dueMillis)) {
+      if (region.remainingRowCount > 0
+          && !region.fence.isPaused()
+          && (due == null || region.dueMillis < due.dueMillis)) {
         due = region;
       }
     }

@@ -124,7 +124,8 @@ final class BarrierTest {
 
   private void assertWaitsOneWindow(Consumer<AcknowledgementBarrier> setup) {
     var barrier =
-        new AcknowledgementBarrier(cluster.replicas.get(0).environment, DeliveryCluster.SETTINGS, new FeedState());
+        new AcknowledgementBarrier(
+            cluster.replicas.get(0).environment, DeliveryCluster.SETTINGS, new FeedState());
     List<Long> waitsMicros = new ArrayList<>();
     setup.accept(barrier);
     barrier.awaitEntry(7, new int[] {0}, waitsMicros::add);

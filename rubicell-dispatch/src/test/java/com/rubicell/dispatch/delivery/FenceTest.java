@@ -27,7 +27,8 @@ final class FenceTest {
   void fenceAfterLostFenceClearsNothing() {
     network.addFilter((_, _, message) -> !(message instanceof GatewayUpdate));
     long lostIndex = cluster.submitInstruction(0, 1000);
-    network.addFilter((_, _, message) -> !(message instanceof SetpointFence fence && fence.index() == lostIndex));
+    network.addFilter(
+        (_, _, message) -> !(message instanceof SetpointFence fence && fence.index() == lostIndex));
     cluster.runForMillis(1);
     cluster.submitInstruction(1, 2000);
 
@@ -55,7 +56,9 @@ final class FenceTest {
     cluster.submitInstruction(0, 1000);
     cluster.runForMillis(200);
     NodeId leader = cluster.awaitLeader().environment.getNodeId();
-    DeliveryCluster.SETTINGS.getDispatchReplicas().forEach(replica -> network.blockLink(leader, replica));
+    DeliveryCluster.SETTINGS
+        .getDispatchReplicas()
+        .forEach(replica -> network.blockLink(leader, replica));
     // The new leader's log must not reach the index of the last instruction.
     for (int i = 0; i < 100; i++) {
       cluster.submitInstruction(0, 2000);

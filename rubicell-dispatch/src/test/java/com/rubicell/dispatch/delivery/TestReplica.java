@@ -71,9 +71,11 @@ final class TestReplica implements StateMachine, DeliveryHost {
   }
 
   long appendCommand(Command command) {
-    long index = journal
-        .append(COMMAND_TYPE, EntryHeader.NO_PERIOD, RecordCodec.of(Command.class).encode(command))
-        .index();
+    long index =
+        journal
+            .append(
+                COMMAND_TYPE, EntryHeader.NO_PERIOD, RecordCodec.of(Command.class).encode(command))
+            .index();
     if (command instanceof Instruct instruct) {
       coordinator.announceInstruction(index, new int[] {instruct.regionIndex()});
     }

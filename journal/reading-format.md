@@ -44,3 +44,42 @@ must stay under 2 s.
 
 Scattered indexes cost 5.2 bits a reading. Only 0.9 of that comes from the shard assignment, and the rest
 from regions that are not contiguous.
+
+## Getting under Parquet
+
+The full synthetic period took 1.96 bytes a reading, and Parquet with zstd, sorted by second, 1.82. Counting the
+bits of each column showed two losses:
+
+- A group's first battery delta is an absolute index, so it widened its whole block of small gaps. A jump to
+  another region, or to the next battery of a backlog, did the same. **Patches** store such values apart.
+- Energies cluster around the few setpoints that a region's ratings and charge levels give, but each paid for the
+  whole range. **Bands** remove the gaps between the clusters, for one table look-up a value.
+
+Bytes a reading. The synthetic column is 120 s of `SyntheticFleet`, with headers. The others re-encode the
+payloads of one `reconnect-storm` run at scale 0.2, without headers.
+
+| Variant | Synthetic | A period with dispatch | A period of backlog |
+|---|---:|---:|---:|
+| Before | 1.967 | 2.06 | 2.33 |
+| One patch a block | 1.841 | 1.94 | 2.16 |
+| Up to 16 patches a block | 1.841 | 1.59 | 1.49 |
+| Bands in ascending order | 1.820 | 2.04 | 1.90 |
+| Bands by frequency | 1.821 | 2.04 | 1.95 |
+| Bands by first use | 1.826 | 2.04 | 1.82 |
+| **Chosen:** up to 24 patches, and bands by first use | 1.701 | 1.56 | 0.97 |
+| Only longer batches: 500, 750, 1,000 ms | 1.841, 1.822, 1.545 | | |
+
+Longer batches were rejected. A PUBACK shares a setpoint's packet only if that setpoint comes after the commit, so a
+later commit costs gateway writes. Encoding every band width instead of estimating the best gained 0.004 to 0.009
+bytes, and another rounding of the Rice parameter gained nothing.
+
+| Nanoseconds a reading, alternating in one process on a shared machine | Before | After |
+|---|---|---|
+| Decoding, with the format change alone | 3.56, 3.71, 3.73, 3.53 | 3.60, 4.06, 3.79, 3.68 |
+| Decoding, also with a plain prefix sum for groups that repeat no battery | 4.39, 3.82, 4.11, 4.63 | 4.03, 3.55, 3.91, 4.25 |
+| The same with SHA-256 | 5.71, 5.02, 5.54, 5.94 | 5.21, 4.58, 4.91, 5.39 |
+| Sorting and encoding | 26, 26 | 46, 50 |
+
+The slower encoder costs 0.004 cores at 180,000 readings a second.
+
+**Wrong guess:** that energies were the only waste. Bands alone just tie with Parquet, and gain 1% on live readings.

@@ -34,6 +34,7 @@ public final class Gateway {
   /** {@link MqttListener} counts a connection from before its handshake. */
   final AtomicInteger connectionCount = new AtomicInteger();
 
+  final RecoveryGate recoveryGate = new RecoveryGate();
   final Revocations revocations;
   final DeviceRegistry devices;
   final WriteScheduler writes;
@@ -136,7 +137,10 @@ public final class Gateway {
         sweepQueue.addLast(connection);
       }
     }
-    credits.grantCredit(uploader.getBacklogCredit(), tickMillis);
+    recoveryGate.updateState(writes.isBusy(), tickMillis);
+    if (recoveryGate.isOpen()) {
+      credits.grantCredit(uploader.getBacklogCredit(), tickMillis);
+    }
     writes.flushDeferred(tickMillis);
   }
 }

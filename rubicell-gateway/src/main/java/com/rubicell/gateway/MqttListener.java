@@ -6,6 +6,8 @@ import com.rubicell.transport.mqtt.HandshakeThreads;
 import com.rubicell.transport.mqtt.StreamHandoff;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -104,6 +106,22 @@ public final class MqttListener implements AutoCloseable {
                 countFailure(GatewayCounter.HANDSHAKES_FAILED);
               }
             });
+    if (tls.isPresent()) {
+      channel.pipeline().addFirst(new GateHandler());
+    }
+  }
+
+  /** Makes the handshake thread wait for the {@link RecoveryGate} before each flight. */
+  private final class GateHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object input)
+        throws InterruptedException {
+      // Without epoll, the channel and its pipeline later move to the node thread.
+      if (!nodeLoop.inEventLoop()) {
+        gateway.recoveryGate.waitUntilOpen();
+      }
+      context.fireChannelRead(input);
+    }
   }
 
   /**

@@ -137,6 +137,11 @@ final class WriteScheduler implements BatterySink {
     }
   }
 
+  /** Returns whether a fan-out is in progress, or other output has fallen behind. */
+  boolean isBusy() {
+    return isFanOutActive || flushQueue.size() > 8 * SLICE_CONNECTION_COUNT;
+  }
+
   void flushDeferred(long nowMillis) {
     tickMillis = nowMillis;
     long dueMillis = isFanOutActive ? nowMillis - FAN_OUT_HOLD_MILLIS : nowMillis;

@@ -154,11 +154,16 @@ public final class BatteryClient {
     return hasRoom;
   }
 
-  /** Like {@link #addReading}, for a stored reading, which is sent under credit. */
-  public boolean addBacklogReading(int slot, long second, int energyJoules, long instructionIndex) {
-    boolean hasRoom = store.countBacklog(slot) < MAX_BACKLOG_READING_COUNT;
+  /**
+   * Takes the stored readings of one slot out of {@code readings}. They are sent under credit.
+   *
+   * @return false, having taken none, if they do not fit the slot's backlog
+   */
+  public boolean addBacklog(int slot, ReadingQueue readings) {
+    boolean hasRoom =
+        readings.getReadingCount() <= MAX_BACKLOG_READING_COUNT - store.countBacklog(slot);
     if (hasRoom) {
-      store.addBacklogReading(slot, second, energyJoules, instructionIndex);
+      store.addBacklog(slot, readings);
     }
     return hasRoom;
   }

@@ -26,7 +26,9 @@ import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.net.InetSocketAddress;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /** One MQTT connection of a {@link BatteryClient}. */
 final class GatewayConnection extends MqttConnection implements CommandHandler {
@@ -43,6 +45,10 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   /** Half of the gateway's limit, so that a backlog leaves room for live readings. */
   private static final int MAX_BACKLOG_MESSAGE_COUNT = ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT / 2;
+
+  /** Shared, because a backlog message is 300 times the size of a live one. */
+  private static final ThreadLocal<Map<PayloadFormat, ReportWriter>> BACKLOG_WRITERS =
+      ThreadLocal.withInitial(() -> new EnumMap<>(PayloadFormat.class));
 
   private static final FastThreadLocal<MutableSetpoint> SETPOINTS =
       new FastThreadLocal<>() {
@@ -207,6 +213,10 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       publishReadings(
           Topic.Kind.BACKLOG,
           store.takeBacklog(attachedSlots, Math.min(readingCount, ProtocolLimits.MAX_CREDIT)));
+      if (store.countSendableBacklog(attachedSlots) == 0) {
+        flushReports();
+        trimBuffers();
+      }
     }
   }
 
@@ -326,8 +336,12 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   }
 
   private void publishReadings(Topic.Kind kind, ReadingQueue message) {
+    ReportWriter writer =
+        kind == Topic.Kind.BACKLOG
+            ? BACKLOG_WRITERS.get().computeIfAbsent(format, ReportWriter::new)
+            : reports;
     for (int row = 0; row < message.getReadingCount(); row++) {
-      reports.writeReading(
+      writer.writeReading(
           message.getSlot(row),
           message.getSecond(row),
           message.getEnergyJoules(row),
@@ -335,7 +349,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     }
     if (message.getReadingCount() > 0) {
       unacknowledgedCount++;
-      publishRecords(kind, store.registerMessage(message));
+      publishRecords(writer, kind, store.registerMessage(message));
     }
   }
 
@@ -348,15 +362,14 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   private void flushReports() {
     if (reports.getLength() > 0) {
-      publishRecords(Topic.Kind.REPORT, NO_PACKET_ID);
+      publishRecords(reports, Topic.Kind.REPORT, NO_PACKET_ID);
     }
     flushPackets();
   }
 
-  private void publishRecords(Topic.Kind kind, int packetId) {
-    writePublish(
-        Topic.computeIndex(format, kind), packetId, reports.getBytes(), reports.getLength());
-    reports.clear();
+  private void publishRecords(ReportWriter writer, Topic.Kind kind, int packetId) {
+    writePublish(Topic.computeIndex(format, kind), packetId, writer.getBytes(), writer.getLength());
+    writer.clear();
   }
 
   private static String getReasonString(MqttProperties properties) {

@@ -1,5 +1,7 @@
 package com.rubicell.client.battery;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
 /** A first-in, first-out queue of readings in one primitive array. Row 0 is the oldest. */
 public final class ReadingQueue {
   private static final int STRIDE = 5;
@@ -10,18 +12,29 @@ public final class ReadingQueue {
 
   /** {@code second} must fit 32 unsigned bits, as it must on the wire. */
   public void addReading(int slot, long second, int energyJoules, long instructionIndex) {
-    if (getOffset(readingCount) == values.length) {
-      int[] larger = new int[STRIDE * (2 * readingCount + 1)];
-      System.arraycopy(values, getOffset(0), larger, 0, STRIDE * readingCount);
-      values = larger;
-      firstRow = 0;
-    }
+    reserveCapacity(1);
     int offset = getOffset(readingCount++);
     values[offset] = slot;
     values[offset + 1] = (int) second;
     values[offset + 2] = energyJoules;
     values[offset + 3] = (int) (instructionIndex >>> Integer.SIZE);
     values[offset + 4] = (int) instructionIndex;
+  }
+
+  /** Makes room for {@code additionalCount} more readings with at most one allocation. */
+  public void reserveCapacity(int additionalCount) {
+    if (getOffset(readingCount + additionalCount) > values.length) {
+      int[] larger = new int[STRIDE * (readingCount + Math.max(readingCount, additionalCount))];
+      System.arraycopy(values, getOffset(0), larger, 0, STRIDE * readingCount);
+      values = larger;
+      firstRow = 0;
+    }
+  }
+
+  public void swapRows(int row, int otherRow) {
+    for (int field = 0; field < STRIDE; field++) {
+      IntArrays.swap(values, getOffset(row) + field, getOffset(otherRow) + field);
+    }
   }
 
   public int getReadingCount() {
@@ -49,6 +62,27 @@ public final class ReadingQueue {
   void moveFirst(ReadingQueue target) {
     target.addReading(getSlot(0), getSecond(0), getEnergyJoules(0), getInstructionIndex(0));
     firstRow = --readingCount == 0 ? 0 : firstRow + 1;
+  }
+
+  /** Moves the oldest {@code count} readings to the end of {@code target}. */
+  void moveReadings(ReadingQueue target, int count) {
+    if (count == readingCount && target.readingCount == 0) {
+      int[] unused = target.values;
+      target.values = values;
+      target.firstRow = firstRow;
+      values = unused;
+    } else {
+      target.reserveCapacity(count);
+      System.arraycopy(
+          values,
+          getOffset(0),
+          target.values,
+          target.getOffset(target.readingCount),
+          STRIDE * count);
+    }
+    target.readingCount += count;
+    readingCount -= count;
+    firstRow = readingCount == 0 ? 0 : firstRow + count;
   }
 
   private int getOffset(int row) {

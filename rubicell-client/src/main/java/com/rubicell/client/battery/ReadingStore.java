@@ -37,9 +37,9 @@ final class ReadingStore {
     liveReadings.addReading(slot, second, energyJoules, instructionIndex);
   }
 
-  void addBacklogReading(int slot, long second, int energyJoules, long instructionIndex) {
-    getBacklog(slot).addReading(slot, second, energyJoules, instructionIndex);
-    backlogCount++;
+  void addBacklog(int slot, ReadingQueue readings) {
+    backlogCount += readings.getReadingCount();
+    readings.moveReadings(getBacklog(slot), readings.getReadingCount());
   }
 
   boolean hasLiveReadings() {
@@ -88,11 +88,10 @@ final class ReadingStore {
     for (int slot = attachedSlots.nextSetBit(0);
         slot >= 0 && message.getReadingCount() < maxCount;
         slot = attachedSlots.nextSetBit(slot + 1)) {
-      for (int count = Math.min(countBacklog(slot), maxCount - message.getReadingCount());
-          count > 0;
-          count--) {
-        getBacklog(slot).moveFirst(message);
-        backlogCount--;
+      int count = Math.min(countBacklog(slot), maxCount - message.getReadingCount());
+      if (count > 0) {
+        getBacklog(slot).moveReadings(message, count);
+        backlogCount -= count;
       }
       if (countBacklog(slot) == 0) {
         backlogsBySlot[slot] = null;

@@ -1,6 +1,5 @@
 package com.rubicell.simulator.fleet;
 
-import com.rubicell.client.battery.BatteryClient;
 import com.rubicell.client.battery.BatteryDevice;
 import com.rubicell.client.battery.ReadingQueue;
 import com.rubicell.model.battery.BatteryState;
@@ -8,7 +7,6 @@ import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.model.csv.FleetRow;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -224,34 +222,34 @@ final class SimulatedBattery implements BatteryDevice {
     int watts =
         thread.random.nextInt(
             -enrolment.maxChargeWatts() / 4, enrolment.maxDischargeWatts() / 4 + 1);
+    readings.reserveCapacity(
+        (int) (ended.backlogSeconds() * (103L + ended.duplicatePercent()) / 100));
     while (readings.getReadingCount() < ended.backlogSeconds()) {
       int energyJoules = addMeterError(watts);
       readings.addReading(slot, --earliestSecond, energyJoules, 0);
       recordCreation(nowNanos, earliestSecond, energyJoules);
     }
-    var positions = new IntArrayList(2 * readings.getReadingCount());
-    for (int position = 0; position < readings.getReadingCount(); position++) {
-      positions.add(position);
+    for (int index = 0, count = readings.getReadingCount(); index < count; index++) {
       if (thread.random.nextInt(100) < ended.duplicatePercent()) {
-        positions.add(position);
+        long second = readings.getSecond(index);
+        readings.addReading(
+            slot, second, readings.getEnergyJoules(index), readings.getInstructionIndex(index));
         if (copyCountsBySecond == null) {
-          copyCountsBySecond = new Long2IntOpenHashMap();
+          copyCountsBySecond = new Long2IntOpenHashMap(count / 100 * ended.duplicatePercent());
         }
-        copyCountsBySecond.put(readings.getSecond(position), 2);
+        copyCountsBySecond.put(second, 2);
       }
     }
-    BatteryClient client = connection.getClient();
-    for (int index = 0; index < positions.size(); index++) {
-      int chosenIndex = ended.isShuffled() ? thread.random.nextInt(index, positions.size()) : index;
-      int position = positions.set(chosenIndex, positions.getInt(index));
-      if (!client.addBacklogReading(
-          slot,
-          readings.getSecond(position),
-          readings.getEnergyJoules(position),
-          readings.getInstructionIndex(position))) {
-        throw new IllegalStateException(
-            "the backlog of " + getBatteryId() + " cannot hold " + positions.size() + " readings");
-      }
+    for (int count = readings.getReadingCount(); ended.isShuffled() && count > 1; count--) {
+      readings.swapRows(count - 1, thread.random.nextInt(count));
+    }
+    if (!connection.getClient().addBacklog(slot, readings)) {
+      throw new IllegalStateException(
+          "the backlog of "
+              + getBatteryId()
+              + " cannot hold "
+              + readings.getReadingCount()
+              + " readings");
     }
   }
 

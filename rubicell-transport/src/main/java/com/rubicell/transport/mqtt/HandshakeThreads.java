@@ -13,7 +13,9 @@ import org.slf4j.LoggerFactory;
 /** Creates the threads of a process that runs TLS handshakes by the thousand. */
 public final class HandshakeThreads {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandshakeThreads.class);
-  private static final int NICE_INCREMENT = 10;
+
+  /** At 10, safepoints on a busy machine waited up to 186 ms for a handshake thread. */
+  private static final int NICE_INCREMENT = 3;
 
   private HandshakeThreads() {}
 

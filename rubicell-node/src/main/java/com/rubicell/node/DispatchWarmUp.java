@@ -27,9 +27,7 @@ import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -55,7 +53,6 @@ final class DispatchWarmUp implements BatterySink {
           CALLER, 1, 3, 1, 3, 5, 1, 5, Simulation.START_TIME_MILLIS / 1000, 250, 15, 60);
 
   private final Simulation simulation = new Simulation(0);
-  private final Map<NodeId, SimulatedEnvironment> replicaEnvironments = new TreeMap<>();
   private final Environment gatewayEnvironment =
       simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));
   private final GatewayDelivery gateway;
@@ -76,7 +73,6 @@ final class DispatchWarmUp implements BatterySink {
               ReplicaOptions.createSmall(SETTINGS, JournalIds.DISPATCH),
               disk);
       journal.start(new DispatchReplica(environment, SETTINGS, journal, parallelLoop, _ -> {}));
-      replicaEnvironments.put(nodeId, environment);
     }
     Environment apiEnvironment = simulation.startNode(NodeId.of(NodeRole.API, 0));
     leaderTracker = new LeaderTracker(apiEnvironment, SETTINGS);
@@ -99,17 +95,17 @@ final class DispatchWarmUp implements BatterySink {
   }
 
   private void runBurst(int firstNumber) {
-    Optional<SimulatedEnvironment> leader =
-        leaderTracker.findLeader(JournalIds.DISPATCH).map(replicaEnvironments::get);
     for (int i = 0; i < BURST_SIZE; i++) {
       submitInstruction(firstNumber + i);
       if (i == BURST_SIZE / 2) {
-        leader.ifPresent(SimulatedEnvironment::pause);
+        simulation
+            .getNetwork()
+            .isolateNodes(leaderTracker.findLeader(JournalIds.DISPATCH).stream().toList());
       }
       simulation.runFor(INSTRUCTION_INTERVAL);
     }
     simulation.runFor(BURST_GAP.dividedBy(2));
-    leader.ifPresent(SimulatedEnvironment::resume);
+    simulation.getNetwork().unblockAllLinks();
     simulation.runFor(BURST_GAP.dividedBy(2));
   }
 

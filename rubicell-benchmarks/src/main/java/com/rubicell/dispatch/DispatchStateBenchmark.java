@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 
 /**
  * Times the dispatch state's operations that grow with the fleet or with a day's outcomes. Its
- * argument is the number of batteries.
+ * arguments are the number of batteries and of their models, such as 2000000 8.
  */
 public final class DispatchStateBenchmark {
   private static final int REGION_COUNT = 40;
@@ -29,7 +29,7 @@ public final class DispatchStateBenchmark {
   private DispatchStateBenchmark() {}
 
   public static void main(String[] arguments) {
-    Fleet fleet = createFleet(Integer.parseInt(arguments[0]));
+    Fleet fleet = createFleet(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
     measureSplit(
         "constant",
         fleet,
@@ -131,8 +131,8 @@ public final class DispatchStateBenchmark {
     return result;
   }
 
-  /** Creates equal regions of eight models of battery, at uniformly random charge levels. */
-  private static Fleet createFleet(int batteryCount) {
+  /** Creates equal regions of batteries at uniformly random charge levels. */
+  private static Fleet createFleet(int batteryCount, int modelCount) {
     var random = new SplittableRandom(1);
     var fleet = new Fleet(Fleet.Snapshot.EMPTY);
     fleet.applyEnrolment(
@@ -144,13 +144,12 @@ public final class DispatchStateBenchmark {
             IntStream.range(0, batteryCount)
                 .mapToObj(
                     index -> {
-                      int model = random.nextInt(8);
+                      int step = (int) (16_800L * random.nextInt(modelCount) / modelCount);
                       return new Enrolment.Battery(
                           "battery-" + index,
                           index % REGION_COUNT,
                           0,
-                          new BatteryRating(
-                              3_000 + 700 * model, 3_000 + 700 * model, 5_000 + 2_100 * model, ""));
+                          new BatteryRating(3_000 + step / 3, 3_000 + step / 3, 5_000 + step, ""));
                     })
                 .toList()));
     for (int regionIndex = 0; regionIndex < REGION_COUNT; regionIndex++) {

@@ -35,6 +35,11 @@ final class BatteryClasses {
   private final IntArrayList memberCounts = IntArrayList.of(0);
   private final IntArrayList emptyClasses = new IntArrayList();
 
+  // By class, so that a fleet in which every rating differs is still read sequentially.
+  private final IntArrayList exportLimitWatts = IntArrayList.of(0);
+  private final IntArrayList importLimitWatts = IntArrayList.of(0);
+  private final IntArrayList capacityWattHours = IntArrayList.of(0);
+
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
   void extendTo(int offsetCount) {
     while (classByOffset.size() < offsetCount) {
@@ -71,7 +76,8 @@ final class BatteryClasses {
             : addMember(ratingIndex * LEVEL_COUNT + state - RegionAvailability.AVAILABLE);
     int previousClass = classByOffset.set(offset, classIndex);
     if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
-      classByKey.remove(keyByClass.set(previousClass, 0));
+      classByKey.remove(keyByClass.getInt(previousClass));
+      capacityWattHours.set(previousClass, 0);
       emptyClasses.add(previousClass);
     }
   }
@@ -91,20 +97,22 @@ final class BatteryClasses {
     }
     int[] wattsByClass = new int[keyByClass.size()];
     long totalWatts = 0;
-    for (int classIndex = 0; classIndex < wattsByClass.length; classIndex++) {
-      int key = keyByClass.getInt(classIndex);
-      Rating rating = ratings.get(key / LEVEL_COUNT);
+    int[] limits = (direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts).elements();
+    int[] energies = capacityWattHours.elements();
+    int[] keys = keyByClass.elements();
+    int[] counts = memberCounts.elements();
+    for (int i = 0; i < wattsByClass.length; i++) {
       long watts =
           Math.min(
-              direction == Direction.EXPORT ? rating.exportLimitWatts() : rating.importLimitWatts(),
-              (rating.capacityWattHours() * wattsPerWattHour[key % LEVEL_COUNT]) >>> FRACTION_BITS);
-      wattsByClass[classIndex] = (int) watts;
-      totalWatts += watts * memberCounts.getInt(classIndex);
+              limits[i],
+              (energies[i] * wattsPerWattHour[keys[i] & (LEVEL_COUNT - 1)]) >>> FRACTION_BITS);
+      wattsByClass[i] = (int) watts;
+      totalWatts += watts * counts[i];
     }
     return new Capacity(
         direction,
         wattsByClass,
-        memberCounts.elements(),
+        counts,
         classByOffset.elements(),
         classByOffset.size(),
         totalWatts);
@@ -115,12 +123,16 @@ final class BatteryClasses {
     if (classIndex == NO_CAPACITY) {
       if (emptyClasses.isEmpty()) {
         emptyClasses.add(keyByClass.size());
-        keyByClass.add(0);
-        memberCounts.add(0);
+        List.of(keyByClass, memberCounts, exportLimitWatts, importLimitWatts, capacityWattHours)
+            .forEach(column -> column.add(0));
       }
       classIndex = emptyClasses.popInt();
       keyByClass.set(classIndex, key);
       classByKey.put(key, classIndex);
+      Rating rating = ratings.get(key / LEVEL_COUNT);
+      exportLimitWatts.set(classIndex, rating.exportLimitWatts());
+      importLimitWatts.set(classIndex, rating.importLimitWatts());
+      capacityWattHours.set(classIndex, rating.capacityWattHours());
     }
     memberCounts.elements()[classIndex]++;
     return classIndex;

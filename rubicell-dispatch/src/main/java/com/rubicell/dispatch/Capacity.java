@@ -49,8 +49,9 @@ record Capacity(
     int[] raisedSetpoints = new int[wattsByClass.length];
     int[] extraWatts = new int[wattsByClass.length];
     long remainingWatts = levelWatts;
-    for (int i = 0; i < wattsByClass.length && levelWatts > 0; i++) {
-      int watts = (int) Proportions.scaleValue(wattsByClass[i], levelWatts, totalWatts);
+    long ratio = levelWatts == 0 ? 0 : Proportions.scaleValue(1L << 62, levelWatts, totalWatts);
+    for (int i = 0; i < wattsByClass.length; i++) {
+      int watts = (int) Math.multiplyHigh(4L * wattsByClass[i], ratio);
       extraWatts[i] = Math.min(1, wattsByClass[i] - watts);
       setpoints[i] = direction.getSign() * watts;
       raisedSetpoints[i] = direction.getSign() * (watts + extraWatts[i]);
@@ -63,7 +64,10 @@ record Capacity(
     return writer.finishColumn();
   }
 
-  /** Rounding lost less than 1 W of each battery below its capacity, so enough of them exist. */
+  /**
+   * Rounding lost less than 1 + 2^-32 W of each battery below its capacity, and whole watts in
+   * total, so enough such batteries exist.
+   */
   private int countRaisedOffsets(int[] extraWattsByClass, int missingWatts) {
     int offset = 0;
     int remainingWatts = missingWatts;

@@ -48,12 +48,14 @@ final class Splitter {
       long peakWatts = profile.watts()[peakIndex];
       long durationMillis = profile.computeFullPowerMillis(direction, profile.startMillis());
       long[] regionWatts = new long[regionCount];
-      for (int i = 0; i < regionCount; i++) {
-        Capacity capacity =
-            fleet.getRegion(regionIndexes[i]).computeCapacity(direction, durationMillis);
-        capacities[i][getCapacityIndex(peakWatts)] = capacity;
-        regionWatts[i] = capacity.totalWatts();
-      }
+      loop.runIterations(
+          regionCount,
+          i -> {
+            Capacity capacity =
+                fleet.getRegion(regionIndexes[i]).computeCapacity(direction, durationMillis);
+            capacities[i][getCapacityIndex(peakWatts)] = capacity;
+            regionWatts[i] = capacity.totalWatts();
+          });
       long availableWatts = Arrays.stream(regionWatts).sum();
       if (availableWatts < Math.abs(peakWatts)) {
         return new Infeasible(peakWatts, direction.getSign() * availableWatts, durationMillis);

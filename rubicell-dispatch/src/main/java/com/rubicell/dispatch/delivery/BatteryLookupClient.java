@@ -13,7 +13,9 @@ import java.util.function.Consumer;
 
 /** Resolves battery ids at the dispatch leader, in batches, with one request in flight. */
 final class BatteryLookupClient {
-  private static final int MAX_BATCH_SIZE = 2048;
+  /** A batch takes about 0.5 ms of the leader's node thread. */
+  private static final int MAX_BATCH_SIZE = 512;
+
   private static final int MAX_QUEUE_LENGTH = 1 << 20;
   private static final int RESPONSE_TIMEOUT_MILLIS = 300;
 

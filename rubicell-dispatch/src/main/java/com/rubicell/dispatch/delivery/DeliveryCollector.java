@@ -92,10 +92,7 @@ final class DeliveryCollector {
       return;
     }
     Bitmaps bitmaps = getBitmaps(delivery);
-    setBits(
-        bitmaps.unconfirmed,
-        feed.findPossibleRecipients(delivery.key(), delivery.batteryCount()),
-        delivery);
+    bitmaps.unconfirmed.or(feed.findPossibleRecipients(delivery.key(), delivery.batteryCount()));
     bitmaps.dueTick = tickCount;
   }
 
@@ -121,13 +118,5 @@ final class DeliveryCollector {
 
   private Bitmaps getBitmaps(OpenDelivery delivery) {
     return bitmapsByKey.computeIfAbsent(delivery.key(), _ -> new Bitmaps(delivery));
-  }
-
-  private static void setBits(BitSet bitmap, int[] offsets, OpenDelivery delivery) {
-    for (int offset : offsets) {
-      if (offset < delivery.batteryCount()) {
-        bitmap.set(offset);
-      }
-    }
   }
 }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** What the leader knows about one gateway incarnation, and the updates that it builds for it. */
 final class GatewayFeed {
@@ -90,17 +89,19 @@ final class GatewayFeed {
    * Returns the offsets of every battery to which the gateway may have sent the delivery's
    * setpoints.
    */
-  int[] findPossibleRecipients(DeliveryKey delivery, int batteryCount) {
+  BitSet findPossibleRecipients(DeliveryKey delivery, int batteryCount) {
+    BitSet offsets = new BitSet();
     if (delivery.setpointIndex() <= feedId) {
       // An earlier leader may have sent the setpoints, for rosters that this one has never seen.
-      return IntStream.range(0, batteryCount).toArray();
+      offsets.set(0, batteryCount);
+      return offsets;
     }
-    IntStream offsets = Arrays.stream(getRoster(delivery.regionIndex()).offsets());
+    Arrays.stream(getRoster(delivery.regionIndex()).offsets()).forEach(offsets::set);
     FormerRosters former = formerRosters.get(delivery.regionIndex());
     if (former != null && delivery.setpointIndex() <= former.lastIndex()) {
-      offsets = IntStream.concat(offsets, former.offsets().stream());
+      offsets.or(former.offsets());
     }
-    return offsets.toArray();
+    return offsets.get(0, batteryCount);
   }
 
   /** Returns whether the rosters are known. The first report to a leader holds all of them. */

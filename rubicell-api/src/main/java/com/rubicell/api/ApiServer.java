@@ -53,6 +53,8 @@ public final class ApiServer {
           request -> request.sendBytes(200, "application/yaml", document));
     }
     Context context = vertx.getOrCreateContext();
+    // The name selects the thread's scheduling class.
+    context.runOnContext(_ -> Thread.currentThread().setName("operator-http"));
     node.getRevocations()
         .addListener(() -> context.runOnContext(_ -> server.closeRevokedConnections()));
     HttpListeners.startListener(

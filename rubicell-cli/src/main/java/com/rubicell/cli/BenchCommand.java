@@ -2,6 +2,8 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.node.scheduling.CpuAssignment;
+import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.simulator.bench.Benchmark;
 import com.rubicell.simulator.bench.BenchmarkOptions;
 import com.rubicell.simulator.bench.RunDirectory;
@@ -41,6 +43,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--no-link-delay", description = "Ignore link_rtt_ms.")
   private boolean ignoresLinkDelay;
+
+  @Option(names = "--no-pinning", description = "Do not pin event loops to CPUs.")
+  private boolean skipsPinning;
 
   @Option(
       names = "--gateways",
@@ -94,6 +99,8 @@ public final class BenchCommand implements Callable<Integer> {
     var progress = new ProgressLog();
     progress.accept("Files and logs are in " + root);
     try (Benchmark benchmark = new Benchmark(workload, options, new RunDirectory(root), progress)) {
+      ThreadScheduler.startForOperator(
+          skipsPinning ? CpuAssignment.createUnrestricted() : benchmark.assignCpus());
       report.setAll(benchmark.runWorkload());
     }
     int exitStatus = reportOption.writeReport(report);

@@ -1,6 +1,8 @@
 package com.rubicell.cli;
 
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.scheduling.CpuAssignment;
+import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.settlement.market.AcceptanceCsv;
 import com.rubicell.simulator.bench.Administration;
 import com.rubicell.simulator.bench.AuditorRun;
@@ -173,6 +175,7 @@ public final class SimulateCommand {
     var options = new FleetRun.Options(partIndex, partCount, threadCount, !ignoresLinkDelay);
     try (FleetRun fleet =
         new FleetRun(run.openCluster(), run.readWorkload(), recording.historyDirectory, options)) {
+      ThreadScheduler.startForFleet();
       fleet.waitUntilConnected();
       IO.println(FleetRun.READY_LINE);
       long remainingCount =
@@ -194,6 +197,7 @@ public final class SimulateCommand {
               description = "Unmeasured load before offset 0.")
           int warmUpSeconds)
       throws IOException, InterruptedException {
+    ThreadScheduler.startForOperator(CpuAssignment.readSystemProperties());
     var operator = new OperatorRun(run.openCluster(), run.readWorkload(), new ProgressLog());
     Instant earliestStart = Instant.now().plusSeconds(warmUpSeconds + 2L);
     Instant start = recording.startTime.orElse(earliestStart);

@@ -1,6 +1,7 @@
 package com.rubicell.node;
 
 import com.rubicell.node.cluster.JvmOptions;
+import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.transport.ConfigurationException;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class NodeMain {
     try {
       SoftHeapLimit.startAdjusting();
       NodeContext context = startNode(nodeDirectory);
+      ThreadScheduler.startForNode(context.getNodeId().role());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(context), "shutdown"));
       getLogger().info("{} started", context.getNodeId());
     } catch (ExecutionException e) {

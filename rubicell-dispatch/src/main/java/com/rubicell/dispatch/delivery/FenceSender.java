@@ -10,7 +10,7 @@ final class FenceSender {
   /**
    * Rounds are this far apart for each gateway, which bounds the leader's rate of socket writes.
    */
-  private static final long INTERVAL_NANOS_PER_GATEWAY = 100_000;
+  private static final long INTERVAL_NANOS_PER_GATEWAY = 50_000;
 
   private final Environment environment;
   private final AcknowledgementBarrier barrier;

@@ -12,6 +12,9 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.node.cluster.ClusterStatus;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
+import com.rubicell.node.scheduling.CpuAssignment;
+import com.rubicell.node.scheduling.CpuLayout;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.simulator.bench.FaultInjector.InjectedFault;
 import com.rubicell.simulator.bench.ResourceMonitor.Usage;
 import com.rubicell.simulator.check.CheckOptions;
@@ -84,6 +87,19 @@ public final class Benchmark implements AutoCloseable {
 
   public LocalCluster getCluster() {
     return cluster;
+  }
+
+  /**
+   * Pins the processes that start later to CPUs, and returns the CPUs for this process's operator.
+   */
+  public CpuAssignment assignCpus() throws IOException {
+    CpuLayout layout =
+        CpuLayout.createForMachine(cluster.getDirectory().getGatewayAddresses().size());
+    for (NodeId node : cluster.getNodes()) {
+      cluster.addJvmOptions(node, layout.getNodeCpus(node).toJvmOptions());
+    }
+    fleet.setCpus(layout.getFleetCpus());
+    return layout.getOperatorCpus();
   }
 
   /** Starts the cluster and the fleet, replays and audits the workload, and returns the report. */

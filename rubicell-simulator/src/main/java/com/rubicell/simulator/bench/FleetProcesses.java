@@ -2,21 +2,28 @@ package com.rubicell.simulator.bench;
 
 import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.node.cluster.NodeProcesses;
+import com.rubicell.node.scheduling.CpuAssignment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The {@code simulate fleet} child processes of a benchmark. They exit when this process does. */
 final class FleetProcesses implements AutoCloseable {
   private final RunDirectory directory;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
+  private CpuAssignment cpus = CpuAssignment.createUnrestricted();
 
   FleetProcesses(RunDirectory directory) {
     this.directory = directory;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "stop-fleet"));
+  }
+
+  void setCpus(CpuAssignment assignment) {
+    cpus = assignment;
   }
 
   void startProcesses(int processCount, boolean hasLinkDelay) throws IOException {
@@ -35,7 +42,10 @@ final class FleetProcesses implements AutoCloseable {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled");
     for (int part = 0; part < processCount; part++) {
-      List<String> command = NodeProcesses.createJavaCommand(jvmOptions, "com.rubicell.cli.Main");
+      List<String> command =
+          NodeProcesses.createJavaCommand(
+              Stream.concat(jvmOptions.stream(), cpus.toJvmOptions().stream()).toList(),
+              "com.rubicell.cli.Main");
       command.addAll(
           List.of(
               "simulate",

@@ -52,6 +52,8 @@ public final class OperatorRun {
   /** Warms up for {@code warmUpSeconds} before {@code startNanos}, then replays the workload. */
   public OperatorHistory replayWorkload(long startNanos, int warmUpSeconds, Path historyDirectory)
       throws IOException, InterruptedException {
+    // The name selects the thread's scheduling class.
+    Thread.currentThread().setName("operator");
     try (OperatorConnection connection = new OperatorConnection(cluster);
         ApiClient auditor = cluster.createApiClient(AccessRole.AUDITOR);
         TaskGroup<Boolean> observer = new TaskGroup<>();

@@ -1,0 +1,108 @@
+package com.rubicell.node.scheduling;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The scheduler's system calls that need no privilege. A setter's failure is ignored: the thread
+ * may have ended, and only latency depends on it.
+ */
+final class LinuxScheduler {
+  static final int SCHED_OTHER = 0;
+  static final int SCHED_BATCH = 3;
+
+  /** The number of sched_setattr, which glibc wraps only from 2.41. sched_getattr has the next. */
+  private static final Map<String, Long> SETATTR_NUMBERS = Map.of("amd64", 314L, "aarch64", 274L);
+
+  // The first version of struct sched_attr.
+  private static final long ATTRIBUTE_BYTES = 48;
+  private static final long POLICY_OFFSET = 4;
+  private static final long NICE_OFFSET = 16;
+  private static final long RUNTIME_OFFSET = 24;
+
+  private static final int CPU_SET_WORD_COUNT = CpuAssignment.MAX_CPU_COUNT / Long.SIZE;
+  private static final FunctionDescriptor AFFINITY_DESCRIPTOR =
+      FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+
+  private final long setattrNumber;
+  private final MethodHandle getAffinity = linkFunction("sched_getaffinity", AFFINITY_DESCRIPTOR);
+  private final MethodHandle setAffinity = linkFunction("sched_setaffinity", AFFINITY_DESCRIPTOR);
+  private final MethodHandle systemCall =
+      linkFunction(
+          "syscall",
+          FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
+
+  private LinuxScheduler(long setattrNumber) {
+    this.setattrNumber = setattrNumber;
+  }
+
+  /** Returns nothing on another operating system or architecture. */
+  static Optional<LinuxScheduler> findScheduler() {
+    return Optional.ofNullable(SETATTR_NUMBERS.get(System.getProperty("os.arch")))
+        .filter(_ -> "Linux".equals(System.getProperty("os.name")))
+        .map(LinuxScheduler::new);
+  }
+
+  /** Returns the CPUs on which the calling thread may run, or none if the call fails. */
+  BitSet getAllowedCpus() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment cpuSet = arena.allocate(JAVA_LONG, CPU_SET_WORD_COUNT);
+      callFunction(getAffinity, 0, cpuSet.byteSize(), cpuSet);
+      return BitSet.valueOf(cpuSet.toArray(JAVA_LONG));
+    }
+  }
+
+  void setAllowedCpus(int threadId, BitSet cpus) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment cpuSet =
+          arena.allocateFrom(JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), CPU_SET_WORD_COUNT));
+      callFunction(setAffinity, threadId, cpuSet.byteSize(), cpuSet);
+    }
+  }
+
+  /** Leaves a higher nice value, and a policy such as real time, as the administrator set them. */
+  void setPolicy(long threadId, ThreadClass threadClass) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+      int result =
+          callFunction(systemCall, setattrNumber + 1, threadId, attributes, ATTRIBUTE_BYTES, 0L);
+      int policy = attributes.get(JAVA_INT, POLICY_OFFSET);
+      if (result == 0 && (policy == SCHED_OTHER || policy == SCHED_BATCH)) {
+        attributes.set(JAVA_INT, POLICY_OFFSET, threadClass.policy);
+        attributes.set(
+            JAVA_INT,
+            NICE_OFFSET,
+            Math.max(threadClass.minNice, attributes.get(JAVA_INT, NICE_OFFSET)));
+        attributes.set(JAVA_LONG, RUNTIME_OFFSET, threadClass.sliceNanos);
+        callFunction(systemCall, setattrNumber, threadId, attributes, 0L, 0L);
+      }
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle linkFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+  }
+
+  private static int callFunction(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call " + function, e);
+    }
+  }
+}

@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.rubicell.node.SoftHeapLimit;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.scheduling.CpuAssignment;
 import com.rubicell.node.scheduling.ThreadScheduler;
@@ -176,6 +177,7 @@ public final class SimulateCommand {
     try (FleetRun fleet =
         new FleetRun(run.openCluster(), run.readWorkload(), recording.historyDirectory, options)) {
       ThreadScheduler.startForFleet();
+      SoftHeapLimit.startAdjusting();
       fleet.waitUntilConnected();
       IO.println(FleetRun.READY_LINE);
       long remainingCount =

@@ -13,7 +13,7 @@ import java.util.SequencedMap;
  */
 final class CreditScheduler {
   /** Bounds the backlog that arrives, and so the node thread's time spent on it, in one tick. */
-  private static final int MAX_READINGS_PER_TICK = 32_000;
+  private static final int MAX_READINGS_PER_TICK = 48_000;
 
   /** Unused credit returns to the pool after this time. */
   private static final int CREDIT_TIMEOUT_MILLIS = 3000;

@@ -30,6 +30,9 @@ final class WriteScheduler implements BatterySink {
   /** A fan-out postpones deferred writes by up to this long, and carries many of them. */
   private static final int FAN_OUT_HOLD_MILLIS = 200;
 
+  /** The PUBACKs of one commit take less time than this. */
+  private static final int MAX_QUEUE_BUSY_MILLIS = 100;
+
   private final Environment environment;
   private final DeviceRegistry devices;
   private final Revocations revocations;
@@ -40,6 +43,9 @@ final class WriteScheduler implements BatterySink {
   private long[] deadlinesMillis = new long[0];
 
   private long tickMillis;
+
+  /** When {@link #flushQueue} was last empty. */
+  private long queueStartMillis;
 
   /** Whether the last slice since the previous tick was full. */
   private boolean isFanOutActive;
@@ -111,6 +117,7 @@ final class WriteScheduler implements BatterySink {
     if (!connection.isInFlushQueue) {
       connection.isInFlushQueue = true;
       if (flushQueue.isEmpty()) {
+        queueStartMillis = tickMillis;
         environment.schedule(0, this::flushQueued);
       }
       flushQueue.addLast(connection);
@@ -139,7 +146,8 @@ final class WriteScheduler implements BatterySink {
 
   /** Returns whether a fan-out is in progress, or other output has fallen behind. */
   boolean isBusy() {
-    return isFanOutActive || flushQueue.size() > 8 * SLICE_CONNECTION_COUNT;
+    return isFanOutActive
+        || (!flushQueue.isEmpty() && tickMillis - queueStartMillis >= MAX_QUEUE_BUSY_MILLIS);
   }
 
   void flushDeferred(long nowMillis) {

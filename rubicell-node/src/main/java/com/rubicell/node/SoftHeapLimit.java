@@ -11,14 +11,14 @@ import java.util.concurrent.TimeUnit;
  * limit keeps a small node's memory small, but with more live data than the limit ZGC collects
  * continuously.
  */
-final class SoftHeapLimit {
+public final class SoftHeapLimit {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
   private SoftHeapLimit() {}
 
   /** Starts adjusting the limit once a second. Does nothing under another collector. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task runs until the process ends.
-  static void startAdjusting() {
+  public static void startAdjusting() {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getName().equals("ZGC Old Generation")) {
         var hotSpot = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);

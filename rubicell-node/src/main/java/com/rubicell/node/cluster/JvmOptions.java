@@ -65,6 +65,11 @@ public final class JvmOptions {
               role == NodeRole.GATEWAY ? "-XX:SoftMaxHeapSize=256m" : "-XX:SoftMaxHeapSize=512m",
               "-Xmx6g"));
     }
+    if (role == NodeRole.GATEWAY && !sharesFewCores) {
+      // Returns the native memory of finished handshakes and compilations; see
+      // journal/gateway-io.md.
+      options.add("-XX:TrimNativeHeapInterval=10000");
+    }
     if (role == NodeRole.API && !sharesFewCores) {
       // At 33 requests a second the default thresholds take minutes to reach; see
       // journal/api-latency.md.

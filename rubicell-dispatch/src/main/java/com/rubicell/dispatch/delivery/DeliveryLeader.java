@@ -10,6 +10,7 @@ import com.rubicell.protocol.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,6 +39,12 @@ final class DeliveryLeader {
   /** Rounds of updates are this far apart for each gateway, which bounds their message rate. */
   private static final long UPDATE_SPACING_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
 
+  /**
+   * Reports take at most half of the node thread, in slices of this length. A new leader receives
+   * every roster at once, together with the instructions that clients resend.
+   */
+  private static final long REPORT_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   /** Requests that may be granted once {@code commitIndex} is applied. */
   private record ConfirmedRequests(
       long commitIndex, Map<GatewayKey, Long> requestMillisByGateway) {}
@@ -53,6 +60,7 @@ final class DeliveryLeader {
   private final Cancellable tickTimer;
   private final NavigableMap<GatewayKey, GatewayFeed> feeds = new TreeMap<>();
   private final ArrayDeque<ConfirmedRequests> confirmedRequests = new ArrayDeque<>();
+  private final LinkedHashMap<GatewayKey, GatewayReport> queuedReports = new LinkedHashMap<>();
   private Map<GatewayKey, Long> unconfirmedRequests = new TreeMap<>();
   private long lastAppendedIndex;
   private long nextUpdateNanos;
@@ -131,7 +139,31 @@ final class DeliveryLeader {
     }
   }
 
+  /** Queues a report. It replaces an earlier one, whose unacknowledged content it repeats. */
   void handleReport(GatewayKey key, GatewayReport report) {
+    if (!feeds.containsKey(key)) {
+      return;
+    }
+    if (queuedReports.isEmpty()) {
+      environment.schedule(REPORT_SLICE_NANOS, this::applyQueuedReports);
+    }
+    queuedReports.merge(
+        key, report, (queued, _) -> queued.sequence() > report.sequence() ? queued : report);
+  }
+
+  private void applyQueuedReports() {
+    long endNanos = environment.getMonotonicNanos() + REPORT_SLICE_NANOS;
+    while (!isStopped && !queuedReports.isEmpty()) {
+      if (environment.getMonotonicNanos() - endNanos >= 0) {
+        environment.schedule(REPORT_SLICE_NANOS, this::applyQueuedReports);
+        return;
+      }
+      Map.Entry<GatewayKey, GatewayReport> next = queuedReports.pollFirstEntry();
+      applyReport(next.getKey(), next.getValue());
+    }
+  }
+
+  private void applyReport(GatewayKey key, GatewayReport report) {
     GatewayFeed feed = feeds.get(key);
     if (feed == null || !feed.acceptReport(report, availabilityCollector)) {
       return;

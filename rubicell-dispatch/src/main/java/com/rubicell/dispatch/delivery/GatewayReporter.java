@@ -23,6 +23,12 @@ final class GatewayReporter {
 
   private static final int RECEIPT_TIMEOUT_MILLIS = 300;
 
+  /**
+   * A new leader needs the rosters at once. The results, which are larger, follow after a random
+   * delay of up to this.
+   */
+  private static final int MAX_RESULT_DELAY_MILLIS = 800;
+
   /** A setpoint or probe that is not answered in this time is unconfirmed, and is sent again. */
   private static final int ANSWER_TIMEOUT_MILLIS = 2000;
 
@@ -50,6 +56,7 @@ final class GatewayReporter {
   private long nextSequence = 1;
   private long acknowledgedSequence;
   private long sentMillis;
+  private long resultsFromMillis;
   private long tickCount;
 
   GatewayReporter(
@@ -73,6 +80,9 @@ final class GatewayReporter {
     leader = source;
     feedId = newFeedId;
     acknowledgedSequence = 0;
+    resultsFromMillis =
+        clock.getNowMillis()
+            + environment.getRandom().nextInt(TICK_MILLIS, MAX_RESULT_DELAY_MILLIS);
     sendReport(source, appliedIndex);
   }
 
@@ -196,7 +206,11 @@ final class GatewayReporter {
         } else {
           finalBelowIndex = Math.min(finalBelowIndex, batch.key.setpointIndex());
         }
-        if (batch.reportSequence > acknowledgedSequence) {
+        if (batch.reportSequence > acknowledgedSequence
+            && clock.getNowMillis() < resultsFromMillis) {
+          batch.reportSequence = nextSequence + 1;
+          finalBelowIndex = Math.min(finalBelowIndex, batch.key.setpointIndex());
+        } else if (batch.reportSequence > acknowledgedSequence) {
           results.add(batch.createResult());
         }
       }

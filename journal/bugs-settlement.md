@@ -21,3 +21,9 @@ rebuild the request of every entry that has a receipt. `ForgeryTest` has six alt
 Nothing was released, so the golden bundles and the stored fixture were rewritten. In the eleven golden statements only
 the members that hold hashes changed. Entries without a receipt are not checked: whoever alters the price can alter
 the digest beside it.
+
+## Settlers failed in catch-up
+
+The early replay takes only entries from before its period's end. On a cluster that started after its first period
+there were none, and it read the last of an empty list. Its own test had only live periods. The random journals, which
+have catch-up seals, now run through it, and any failure in it falls back to the full replay.

@@ -37,3 +37,31 @@ says nothing about a full period.
   examined the statement any more, so the test now also exports that bundle and verifies it with both verifiers.
 - A restore seemed to lose nothing about archived statements. It loses their journaled digests, which follow
   the last archived seal. Settlers of a later epoch append them again, and `RestoreTest` checks it.
+
+## Replaying before the seal
+
+A full live period took 11.7 s from seal to statement with three settlers on 8 cores, against a target of 5 s. Each did
+the whole replay after the seal, mostly in cold code.
+
+The obstacle to summing readings on arrival is that a later instruction can end an earlier one and so change a
+reading's class. But no instruction starts before its entry's time. Once the dispatch replay has passed a second and its
+attribution grace, that second is final. Every 15 s the settler rebuilds the schedules, moves its totals over and adds
+the readings that became final. It reads them back from its spool and checks their hashes. At the seal it compares every
+header that it used with the chain-checked sealed ones, and discards the totals unless they are a prefix. So it still
+signs only its own replay. A period without any dispatch entry gets no early work.
+
+Three processes with the settlers' store and replay on 8 cores, fed a synthetic full period in time order, and given
+the seal at the same moment. Signing and the network are not included.
+
+| | Replay, s | Hashing the files, s | CPU of each after the seal, s |
+|---|---|---|---|
+| All after the seal (one run) | 6.2 to 6.4 | 0.4 | 16 |
+| With the early replay (two runs) | 1.2 to 1.6 | 0.3 to 0.4 | 4.0 to 4.7 |
+
+The early work takes 7 s of one thread over the 1,800 s, in steps under 100 ms after the first. The files are still
+hashed after the seal, because that is how settlers notice a damaged disk. On a cluster with 180,000 batteries behind
+hubs and 100 s periods, all on 8 cores, `seal_to_statement_ms.max` was 719.
+
+Archiving follows publication, but shares the disk. A script wrote 300 MB beside a loop of 10 KiB synced writes, twice
+each way. With one sync at the end the loop's worst write took 107 and 96 ms; with a sync every 2 MiB, 35 and 24 ms,
+and the copy took 1.7 s against 0.2 to 1.5. Archive copies now sync every 2 MiB.

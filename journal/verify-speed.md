@@ -3,10 +3,10 @@
 ## Problem
 
 A period of 324 million readings should verify in 2 s on 8 cores and 1 GiB, in a quarter of the time that DuckDB
-needs to sum it and look for duplicates, and take no more bytes than Parquet with zstd. **The time targets are
-missed**, and the size target is missed against one of six Parquet layouts.
+needs to sum it and look for duplicates, and take no more bytes than Parquet with zstd. It takes 1.8 to 2.0 s in
+580 MB. **The ratio is missed in wall time** (0.31), and met in CPU time (0.22) for readings in the same order.
 
-The input is `replay-day --periods 1`: 634 MB of readings, 250 MB of setpoints in 60,000 instructions, and a 14 MB
+The input is `replay-day --periods 1`: 550 MB of readings (634 MB before the last format change), 250 MB of setpoints in 60,000 instructions, and a 14 MB
 statement. All figures come from a shared 32-core AMD EPYC virtual machine at a load of 20 to 35, where CPU
 time varied by up to a quarter between equal runs. Wall times are worse still.
 
@@ -33,7 +33,7 @@ About 20 core-seconds, by `perf`:
 The guess had been that hashing would dominate. The largest cost is a cold JVM: a bundle with no readings at all
 takes 1.7 s and 4.6 core-seconds. A warm settler does the full period in 2.0 s, and a cold one in 3.4 s.
 
-## Changes
+## First round
 
 Warm loops on one thread, in ns, best of seven passes in each of two runs. Each row adds one change.
 
@@ -60,26 +60,118 @@ Whole processes with 8 threads, alternating, three runs each:
 gain from turning tiered compilation off, higher C2 thresholds, native reflection accessors or transparent huge
 pages.
 
-## Against DuckDB and Parquet
+## Second round: the critical path
 
-DuckDB 2.0.0 runs warm, on 4 threads, once for each file, and finds duplicates with a bitmap for each battery.
-Writing and sorting the files is not timed.
+CPU totals had hidden the real fault. `perf` samples counted for each 100 ms showed that the 8 cores were busy for
+only a third of the run. Even with an AOT cache, the first 1.1 s went to picocli, the signature check of Bouncy
+Castle's signed jar, and parsing 14 MB of JSON for three members. Another 0.4 s between the two parallel phases and
+0.6 s after them had one busy application thread.
 
-| Layout | Bytes a reading (Parquet V1, V2) | CPU, s (V1, V2) |
+All runs below had 8 pinned cores of a machine whose other cores were saturated. The unchanged version took 3.1 to
+5.8 s depending on that load, so only figures within one row can be compared.
+
+| Change | Before, s | After, s |
 |---|---|---|
-| Parquet in journal order | 4.72, 2.71 | 53.7, 52.1 |
-| Parquet sorted by second | 4.47, 1.82 | 41.6, 36.2 |
-| Parquet sorted by battery | 2.31, 2.31 | 9.5, 10.3 |
-| Metering entries with headers, and `verify` | 1.96 | 14.2 |
+| An AOT cache with method profiles, on the old code | 5.7 | 2.6 |
+| Without a cache, together: no picocli for the plain command line; signatures, Merkle tree, registry sort and instructed energy beside the replay; entries applied while later ones are decoded; regions encoded in parallel; the new loops; the last row | 3.5, 3.1, 3.2 | 2.7, 2.7, 2.5 |
+| The AOT cache on top of that | 2.7, 2.7, 2.5 | 2.0, 1.7, 1.7 |
+| `-XX:+AlwaysTenure` with small survivor spaces, since nearly all that survives once lives to the end | 2.18, 2.07, 2.14, 2.27 | 1.92, 1.94, 2.24, 2.04 |
 
-So `verify` takes 0.27 of DuckDB's CPU time on readings in the same order, and 1.5 times that on readings sorted
-by battery beforehand. On one 10 s period of a real cluster with 18,000 batteries, the entries took 2.27 bytes a
-reading and the smallest Parquet file 2.39.
+A bundle without readings went from 0.85 s to 0.75, and 0.39 with the cache. A cluster's 100 s period of 180,000
+batteries behind hubs (12.8 million readings) takes 1.0 s. The 127 bundles of a reconnect storm at 45,000 batteries,
+82 of them corrections, take 9.9 s together; the largest application cost there is one CSV for each revision.
 
-## What remains
+### The cache
 
-Warm, the loops need 324 million x 11.5 ns = 3.7 core-seconds and the setpoints about 1, which would be 0.6 s on 8
-cores. The other 9 core-seconds are compilation, cold code, and decoding and encoding by reflection. Not tried: the
-JDK's ahead-of-time cache, a streaming statement writer, and the Vector API, which is still an incubator module.
-Batches of a whole second would make entries 24% smaller ([reading-format.md](reading-format.md)) and so smaller
-than every layout above, at the cost of slower acknowledgements.
+| Cache, on an intermediate version | Wall, s |
+|---|---|
+| None | 4.2, 4.1 |
+| A dynamic class archive | 3.6, 3.6 |
+| AOT, trained on 20 small bundles | 3.4, 3.8 |
+| AOT, trained on a full period | 3.1, 2.8 |
+
+Training needs a large input, and a cache fits only one JDK, so a reproducible archive cannot hold one. The launcher
+records the first large verification instead. That run took 6.6 s.
+
+A trap: an AOT cache checks its classes' verification constraints before `main`. One `catch` of a Bouncy Castle
+exception therefore opened and checked that signed jar for 0.4 s while nothing else ran. picocli's classes are not
+cached at all.
+
+### The loops
+
+Eight threads at once, warm, in ns a reading:
+
+| Loop | Time |
+|---|---|
+| Region check, duplicate mask and total, fused | 4.9 to 6.4 |
+| Duplicate mask and total, fused | 2.5 |
+| The same three as separate loops | 0.6 + 0.95 + 1.1 |
+| The total alone, with its array cut to fit the L1 cache | 1.05 |
+
+Fusing was the wrong guess, and so was cache pressure: the loops are bound by instructions. The sums for each second
+are one masked pass for each second of the run, at 0.2 ns; three sums in registers with a branch took 1.9. Bounding
+the run's seconds with two OR reductions takes 0.3 ns, against 0.75 for a bit mask of seconds and about 1.1 for each
+`Math.min` or `Math.max` pass. Decoding the unary part through a table of bytes took the same 2.6 ns as counting
+trailing zeros.
+
+### No gain
+
+| Tried | Result |
+|---|---|
+| C2 only for the loops, by a directives file | C2's time fell from 2.5 to 0.65 core-s; C1 and its slower code took that back |
+| Thresholds for C2 raised 10 to 25 times | 6.3 and 6.8 s against 4.2, without a cache |
+| Nine compiler threads; transparent huge pages; a 600 MB young generation; the serial collector; no archive relocation; less unrolling | None, or slower |
+| Two or three chunks for each thread | Means of five: 2.00 and 1.91 s against 1.90 |
+| Work stealing over 2 MB chunks | Means of six: 2.02 s against 2.03. Removed. |
+| An unsigned copy of Bouncy Castle | 1.98 s against 2.02 |
+
+Mapped files were not tried: copying from the page cache is 0.1 core-s.
+
+## Against DuckDB
+
+`VerifyBenchmark` alternates the two on the same 8 cores. DuckDB 2.0.0 runs warm, hashes nothing, and finds
+duplicates with a bitmap for each battery. Writing and sorting its files is not timed. `verify` is a new process with
+its cache, and peaks at 580 MB. [reading-format.md](reading-format.md) covers the sizes.
+
+| | Bytes a reading | Wall, s | CPU, s | `verify` / this: wall; CPU |
+|---|---|---|---|---|
+| `verify` | 1.70 | 1.98, 2.04, 1.96, 1.82 | 10.5 to 11.0 | |
+| Parquet in journal order (V1) | 4.72 | 6.32, 6.61, 6.31, 5.89 | 46 to 52 | 0.31; 0.22 |
+| Sorted by second (V2) | 1.82 | 4.46, 4.71, 4.10, 4.88 | 32 to 38 | 0.43; 0.30 |
+| Sorted by battery (V1) | 2.31 | 1.27, 1.35, 1.26, 1.35 | 9.5 to 10.4 | 1.5; 1.1 |
+
+## Roofline and what remains
+
+A profile of the last version, 1.9 s and 11.1 core-s:
+
+| Part | Core-s |
+|---|---:|
+| SHA-256 of 0.8 GB, and reading it | 0.8 |
+| Decoding the readings, and decoding and summing the setpoints | 2.6 |
+| Deduplicating and summing the readings (4.4 ns each) | 1.4 |
+| JIT compilers | 2.8 |
+| Interpreter and class loading | 1.3 |
+| Garbage collector and kernel | 1.0 |
+| Registry, 60,000 instructions, statement and CSV | 1.2 |
+
+A quarter of DuckDB's time in journal order is 1.57 s. The present work needs 1.35 s on 8 cores that never idle; they
+idle during the JVM's first 0.2 s, for 0.1 s between the phases, and for 0.3 s at the end. Even the first three rows
+alone are 0.6 s, so a quarter of the time on readings sorted by battery (0.33 s) is out of reach for scalar decoding.
+The next steps would be a native executable, which removes 4 core-s and the start, and SIMD unpacking, for which Java
+has only an incubator module. Neither was tried.
+
+## The other tools
+
+| Tool and input | Before | After | Change |
+|---|---|---|---|
+| `explain` of a full period on 8 cores: regions; a battery; an instruction (one run each) | 3.2; 5.1; 5.7 s | 2.0; 2.6; 2.3 s | The above, and a parallel second pass |
+| The console's child process, a battery of a full period: first request; later ones | About 9 s each, in an earlier measurement | 5.8 s; 1.1 s | The process keeps its replay |
+| The same for a 5 s period of 180,000 batteries | A new process each | 1.6 s; 23 and 83 ms | |
+| Python, 12.8 million readings | 29.5, 30.5, 33.6 s | 27.0, 27.4, 30.2 s | One attribution lookup for each run; fewer collections |
+| Python, no readings | | 0.35 s | |
+| Downloading a full period's 885 MB of payloads with `export`'s client: new api node; warm one | 12.7 and 9.4 s; 6.5 s | | None |
+| `export` of one small bundle; of about 20 with 87 MB | 1.3 s; 5.5 and 4.0 s | | None |
+
+Half of a new api node's CPU time during an export is compilation. One warm stream carries 170 MB/s, more than a
+gigabit link, so export was left alone. The Python verifier stays a plain loop over readings without packages, which
+would take over ten minutes for a full period.

@@ -34,7 +34,7 @@ final class ReportProcessor implements ReportHandler, UploadListener {
    */
   private static final int MIN_ACKNOWLEDGEMENT_AGE_MILLIS = 1250;
 
-  private static final int MAX_ACKNOWLEDGEMENT_AGE_MILLIS = 1650;
+  private static final int MAX_ACKNOWLEDGEMENT_AGE_MILLIS = 1550;
 
   private final Gateway gateway;
   private final ReadingColumns readings = new ReadingColumns();

@@ -50,7 +50,7 @@ public final class JvmOptions {
               "-XX:+UseSerialGC",
               "-XX:TieredStopAtLevel=1",
               "-XX:CICompilerCount=1",
-              "-XX:CompileThresholdScaling=4",
+              "-XX:CompileThresholdScaling=0.25",
               "-Xms64m",
               "-Xmx2g"));
     } else if (role == NodeRole.SETTLER) {

@@ -32,14 +32,30 @@ every other run, which affects latency but not the first node's CPU.
 ## Decision
 
 Api nodes scale their thresholds, which halves their CPU in the first minutes. The client does not: with
-both scaled, the first burst broke 500 ms in all three runs. The client decodes on its selector thread,
-which gained in two runs of three and is one line.
+both scaled, the first burst broke 500 ms in all three runs.
+
+## The client
+
+The JDK's client encodes and encrypts on the submitting thread, and its 2 ms for an instruction are close to a
+burst's spacing of 2.5 ms. After an api node restarts, it also opens one TLS connection for each concurrent
+request. Instructions now use Netty's HTTP/2 codec and BoringSSL on one connection for each api node; other
+requests still use the JDK's client. In the runs of [thread-scheduling.md](thread-scheduling.md), with the
+kernel's default scheduling, submissions were late by 2.5, 3.2 and 4.1 ms at p90 before, and by 1.6, 1.0 and
+1.9 ms afterwards.
+
+## The warm-up
+
+`ApiWarmUp` sends instructions through TLS, HTTP and the production routes to a private listener. A listener of
+its own, with a throwaway certificate authority, means that the real one needs no exception in its access checks
+and no request that skips the journal.
+
+Signing a receipt during the barrier was not built. With a dedicated CPU, the time from the leader's answer to the
+written response, signature included, is 0.2 ms at p50 and 0.6 ms at p99.
 
 ## Wrong guesses
 
 - The first burst was expected to be spent on JSON, codecs and Ed25519 tables. Running those 200 times at
   start changed nothing (7 to 9 ms of CPU an instruction, against 6 to 8), so that warm-up was removed. What
-  it did not cover is TLS, HTTP/2 and routing. The first burst after both api nodes and the client have
-  started still takes 150 to 470 ms.
+  it did not cover is TLS, HTTP/2 and routing, so the first burst still took 150 to 470 ms.
 - Signing the receipt was expected to dominate a warm node. Its three hottest functions are under 6% of
   the profile. The kernel is 28%, mostly thread wake-ups, and no Java method exceeds 3%.

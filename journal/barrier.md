@@ -30,6 +30,37 @@ acknowledged. Ignoring in-flight setpoints in the code fails 25 of 50 delivery t
 - **Deadlines are counted by millisecond** for each batch, so the latest unconfirmed one is found
   without a timer or a list node for each setpoint.
 
+## Fences
+
+The commit and the barrier ran in sequence, and the barrier began with building each gateway's columns.
+A fence ([delivery.md](../docs/delivery.md#fences)) starts it at the append. Figures are from the runs
+in [thread-scheduling.md](thread-scheduling.md), as the median wait after the commit in ms.
+
+| Scheduling | Without fences | With |
+|---|---|---|
+| The kernel's default | 4.9, 4.5, 4.6 | 1.5, 1.8, 2.5 |
+| Classes and dedicated CPUs | 1.8, 1.8, 1.8 | 0.6, 0.7, 0.7 |
+
+The p99 of that wait did not improve (14 to 15 ms without, 13 to 42 with, in the first row), because a
+stalled receiver outlasts a commit. The cost is one more small message to each gateway for an
+instruction; rounds are 50 us apart for each gateway. The dispatch event loops used 0.43 to 0.45 cores
+without fences and 0.43 to 0.46 with them.
+
+- **No timeout ends a pause.** A gateway cannot know whether its report has been used. Only the entry
+  at that index, or a committed later term, proves that resuming is safe.
+- **A pause that each fence extends** was rejected on paper: instructions that come faster than commits
+  would stop a region's delivery for good.
+- `models/fence.pml` has 193,935 states without a violation, and each of its five mutations has a
+  counterexample.
+
+## Field links
+
+The wait is the rest of the round trip of the slowest battery with an older setpoint in flight, and
+batteries are dispatched up to a round trip of `W` - 50 ms. A shorter deadline cannot help: the gateway
+does not know which direction holds the delay, so the battery would discard the setpoint. The only other
+way is to send nothing until a burst ends. It was not built: it would delay every delivery to shorten a
+wait that delays none, and would not help a burst that arrives during the previous fan-out.
+
 ## The model
 
 `models/barrier.pml` has two replicas, an election, registration, unbounded message delay and a battery

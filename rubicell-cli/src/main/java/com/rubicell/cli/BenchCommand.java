@@ -11,6 +11,7 @@ import com.rubicell.simulator.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +100,10 @@ public final class BenchCommand implements Callable<Integer> {
     var progress = new ProgressLog();
     progress.accept("Files and logs are in " + root);
     try (Benchmark benchmark = new Benchmark(workload, options, new RunDirectory(root), progress)) {
-      ThreadScheduler.startForOperator(
-          skipsPinning ? CpuAssignment.createUnrestricted() : benchmark.assignCpus());
+      Optional<CpuAssignment> operatorCpus =
+          skipsPinning ? Optional.empty() : benchmark.assignCpus();
+      ThreadScheduler.startForOperator(operatorCpus.orElseGet(CpuAssignment::createUnrestricted));
+      report.put("cpu_pinning", operatorCpus.isPresent());
       report.setAll(benchmark.runWorkload());
     }
     int exitStatus = reportOption.writeReport(report);

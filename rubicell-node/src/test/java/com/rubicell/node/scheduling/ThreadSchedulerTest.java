@@ -82,7 +82,6 @@ final class ThreadSchedulerTest {
 
     assertEquals(
         createAssignment("", "5-15"), new CpuLayout(parseCpus("0-15"), 6).getNodeCpus(gateway));
-    assertEquals(createAssignment("", ""), new CpuLayout(parseCpus("0-7"), 1).getNodeCpus(gateway));
   }
 
   private static CpuAssignment createAssignment(String dedicatedCpus, String sharedCpus) {

@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -90,16 +91,19 @@ public final class Benchmark implements AutoCloseable {
   }
 
   /**
-   * Pins the processes that start later to CPUs, and returns the CPUs for this process's operator.
+   * Pins the processes that start later to CPUs if possible, and returns the CPUs for this
+   * process's operator.
    */
-  public CpuAssignment assignCpus() throws IOException {
-    CpuLayout layout =
-        CpuLayout.createForMachine(cluster.getDirectory().getGatewayAddresses().size());
-    for (NodeId node : cluster.getNodes()) {
-      cluster.addJvmOptions(node, layout.getNodeCpus(node).toJvmOptions());
+  public Optional<CpuAssignment> assignCpus() throws IOException {
+    Optional<CpuLayout> layout =
+        CpuLayout.reserveCpus(cluster.getDirectory().getGatewayAddresses().size());
+    if (layout.isPresent()) {
+      for (NodeId node : cluster.getNodes()) {
+        cluster.addJvmOptions(node, layout.get().getNodeCpus(node).toJvmOptions());
+      }
+      fleet.setCpus(layout.get().getFleetCpus());
     }
-    fleet.setCpus(layout.getFleetCpus());
-    return layout.getOperatorCpus();
+    return layout.map(CpuLayout::getOperatorCpus);
   }
 
   /** Starts the cluster and the fleet, replays and audits the workload, and returns the report. */

@@ -31,7 +31,8 @@ final class FleetProcesses implements AutoCloseable {
         Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4 / processCount, 1, 6);
     List<String> jvmOptions =
         JvmOptions.isSmallMachine()
-            ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.25")
+            ? List.of(
+                "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.25")
             : List.of(
                 "-XX:+UseZGC",
                 "-XX:ConcGCThreads=2",

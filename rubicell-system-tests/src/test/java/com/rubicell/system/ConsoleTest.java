@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.zip.ZipFile;
@@ -239,7 +241,11 @@ final class ConsoleTest {
 
   @Test
   void acceptsALinkOnceAndEndsTheSessionAtLogout() throws Exception {
-    String link = logIn("viewer");
+    String link =
+        TestCluster.runCommand(fixture.cluster, "console", "--role=viewer")
+            .requireSuccess()
+            .strip();
+    openLoginLink("viewer", link);
     assertEquals(link.substring(0, link.indexOf('#')), browser.driver.getCurrentUrl());
     Cookie cookie = browser.driver.manage().getCookies().iterator().next();
     assertTrue(cookie.isHttpOnly() && cookie.isSecure(), cookie::toString);
@@ -296,15 +302,28 @@ final class ConsoleTest {
             "try { document.body.innerHTML = '<b>text</b>'; } catch (error) { return error.name; }"));
   }
 
-  /** Returns the link that it used. */
-  private static String logIn(String role) throws Exception {
-    String link =
-        TestCluster.runCommand(fixture.cluster, "console", "--role", role).requireSuccess().strip();
+  private static void logIn(String role) throws Exception {
+    try (ApiClient client =
+        fixture
+            .cluster
+            .getDirectory()
+            .createApiClient(AccessRole.valueOf(role.toUpperCase(Locale.ROOT)))) {
+      openLoginLink(
+          role,
+          client
+              .send("POST", "/v1/console-links", "", new byte[0])
+              .requireSuccess()
+              .parseJson()
+              .get("login_url")
+              .asText());
+    }
+  }
+
+  private static void openLoginLink(String role, String link) throws Exception {
     browser.driver.get("about:blank");
     browser.drainErrors();
     browser.driver.get(link);
     browser.waitForText("#identity", role + ":");
-    return link;
   }
 
   private static String postWithHeader(String path, String body) {

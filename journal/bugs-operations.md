@@ -15,12 +15,13 @@ the mistakes that a new user makes. The test suite was green throughout: each bu
 | By reading: *Retry* of a cease failed after any outage longer than 5 s. | It repeated the original `issued_at`, which had expired. | A new cease follows a final refusal of the repeated one. | `ConsoleTest` |
 | At peak, the console's 100 events span 3 s, and so did its list of refusals. | It was designed on a quiet cluster. | The page keeps refusals. | `ConsoleTest` |
 | No command showed who made an administrative change. | `journal tail` printed headers, and replicas delete archived entries. | `journal tail --json`, `journal history` | `RestoreTest` |
+| A battery that moved to an idle region exported 5 kW for 15 s more, unpaid, and an exclusion did not reach it. | The gateway only closed its session, and the new region had no setpoint to replace the old one. | The gateway ends the lease before it closes. | `BarrierTest`, `JournalAdmissionTest` |
 | An import named the conflicts of one 2,000-row part only. | Staging stops at the first rejected part. | The other parts are checked with paced queries. | `OperatorApiTest` |
 
 ## Checked without finding a bug
 
-- 194 variants of fleet, price and baseline files as spreadsheets save them were accepted or refused with status 400,
-  422 or 2. Accepted fleet files gave the same rows; for the other two only acceptance was compared.
+- 258 variants of fleet, workload, price and baseline files as spreadsheets save them were accepted or refused with status 400,
+  422 or 2. Accepted fleet and workload files gave the same rows; for the other two only acceptance was compared.
 - A cluster archived to SeaweedFS. While the server was killed it kept publishing and deleted nothing. It then caught
   up, was restored from the bucket, dispatched the example battery under epoch 2, and its 46 statements verified.
 - A copy of the example battery that confirms and meters 0 J was routed around, with 3,000 W of shortfall shown.
@@ -29,4 +30,5 @@ the mistakes that a new user makes. The test suite was green throughout: each bu
 
 - No running systemd was available. The unit passes `systemd-analyze verify` and `systemctl enable`. Its `ExecStart`
   ran nine nodes as an unprivileged user, with an empty environment, a private `/tmp` and a read-only `/usr`.
-- Neither Debian nor conda-forge packages Grafana, so the dashboard has never been rendered.
+- Neither Debian nor conda-forge packages Grafana, so the dashboard has never been rendered. It type-checks against
+  the `Dashboard` type of `@grafana/schema` 11.6.

@@ -133,7 +133,8 @@ public final class DispatchReplica implements StateMachine {
     delivery.beginEntry(header);
     // One change for each entry bounds the time of this call.
     if (state.getFleet().hasDueChange(state.getPeriod(header.timeMillis()))) {
-      delivery.invalidateBatteries(state.getFleet().applyDueChange(header.index()));
+      delivery.invalidateBatteries(
+          state.getFleet().applyDueChange(header.index()), /* leavesRegion= */ true);
     }
     DispatchEntry.decode(entry).ifPresent(payload -> applyPayload(header, payload));
     delivery.endEntry();
@@ -238,7 +239,7 @@ public final class DispatchReplica implements StateMachine {
       }
       case RatingChange change -> {
         fleet.applyRatingChange(change);
-        delivery.invalidateBatteries(change.batteryIndexes());
+        delivery.invalidateBatteries(change.batteryIndexes(), /* leavesRegion= */ false);
         state.getImports().addProgress(0, 0, change.batteryIndexes().length, 0);
       }
       case BatteryMove move -> {

@@ -93,6 +93,7 @@ final class DeviceRegistry {
   /** Ends every connection of a battery that has its own. */
   void terminateConnections(Identity identity, String reason) {
     for (DeviceConnection connection : connectionsByIdentity.getOrDefault(identity, List.of())) {
+      connection.flushOutput();
       connection.terminate(Disconnect.ADMINISTRATIVE_ACTION, reason);
     }
   }

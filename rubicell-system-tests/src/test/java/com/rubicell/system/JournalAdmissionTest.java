@@ -142,7 +142,7 @@ final class JournalAdmissionTest {
   }
 
   @Test
-  void journalsTheDeliveryAndReadingsOfTheExampleBattery() throws Exception {
+  void dispatchesSettlesAndMovesTheExampleBattery() throws Exception {
     String python =
         ExampleBattery.findInterpreter().orElseGet(() -> abort(ExampleBattery.SKIP_REASON));
     Process battery =
@@ -180,9 +180,41 @@ final class JournalAdmissionTest {
             return response.status() == 200
                 && Math.abs(Statement.parse(response.body()).energy().attributedJ() - 15_000) < 500;
           });
+
+      long movePeriod = moveBattery("south");
+      // Its lease would last for at least 8 s more, which is well into the next period.
+      waitUntil(
+          "the period after the move is complete",
+          () -> {
+            ApiResponse response = client.get("/v1/statements/" + (movePeriod + 1) + "/latest");
+            return response.status() == 200
+                && response.parseJson().at("/readings/counted").asInt() == 5;
+          });
+      assertEquals(
+          0,
+          client
+              .getJson("/v1/statements/" + (movePeriod + 1) + "/latest")
+              .at("/energy/metered_j")
+              .asInt(-1));
+      moveBattery("north");
     } finally {
       battery.destroyForcibly().waitFor();
     }
+  }
+
+  /** Returns the period in which the move was seen to have taken effect. */
+  private static long moveBattery(String regionId) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("move.csv"),
+            "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh\nb1,"
+                + regionId
+                + ",5000,5000,13500\n");
+    runCommand(cluster, "fleet", "import", "--allow-changes", file).requireSuccess();
+    waitUntil(
+        "b1 is in " + regionId,
+        () -> client.getJson("/v1/batteries/b1").path("region_id").asText().equals(regionId));
+    return Instant.now().getEpochSecond() / 5;
   }
 
   private static void importFile(String inputName, String content) throws Exception {

@@ -71,10 +71,11 @@ public final class DeliveryCoordinator {
 
   /**
    * Makes gateways disconnect batteries whose enrolment changed, so that they are looked up again.
+   * With {@code leavesRegion}, they first end the batteries' leases.
    */
-  public void invalidateBatteries(int[] batteryIndexes) {
+  public void invalidateBatteries(int[] batteryIndexes, boolean leavesRegion) {
     if (batteryIndexes.length > 0) {
-      feedState.recordFleetChange(batteryIndexes);
+      feedState.recordFleetChange(batteryIndexes, leavesRegion);
       scheduleUpdates();
     }
   }

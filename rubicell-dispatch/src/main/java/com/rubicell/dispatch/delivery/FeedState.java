@@ -8,12 +8,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The committed state that gateways follow, with the index at which each part last changed. */
 final class FeedState {
   private static final int MAX_FLEET_CHANGE_COUNT = 256;
 
-  private record BatteryChange(long index, int[] batteryIndexes) {}
+  private record BatteryChange(long index, int[] batteryIndexes, boolean leavesRegion) {}
 
   private final NavigableMap<Integer, RegionSetpoints> setpointsByRegion = new TreeMap<>();
   private final ArrayDeque<BatteryChange> fleetChanges = new ArrayDeque<>();
@@ -71,8 +72,8 @@ final class FeedState {
     return fleetChanges.isEmpty() ? discardedChangeIndex : fleetChanges.getLast().index();
   }
 
-  void recordFleetChange(int[] batteryIndexes) {
-    fleetChanges.addLast(new BatteryChange(appliedIndex, batteryIndexes));
+  void recordFleetChange(int[] batteryIndexes, boolean leavesRegion) {
+    fleetChanges.addLast(new BatteryChange(appliedIndex, batteryIndexes, leavesRegion));
     if (fleetChanges.size() > MAX_FLEET_CHANGE_COUNT) {
       discardedChangeIndex = fleetChanges.removeFirst().index();
     }
@@ -82,15 +83,21 @@ final class FeedState {
     if (index >= getFleetChangeIndex()) {
       return Optional.empty();
     }
-    Optional<int[]> batteryIndexes =
-        index < discardedChangeIndex
-            ? Optional.empty()
-            : Optional.of(
-                fleetChanges.stream()
-                    .filter(change -> change.index() > index)
-                    .flatMapToInt(change -> Arrays.stream(change.batteryIndexes()))
-                    .toArray());
-    return Optional.of(new GatewayUpdate.EnrolmentChanges(getFleetChangeIndex(), batteryIndexes));
+    return Optional.of(
+        new GatewayUpdate.EnrolmentChanges(
+            getFleetChangeIndex(),
+            index < discardedChangeIndex
+                ? Optional.empty()
+                : Optional.of(listChangedBatteries(index, _ -> true)),
+            listChangedBatteries(index, BatteryChange::leavesRegion)));
+  }
+
+  private int[] listChangedBatteries(long afterIndex, Predicate<BatteryChange> filter) {
+    return fleetChanges.stream()
+        .filter(change -> change.index() > afterIndex)
+        .filter(filter)
+        .flatMapToInt(change -> Arrays.stream(change.batteryIndexes()))
+        .toArray();
   }
 
   void restoreSnapshot(DeliverySnapshot snapshot, List<RegionSetpoints> currentSetpoints) {

@@ -4,6 +4,7 @@ import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -285,11 +287,30 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     lookupClient.setFleetChangeIndex(changes.lastChangeIndex());
     barrierReporter.holdUntilGrantExpires();
+    IntStream.of(changes.departedIndexes()).forEach(this::endLease);
     changes
         .batteryIndexes()
         .map(IntStream::of)
         .orElseGet(() -> IntStream.range(0, sessionsByBattery.length))
         .forEach(batteryIndex -> closeSession(batteryIndex, "the battery's enrolment changed"));
+  }
+
+  /**
+   * Stops the setpoint that the battery follows or is about to. Closing the session flushes this.
+   */
+  private void endLease(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      LongStream.of(session.appliedIndex, session.sentIndex)
+          .filter(index -> index != 0)
+          .distinct()
+          .forEach(
+              index ->
+                  sink.sendRenewal(
+                      session,
+                      new LeaseRenewal(session.link.getBootId(), settings.epoch(), index, 0),
+                      false));
+    }
   }
 
   private void closeSession(int batteryIndex, String reason) {

@@ -37,8 +37,10 @@ public record GatewayUpdate(
    * Batteries whose enrolment changed.
    *
    * @param batteryIndexes empty if the leader no longer knows which, so that any may have changed
+   * @param departedIndexes those known to have left their region, by a move or a retirement
    */
-  public record EnrolmentChanges(long lastChangeIndex, Optional<int[]> batteryIndexes) {}
+  public record EnrolmentChanges(
+      long lastChangeIndex, Optional<int[]> batteryIndexes, int[] departedIndexes) {}
 
   /**
    * Acknowledges a {@link GatewayReport}.

@@ -107,6 +107,17 @@ final class BarrierTest {
   }
 
   @Test
+  void stopsBatteryThatMovesToAnIdleRegion() {
+    startFanOut();
+    cluster.runForMillis(500);
+    assertEquals(1000, cluster.batteries.get(0).getPowerWatts());
+
+    cluster.moveFirstBattery();
+    cluster.runForMillis(500);
+    assertEquals(0, cluster.batteries.get(0).getPowerWatts());
+  }
+
+  @Test
   void restoredReplicaWaitsForGatewaysThatItsSnapshotOmits() {
     assertWaitsOneWindow(
         barrier -> barrier.restoreSnapshot(new DeliverySnapshot(7, 0, 0, List.of(), List.of())));

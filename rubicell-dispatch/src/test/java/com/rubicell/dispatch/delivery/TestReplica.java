@@ -134,7 +134,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
       }
       case Move(int batteryIndex) -> {
         movedBatteryIndex = batteryIndex;
-        coordinator.invalidateBatteries(new int[] {batteryIndex});
+        coordinator.invalidateBatteries(new int[] {batteryIndex}, /* leavesRegion= */ true);
       }
       case Revoke(String serialNumber) -> {
         revokedSerialNumbers.add(serialNumber);

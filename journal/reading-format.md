@@ -69,6 +69,8 @@ payloads of one `reconnect-storm` run at scale 0.2, without headers.
 | **Chosen:** up to 24 patches, and bands by first use | 1.701 | 1.56 | 0.97 |
 | Only longer batches: 500, 750, 1,000 ms | 1.841, 1.822, 1.545 | | |
 
+The full period (`replay-day DIR --periods 1`) now takes 1.70 bytes a reading.
+
 Longer batches were rejected. A PUBACK shares a setpoint's packet only if that setpoint comes after the commit, so a
 later commit costs gateway writes. Encoding every band width instead of estimating the best gained 0.004 to 0.009
 bytes, and another rounding of the Rice parameter gained nothing.

@@ -25,8 +25,8 @@ than in BoringSSL's whole handshake.
 | Gateway, AWS-LC provider | 1.32 ms | 0.70 ms |
 | Simulated battery, either provider | 1.3 ms | 0.6 to 0.7 ms |
 
-The provider is one library call, and certificate validation stays the JDK's. Handshake threads also run
-at lower priority; that was not measured alone. Session resumption would skip the certificates, but the
+The provider is one library call, and certificate validation stays the JDK's.
+Session resumption would skip the certificates, but the
 simulator disables it: after a power cut, batteries have no tickets.
 
 **Wrong guess:** that the cheaper handshake would shorten start-up. Connecting 180,000 batteries took 55
@@ -40,7 +40,7 @@ Asking the TLS session for the peer's name kept the parsed certificate alive, ab
 in a heap histogram. The gateway now parses a copy and keeps the serial number. 18,000 connections then
 hold 86 MB of heap, so a gateway's soft heap limit is 256 MB instead of 512.
 
-## Result
+## First result
 
 Two full runs on one quiet 32-core machine, before the provider and priority changes, with field links
 and a 2 s leader pause earlier in the run:
@@ -53,6 +53,82 @@ and a 2 s leader pause earlier in the run:
 | Live `reading_ack_ms` p99 | 5.2 s | 4.3 s |
 | Cores: gateways, simulators | 11, 12 | 11, 12 |
 
-The results are exact, but the time is at or just past its target and live readings do notice. The
-probable cause is CPU: both ends of every handshake share the machine with a load that already fills it
-during bursts. That was not isolated.
+The results were exact, but the drain missed its target, live readings noticed, and 15% of setpoints expired.
+
+## Profile and roofline
+
+From async-profiler, each thread's `schedstat`, the safepoint log and the clients' histories. Other jobs shared the
+machine's hardware threads, so all times below are high, and each whole-system figure is one run.
+
+| Part | Measured | Floor | For the whole storm |
+|---|---|---|---|
+| Gateway's handshake thread | 1.14 ms a connection: 40% BoringSSL, 27% the JDK's certificate validation, 7% zlib | 0.55 ms of cryptography: hybrid key exchange, one signature, two checks | 57 core-s |
+| Simulator's handshake thread | 1.54 ms: 28% key exchange, 19% issuing a certificate, 10% validating the gateway's | 0.6 ms | 60 core-s; certificates exist by then |
+| Compiler and collector | 1.0 ms and 1.5 ms for each of a process's first 15,000 connections | 0 | About 30 core-s in the gateways |
+| Gateway's decoding and upload | About a tenth of the node thread | | Under 10 core-s |
+| Shard leader | About 0.5 us a reading, 28% of it in the interval set | About 0.1 us: 50 ns to encode, and two look-ups | 15 s of each of two threads |
+| Commit | Under 150 MB for each copy | Under 1 s of disk | |
+
+So the storm needs about 200 core-seconds. `stress` with field links leaves about 11 of the 32 cores idle, all of
+them between bursts. **A drain that dispatch does not notice therefore takes about 18 s on one machine**, and
+handshakes, not readings, set its pace.
+
+The timeline at scale 0.4 showed why dispatch noticed. Handshakes ran during fan-outs, and gateway node threads
+waited for a core longer than they ran (2.9 against 2.0 cores). Setpoints expired, links were classed as slow, and 89
+instructions were refused for capacity. Resends, probes and PUBACKs that no longer shared a packet then kept about half of
+the setpoints expiring for 4 s after the last handshake.
+
+## Changes
+
+| Change | Effect |
+|---|---|
+| `RecoveryGate`: no handshakes or credit during a fan-out | See the comparison below |
+| Handshake threads at nice 3, not 10 | At 10, a starved thread held up its gateway's safepoints for 75 to 186 ms; at 3, for at most 53 ms in another run |
+| No certificate compression; the simulator issues from a template and validates each gateway once | Process CPU for each of 15,000 connections, compiler included: gateway 2.31 to 2.08 ms, simulator 3.19 to 2.12 ms |
+| The client passes its backlog on without copying, and shares the encoding buffer | Peak heap of one simulator with the whole storm: 4.1 to 2.2 GB |
+| The simulator's soft heap limit follows its live data | Its collector: 45 to 10 core-s |
+| A roster change re-examines only new sessions | 14% to 5% of the node thread, with 90,000 sessions |
+| The leader sorts a backlog upload before deduplication | The interval set: 28% to 14% of its thread. The denser [format](reading-format.md) takes most of that back. |
+| Twice the credit, at three times the rate | Two gateways: about 1.0 to 2.0 million readings a second |
+
+What failed:
+
+- The gate's first test of "busy" was the length of the output queue. Each commit's PUBACKs tripped it, so two
+  gateways with hubs got a quarter of their credit (54 s against 46 s). It now asks how long the queue has been busy.
+- Excluding the security packages from C2 saved 0.07 to 0.11 ms of compiling a connection. Higher C2 thresholds moved
+  the time to the handshake thread, and Netty's `useTasks=false` changed nothing in the gateway. C1 alone saves 0.5 ms, but
+  would slow the setpoint path.
+
+**Not reached:** a several times cheaper handshake. Both ends together went from 5.5 to 4.2 ms, and connecting 180,000
+batteries still takes 47 s. The remainder is cryptography (1.2 ms), the JDK's validation, Netty's engine, and
+compiling the same code in 22 processes. Dropping ML-KEM or validating certificates by our own code would weaken a
+safe default, and resuming sessions would change what the benchmark asks.
+
+**Wrong guesses:** that metering's appends delay the dispatch journal's `fdatasync` (commit times during the drain equal
+those before it), and that a battery's live readings queue behind its own backlog (under 2% of the late ones were from
+batteries that had just returned).
+
+The profile also found a receive livelock, unrelated to the storm: a starved gateway read every ready socket for each
+slice of writes. See [gateway-io.md](gateway-io.md).
+
+## Result
+
+`bench --workload reconnect-storm --duration-s 45 --warm-up-s 12 --seed 7101` at `a0b2876`, on 32 cores beside
+low-priority builds. It also contains the changes to gateway I/O, pacing and thread scheduling.
+
+| Measure | Result | Target |
+|---|---|---|
+| Violations, refusals, elections | 0 | 0 |
+| Readings acknowledged, and counted | 73.7 million | |
+| Drain | 23.6 s | 30 s |
+| Live `reading_ack_ms` p99 | 2,022 | 2,000 |
+| `commit_ms` p50, p99 | 7, 48 | p99 13 |
+| Received setpoints that were not applied | 11% | |
+
+- The slowest commit of each burst was 11 to 28 ms during the drain, and 7 to 22 ms in all but two other bursts. Those
+  two make the p99. One (61 ms) came before the outage. In the other, just after the disconnection, four answers took 111
+  to 134 ms although their entries were appended on time; that was not traced.
+- 87% of the late readings took 2.0 to 2.2 s, and they occur without the storm too: the PUBACK deadline of 1.65 s, a
+  fan-out's 200 ms, the queue after it, and the link.
+- 10% of received setpoints were not applied before the outage, and 20% during the drain. So dispatch still
+  notices a little: the simulator's side of each handshake, the compiler and the collector do not wait for the gate.

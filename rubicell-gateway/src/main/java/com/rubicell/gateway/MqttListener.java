@@ -54,6 +54,7 @@ public final class MqttListener implements AutoCloseable {
     var bootstrap =
         new ServerBootstrap()
             .group(handshakeGroup)
+            .handler(new LimitHandler())
             .option(ChannelOption.SO_BACKLOG, maxConnectionCount);
     return (InetSocketAddress)
         NettyTransport.listen(bootstrap, address, this::acceptChannel).localAddress();
@@ -73,11 +74,6 @@ public final class MqttListener implements AutoCloseable {
   }
 
   private void acceptChannel(Channel channel) {
-    if (gateway.connectionCount.incrementAndGet() > maxConnectionCount) {
-      var _ = channel.close();
-      countFailure(GatewayCounter.CONNECTIONS_OVER_LIMIT);
-      return;
-    }
     Optional<SslHandler> tls = tlsContext.map(context -> context.get().newHandler(channel.alloc()));
     tls.ifPresent(
         handler -> handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
@@ -108,6 +104,23 @@ public final class MqttListener implements AutoCloseable {
             });
     if (tls.isPresent()) {
       channel.pipeline().addFirst(new GateHandler());
+    }
+  }
+
+  /**
+   * Counts each socket as it is accepted. One that waited uncounted for its handshake thread could
+   * take a reserved file descriptor.
+   */
+  private final class LimitHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      if (gateway.connectionCount.incrementAndGet() > maxConnectionCount) {
+        countFailure(GatewayCounter.CONNECTIONS_OVER_LIMIT);
+        // The channel has no event loop yet, which close() needs.
+        ((Channel) accepted).unsafe().closeForcibly();
+      } else {
+        context.fireChannelRead(accepted);
+      }
     }
   }
 

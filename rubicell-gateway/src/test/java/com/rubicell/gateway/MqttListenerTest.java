@@ -4,11 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +41,31 @@ class MqttListenerTest {
         assertServed(second);
       }
       assertEquals(1, gateway.getCounters().getCount(GatewayCounter.CONNECTIONS_OVER_LIMIT));
+    } finally {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  @Test
+  void closesExcessConnectionsWhileAHandshakeThreadIsBlocked() throws Exception {
+    EventLoopGroup group = NettyTransport.createEventLoopGroup("node", 1);
+    var tlsContext = new CompletableFuture<SslContext>();
+    try (var listener =
+        new MqttListener(
+            new GatewayFixture().gateway,
+            group.next(),
+            Optional.of(tlsContext::join),
+            new GatewayOptions(1, 2))) {
+      InetSocketAddress address =
+          listener.bindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      try (Socket _ = openSocket(address);
+          Socket firstExcess = openSocket(address);
+          Socket secondExcess = openSocket(address)) {
+        assertEquals(-1, firstExcess.getInputStream().read());
+        assertEquals(-1, secondExcess.getInputStream().read());
+      } finally {
+        tlsContext.complete(SslContextBuilder.forClient().build());
+      }
     } finally {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }

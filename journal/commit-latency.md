@@ -1,7 +1,7 @@
 # Commit latency of the journal
 
 The target is half of SOFAJRaft's p99 at 33 appends a second of 10 KiB, both with fsync. **It is
-missed: the ratio of the median p99s is 0.73.**
+missed: the ratio of the median p99s is 0.54**, and was 0.73 before the changes under "Profile".
 
 ## Measurement
 
@@ -13,6 +13,11 @@ else. Runs of 30 s alternated; the first pair had CPU wait on the host.
 |---|---|---|---|---|
 | Rubicell | 1.44, 1.31, 1.29 | 3.64, 2.02, 2.13 | 6.3, 7.6, 4.8 | 0.19, 0.17, 0.16 |
 | SOFAJRaft 1.4.1 | 2.01, 1.83, 1.74 | 4.52, 2.79, 2.90 | 85.6, 4.0, 6.0 | 0.46, 0.49, 0.47 |
+| Rubicell at `56cc317`, in a later series | 1.16, 1.20, 1.13 | 1.94, 1.74, 1.73 | 4.0, 2.3, 3.0 | 0.16, 0.16, 0.16 |
+| SOFAJRaft in that series | 1.65, 1.96, 2.02 | 2.56, 3.28, 3.24 | 5.5, 5.4, 15.7 | 0.39, 0.49, 0.48 |
+
+The later pairs have ratios of 0.76, 0.53 and 0.53. Part of the gain is SOFAJRaft's variation: against its
+earlier median the ratio would be 0.60.
 
 One pair on the shared development machine gave p99s of 2.16 and 3.66 ms. The target was set from
 5.0 ms for SOFAJRaft behind a TCP front end. Our 2.1 ms is less than half of that, but that would
@@ -40,7 +45,27 @@ The earlier survey measured a 10 KiB loopback round trip from idle at 0.25 / 0.4
 the floor on that machine is about 1.1 ms at the median and 1.5 to 2.0 ms at p99. Half of SOFAJRaft's
 p99 there is 1.83 ms, so the target lies at the floor. We measured 1.58 / 2.16 ms.
 
-We attribute the remaining 0.5 ms to waking idle threads: submitter to node thread, node thread to
-disk thread, and back. That is an inference; we did not profile it. Two ways to remove it were not
-built. Syncing on the node thread would let a slow disk stop heartbeats and grants. Spinning would
-cost two cores for each replica, ten in all, which is the whole budget of the servers.
+## Profile
+
+A temporary build took a timestamp at each step of the first follower to answer, and switched between variants
+every 200 ms, so that all met the same noise: about 330 commits each in 120 s. The host was heavily loaded, so
+waking a thread cost several times what it does on an idle one, and only medians mean anything.
+
+| Step | Before, us | Change | After, us | Kept |
+|---|---:|---|---:|---|
+| The benchmark's timer wakes its thread | 256 | | | |
+| The leader's node thread wakes | 191 | | | |
+| Hashing, until the push starts | 128 | Push before waking the own disk thread | 57 | Yes |
+| Send, and the follower's node thread wakes | 338 | | | |
+| Its disk thread starts | 304 | A follower syncs on its node thread | 101 | No |
+| Write and sync | 1,740 to 2,158 | One `O_DSYNC` write to an open file; also with `O_DIRECT` | 1,650; 1,621 | No |
+| Its node thread wakes | 170 | A follower syncs on its node thread | 35 | No |
+| Answer, and the leader wakes | 379 | | | |
+| Apply | 116 | Apply before announcing the commit to followers | 10 | Yes |
+
+What lies above the disk is six wake-ups of idle cores, and almost no computation. Two belong to the benchmark's
+submitting thread, and two to any round trip. Syncing on a follower's node thread removes the other two, about 7%
+of the total, which might just reach the target. We rejected it: a follower that waits for its disk answers no
+heartbeat, so slow disks would delay grants and elections too. The other write methods gain 2%, within the spread
+of the unchanged one. Spinning would cost two cores for each replica, ten in all, which is the whole budget of the
+servers.

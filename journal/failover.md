@@ -33,7 +33,7 @@ each successor then ran the same cold code.
 | A keepalive from a second thread and connection, while the node thread is stalled | Chosen. A paused, killed or cut-off process sends none, so it is still replaced after 60 ms. |
 
 With the keepalive the same benchmark had no election after the first, at a load average of 58 on 32
-cores (one run). The keepalive stops after 360 ms, so a node thread that hangs in a live process
+cores (one run). The keepalive stops after 360 ms, so a node thread that blocks in a live process
 costs about 420 ms instead of 60. It only moves timers, and never counts toward a grant.
 
 Separately, timeouts count only the time for which the replica itself was running, so a stall of
@@ -64,9 +64,69 @@ more than an indication; a further run without the warm-up collided with another
 | With it | 83, 81, 82 | 137 | 65 |
 | With it, an earlier build | 83, 91, 80 | 184 | 55 |
 
-**The 135 ms target is missed at full load.** With 180,000 batteries and their simulators on one
-machine, in two runs that combined a leader pause with the reconnect storm, the worst commit at the
-pause took 269 and 336 ms. We did not trace where that time went.
+## Tracing a failover at 180,000 batteries
+
+At full load the worst commit still took 269 and 336 ms, of which the election was 76 to 102. A temporary
+build logged every task and message of the dispatch and api node threads, with wall and CPU time. The runs
+had 180,000 batteries behind hubs, and 11 leader faults aimed at the 3rd or 21st instruction of a burst.
+
+| Finding (8 saturated cores) | Cost, ms | Change |
+|---|---|---|
+| Api nodes waited for the leader's notice and then for a probe's answer, which queued behind the gateways' rosters | The first resent instruction arrived 86 to 288 after the last heartbeat | A candidate tells the api nodes, and buffers what they resend: 63 to 100 |
+| The first re-split check read every region, interpreted. The warm-up never left a region alone for long enough to run it | 15 to 21 of CPU | The warm-up has bursts and gaps, and the first check waits 250 ms |
+| The first gateway reports ran cold | 19 to 27 of CPU | 15 failovers in the warm-up: 5 to 11, together with cheaper feeds |
+| A log line, encoded and written on the node thread | up to about 3 | Logs are written by another thread |
+| A fleet-wide instruction ended the turn, and the rest of the burst waited for all reports | about 25 | A turn is 400,000 setpoints |
+| The node thread had a core for 25 to 35% of the time | multiplies all of the above | [Thread scheduling](thread-scheduling.md) |
+
+**One part was a reporting error.** `commit_ms` is the acknowledgement time less the stated barrier wait. An
+instruction that had committed before the fault, and still waited at the barrier, was resent, and the new leader
+stated only the wait since then. It now counts from when it learned of the commit, so `commit_ms` is still an
+upper bound. The error is at most the time from the commit to the fault. In the last run before the fix, the worst
+instruction preceded its fault by 34 to 51 ms in 3 of 11 faults, and by at most 8 ms in the others. `ack_ms` is
+not affected.
+
+| Worst commit of each fault, ms; one run each, on a shared host | A process's first leadership | Later ones |
+|---|---|---|
+| Before; 8 cores | 709, 472, 533, 364 | 139 to 265 |
+| Early resending, with a warm-up that failed by mistake; 8 cores | 551, 901, 1,209 | 143 to 559 |
+| Early resending, the new warm-up and a cheaper split; 8 cores | 333, 366, 196, 158 | 119 to 185 |
+| The same and the corrected wait; 16 cores, 10 gateways | 126, 107, 115, 94 | 74 to 117 |
+| All changes, pinned threads; 16 cores, 63,000 connections | 95, 82, 84, 83 | |
+
+The floor is about 70 ms: the timeout, a pre-vote, and three rounds with an fsync (vote, first entry, burst). In the
+last row a replica led 67 to 78 ms after the last heartbeat, spent 7 to 9 ms on set-up and the split, and had
+committed the burst after 79 to 94.
+
+At full scale (180,000 TLS connections and their simulators on 32 otherwise idle cores, field links), alternately,
+with the leader paused / cut off / killed in one run:
+
+| | Worst commit, ms | Worst acknowledgement, ms |
+|---|---|---|
+| `2ce7194` | 186 / 202 / 208; 212 / 207 / 208; 245 / 331 / 332 on a busy host | 396, 411, 361 |
+| `56cc317`, without thread scheduling | 133 / 142 / 142; 161 / 119 / 161; 157 / 117 / 103 | 250, 243, 240 |
+
+### Not adopted
+
+| Option | Result |
+|---|---|
+| Campaign when the leader's connections close | Wrong guess. In the kill that we traced, the first one closed 217 ms after the last heartbeat, long after the timeout. Linux releases a process's memory before its sockets. |
+| No speculation in compiled code (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`, `-UseTypeSpeculation`, `CompileThresholdScaling=0.2`) | Deoptimizations in a first leadership fell from 40-54 to 0, and the worst commits from 94-126 to 84-104 ms. But the steady-state split became 10 to 70% slower in five of six pairs. |
+| Lower compile thresholds and a pre-touched heap, on two of five replicas | No difference to the other three. |
+| A shorter timeout | Not tried: on a saturated machine, live processes already stand still for 40 to 66 ms. |
+
+## Elections without a fault
+
+A candidate now logs its reason, and the keepalive thread logs when it has not run for four intervals.
+
+| Cause | How it was found | Change |
+|---|---|---|
+| A busy leader outlasted the 360 ms of keepalives, and so did each successor | 1,000,000 batteries | The 360 ms count only while the node thread uses no CPU. A busy one has 2.9 s. |
+| While a fleet connected to 40 gateways, their lookups kept the leader in one pass over its sockets for over 2.9 s. They repeat after 300 ms, so the queue grew. No timer ran. | Two elections, with keepalives that ended on time | One lookup in each turn, and only a gateway's latest |
+| A leader stepped down after 180 ms if its followers were all busy with the same entry | Reading the code | Their keepalives count toward check-quorum |
+| A log write on a stalled disk could block the node thread | Reading the code | The log thread |
+| All Java threads stood still for 140 ms from the start of a ZGC relocation, while an import grew the heap | One election, in the collector's log; no safepoint was long | None. It was seen once, and not under dispatch load. |
+| No core for 40 to 66 ms, on 8 saturated cores of a busy host | Keepalive gaps without a safepoint | Thread scheduling shortens the wait. A longer one cannot be told from a pause. |
 
 ## Restart
 
@@ -74,7 +134,3 @@ A replica with a day of entries (2,880,000; a snapshot of 390 MB and 300,000 ent
 recovered and applied everything 4.7, 4.3 and 4.9 s after its process started, at a load average
 near 70. From an empty disk it took 16.9 s. The entries were refusals: each adds an outcome to the
 state as an instruction does, but is smaller and has no setpoints.
-
-## Not measured
-
-A run of 30 minutes at full load, to count spurious elections.

@@ -28,6 +28,7 @@ final class GatewayNode {
 
   private final Gateway gateway;
   private final MeterRegistry registry;
+  private final long startNanos = System.nanoTime();
 
   /** Every value is both a status detail and a metric. */
   private final Map<String, LongSupplier> values = new LinkedHashMap<>();
@@ -119,6 +120,7 @@ final class GatewayNode {
   private NodeStatus getStatus() {
     copyStatistics();
     Map<String, Object> details = new LinkedHashMap<>();
+    details.put("uptime_s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
     details.put("applied_index", gateway.getDelivery().getAppliedIndex());
     values.forEach((key, value) -> details.put(key, value.getAsLong()));
     details.put("most_duplicates", describeCounts(uploadStatistics.mostDuplicates()));

@@ -12,6 +12,7 @@ final class GatewaySelector {
   private static final int MAX_RETURN_DELAY_SECONDS = 150;
 
   private List<InetSocketAddress> gateways;
+  private List<InetSocketAddress> untriedGateways = List.of();
   private InetSocketAddress preferred;
   private InetSocketAddress current;
   private int returnDelaySeconds = drawReturnDelaySeconds();
@@ -40,21 +41,33 @@ final class GatewaySelector {
       preferred = drawn;
     }
     gateways = List.copyOf(updated);
+    untriedGateways = List.of();
   }
 
   void selectGateway(InetSocketAddress address) {
     current = address;
+    untriedGateways = List.of();
   }
 
-  /** Selects a random gateway other than the current one, if there is any. */
+  /**
+   * Selects the preferred gateway or else a random one, among those that have not failed since the
+   * last connection. During a rolling restart, only one may have room.
+   */
   void selectOther() {
-    List<InetSocketAddress> others =
-        gateways.stream().filter(each -> !each.equals(current)).toList();
-    current = others.isEmpty() ? current : drawAddress(others);
+    List<InetSocketAddress> others = removeCurrent(untriedGateways);
+    untriedGateways = others.isEmpty() ? removeCurrent(gateways) : others;
+    if (!untriedGateways.isEmpty()) {
+      current = untriedGateways.contains(preferred) ? preferred : drawAddress(untriedGateways);
+    }
+  }
+
+  private List<InetSocketAddress> removeCurrent(List<InetSocketAddress> addresses) {
+    return addresses.stream().filter(each -> !each.equals(current)).toList();
   }
 
   /** Counts one connected second, and returns whether to try the preferred gateway now. */
   boolean advanceReturnTimer() {
+    untriedGateways = List.of();
     if (current.equals(preferred) || --returnDelaySeconds > 0) {
       return false;
     }

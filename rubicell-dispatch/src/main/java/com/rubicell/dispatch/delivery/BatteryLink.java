@@ -61,8 +61,16 @@ final class BatteryLink {
         - 1;
   }
 
-  /** Updates the estimate as TCP does (RFC 6298), and decides whether the link is slow. */
   void recordRoundTrip(long roundTripMillis, long nowMillis, int windowMillis) {
+    recordRoundTrip(roundTripMillis, 0, nowMillis, windowMillis);
+  }
+
+  /**
+   * Updates the estimate as TCP does (RFC 6298), and decides whether the link is slow apart from
+   * {@code receiveDelayMillis}, which is the gateway's own.
+   */
+  void recordRoundTrip(
+      long roundTripMillis, long receiveDelayMillis, long nowMillis, int windowMillis) {
     int sample = SCALE * (int) Math.min(roundTripMillis, windowMillis);
     minRoundTripMillis = Math.min(minRoundTripMillis, sample / SCALE);
     if (scaledRoundTrip < 0) {
@@ -72,7 +80,8 @@ final class BatteryLink {
       scaledDeviation += Math.floorDiv(Math.abs(sample - scaledRoundTrip) - scaledDeviation, 4);
       scaledRoundTrip += (sample - scaledRoundTrip) / 8;
     }
-    if (roundTripMillis <= Math.max(windowMillis - GRANT_AGE_ALLOWANCE_MILLIS, windowMillis / 2)) {
+    long linkMillis = Math.max(minRoundTripMillis, roundTripMillis - receiveDelayMillis);
+    if (linkMillis <= Math.max(windowMillis - GRANT_AGE_ALLOWANCE_MILLIS, windowMillis / 2)) {
       slowSampleCount = 0;
       isSlow = false;
     } else {

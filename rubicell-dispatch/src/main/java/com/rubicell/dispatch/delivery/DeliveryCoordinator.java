@@ -28,6 +28,7 @@ public final class DeliveryCoordinator {
   private final FeedState feedState = new FeedState();
   private final DeliveryLedger ledger;
   private final AcknowledgementBarrier barrier;
+  private final BatteryLookupServer lookups;
   private @Nullable DeliveryLeader leader;
   private @Nullable FenceSender fenceSender;
   private long entryTimeMillis;
@@ -43,6 +44,7 @@ public final class DeliveryCoordinator {
     this.host = host;
     this.ledger = new DeliveryLedger(host);
     this.barrier = new AcknowledgementBarrier(environment, settings, feedState);
+    this.lookups = new BatteryLookupServer(environment, host, feedState);
     Set<NodeRole> sources = Set.of(NodeRole.GATEWAY);
     environment.registerHandler(BarrierReport.class, sources, barrier::handleReport);
     environment.registerHandler(GrantRequest.class, sources, this::handleGrantRequest);
@@ -190,12 +192,7 @@ public final class DeliveryCoordinator {
 
   private void handleLookup(NodeId source, BatteryLookupRequest request) {
     if (leader != null) {
-      environment.send(
-          source,
-          new BatteryLookupResponse(
-              request.requestId(),
-              feedState.getAppliedIndex(),
-              request.batteryIds().stream().map(host::findBattery).toList()));
+      lookups.addRequest(source, request);
     }
   }
 }

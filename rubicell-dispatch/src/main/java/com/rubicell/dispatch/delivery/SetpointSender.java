@@ -50,6 +50,7 @@ final class SetpointSender {
   private final MutableSetpoint setpoint = new MutableSetpoint();
   private final ArrayDeque<BatterySession> queuedSessions = new ArrayDeque<>();
   private final FanOutPacer pacer = new FanOutPacer();
+  private final ReceiveDelay receiveDelay = new ReceiveDelay();
   private final CongestionControl congestion = new CongestionControl();
   private final long holdTimeoutMillis;
   private @Nullable BatterySession lastRecipient;
@@ -135,7 +136,10 @@ final class SetpointSender {
       if (session.probeSentMillis != BatterySession.NO_TIME
           && deadlineUptimeMillis == session.probeUptimeMillis) {
         session.link.recordRoundTrip(
-            nowMillis - session.probeSentMillis, nowMillis, settings.deliveryWindowMillis());
+            nowMillis - session.probeSentMillis,
+            receiveDelay.getDelayMillis(nowMillis),
+            nowMillis,
+            settings.deliveryWindowMillis());
         session.probeSentMillis = BatterySession.NO_TIME;
       }
       return;
@@ -191,14 +195,16 @@ final class SetpointSender {
     batch.recordConfirmed(
         session.offset, attempt.deadlineMillis, result == ConfirmationResult.APPLIED);
     session.link.recordRoundTrip(
-        nowMillis - attempt.sentMillis, nowMillis, settings.deliveryWindowMillis());
+        nowMillis - attempt.sentMillis,
+        result == ConfirmationResult.EXPIRED ? 0 : receiveDelay.getDelayMillis(nowMillis),
+        nowMillis,
+        settings.deliveryWindowMillis());
     session.link.recordOutcome(result != ConfirmationResult.EXPIRED);
-    congestion.recordAnswer(
-        result == ConfirmationResult.EXPIRED,
-        nowMillis - attempt.sentMillis - session.link.getMinRoundTripMillis(),
-        nowMillis);
+    long excessMillis = nowMillis - attempt.sentMillis - session.link.getMinRoundTripMillis();
+    congestion.recordAnswer(result == ConfirmationResult.EXPIRED, excessMillis, nowMillis);
     if (result == ConfirmationResult.APPLIED) {
       appliedCount++;
+      receiveDelay.recordSample(excessMillis, nowMillis);
       session.appliedIndex = Math.max(session.appliedIndex, attempt.setpointIndex);
     } else if (result == ConfirmationResult.EXPIRED) {
       expiredCount++;

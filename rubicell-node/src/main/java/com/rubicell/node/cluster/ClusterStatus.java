@@ -24,6 +24,9 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
   /** An operator that has not connected to an api node by this uptime is not waited for. */
   private static final long RECONNECTION_TIMEOUT_SECONDS = 30;
 
+  /** Batteries that have not returned to a gateway by this uptime are not waited for. */
+  private static final long RETURN_TIMEOUT_SECONDS = 150;
+
   /** Asks {@code nodes} in parallel. */
   public static ClusterStatus fetch(
       ClusterDirectory directory, ApiClient client, List<NodeId> nodes) {
@@ -126,6 +129,13 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
 
   private static Optional<String> findCapacityRisk(JsonNode report, List<JsonNode> readyPeers) {
     long connectionCount = report.path("connections").asLong();
+    for (JsonNode peer : readyPeers) {
+      if (peer.path("uptime_s").asLong()
+              < Math.min(RETURN_TIMEOUT_SECONDS, report.path("uptime_s").asLong())
+          && peer.path("connections").asLong() < connectionCount / 2) {
+        return Optional.of("batteries are still returning to a restarted gateway");
+      }
+    }
     long spareCount =
         readyPeers.stream()
             .mapToLong(

@@ -50,6 +50,8 @@ class ClusterStatusTest {
           api     | "operators":["a"] | "operators":[],"uptime_s":30             | true
           gateway | "connections":5   | "connections":6,"max_connections":10     | false
           gateway | "connections":5   | "connections":5,"max_connections":10     | true
+          gateway | "connections":8,"uptime_s":900 | "max_connections":10,"uptime_s":9   | false
+          gateway | "connections":8,"uptime_s":900 | "max_connections":10,"uptime_s":150 | true
           """)
   void aNodeIsSafeToStopOnlyIfAPeerCanServeItsClients(
       String role, String details, String peerDetails, boolean isSafe) throws IOException {

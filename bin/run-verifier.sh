@@ -21,8 +21,9 @@ run_verifier() {
     -XX:FreqInlineSize=80 -XX:InlineSmallCode=800)
 
   # An AOT cache holds loaded classes and method profiles. It is valid for one JDK and one build.
+  # JDK 25.0.3 uses it even after a jar has changed. Release jars have a fixed mtime, so their ctime is compared.
   cache_file=$library_directory/verifier-$(cksum <"$JAVA_HOME/release" | cut -d ' ' -f 1).aot
-  if [[ -f $cache_file && -z $(find "$library_directory" -name '*.jar' -newer "$cache_file" -print -quit) ]]; then
+  if [[ -f $cache_file && -z $(find "$library_directory" -name '*.jar' -cnewer "$cache_file" -print -quit) ]]; then
     java+=("-XX:AOTCache=$cache_file")
   elif [[ ${1:-} == verify && -w $library_directory ]] && has_large_bundle "$@"; then
     training_directory=$(mktemp -d "$cache_file.XXXXXX")

@@ -57,6 +57,8 @@ final class InstructionCheck {
       if (!record.isAccepted()) {
         if (decision != null && decision.isAccepted()) {
           violations.add(Kind.P1_REFUSED_BUT_JOURNALED, description);
+        } else if (answer.index() > 0 && (decision == null || decision.index() != answer.index())) {
+          violations.add(Kind.P1_LOST, description);
         }
       } else if (!new Decision(id, answer.index(), answer.entryHash(), true).equals(decision)) {
         violations.add(Kind.P1_LOST, description);

@@ -153,6 +153,13 @@ final class SetpointCheck {
             "received " + powerWatts + " W as entry " + entryIndex);
         return;
       }
+      if (powerWatts > fleet.get(row).maxDischargeWatts()
+          || -powerWatts > fleet.get(row).maxChargeWatts()) {
+        addViolation(
+            Kind.P1_WRONG_SPLIT,
+            row,
+            "received " + powerWatts + " W, beyond its rating, as entry " + entryIndex);
+      }
       if (!isApplied) {
         return;
       }

@@ -69,6 +69,12 @@ final class HistoryCheckerTest {
             Kind.P1_LOST,
             run -> run.decisions.set(0, new Decision("a", 10, "other", true))),
         new Defect(
+            "final refusal without an entry",
+            Kind.P1_LOST,
+            run -> run.addRecord("d", 40_000, 0, new Answer(Status.REFUSED, "expired", 40, "", 0))),
+        new Defect(
+            "setpoint above the rating", Kind.P1_WRONG_SPLIT, run -> run.maxDischargeWatts = 499),
+        new Defect(
             "refusal that took effect",
             Kind.P1_REFUSED_BUT_JOURNALED,
             run -> {
@@ -238,6 +244,7 @@ final class HistoryCheckerTest {
     private final List<SetpointColumn> columns = new ArrayList<>();
     private final Map<String, Answer> finalAnswers = new HashMap<>();
     private final Map<Integer, ObjLongConsumer<BatteryRecorder>> events = new TreeMap<>();
+    private int maxDischargeWatts = 500;
     private String latestTotals = "b,2,300";
     private String observedDigest = "digest-0";
     private String previousDigest = "digest-0";
@@ -328,7 +335,9 @@ final class HistoryCheckerTest {
               "battery_id,readings_counted,metered_j\n" + latestTotals);
       var workload =
           new Workload(
-              List.of(new FleetRow("b", "north", 1_000, 1_000, 1_000, 500, 10, Optional.empty())),
+              List.of(
+                  new FleetRow(
+                      "b", "north", 1_000, maxDischargeWatts, 1_000, 500, 10, Optional.empty())),
               records.stream().map(InstructionRecord::instruction).toList(),
               List.of());
       return new HistoryChecker(workload, directory, new CheckOptions(SETTINGS, true, 0))

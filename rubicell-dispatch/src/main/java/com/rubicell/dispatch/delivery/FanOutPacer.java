@@ -12,8 +12,8 @@ import java.util.List;
  * marker, and the fan-out waits while too many markers are overdue. Long links are not paced,
  * because their jitter does not indicate a shared queue.
  *
- * <p>The limit is strict only while instructions are arriving. Afterwards it must only prevent
- * expiry, and one receiver's short stall does not hold up the others. See
+ * <p>The limit is strict only while instructions are arriving. Afterwards it tolerates a receiver's
+ * short stall, but no more, because the next instruction waits for the whole queue. See
  * journal/setpoint-pacing.md.
  */
 final class FanOutPacer {
@@ -26,7 +26,15 @@ final class FanOutPacer {
   /** This long after the last instruction, a marker may be {@link #QUIET_TOLERANCE_MILLIS} late. */
   private static final int QUIET_INTERVAL_MILLIS = 20;
 
-  private static final int QUIET_TOLERANCE_MILLIS = 15;
+  private static final int QUIET_TOLERANCE_MILLIS = 4;
+
+  /**
+   * The limit doubles when a fan-out is twice this late, and again after each further interval.
+   * Slow answers thus cannot hold it up for long, and a slow receiver is not flooded at once.
+   */
+  private static final int DOUBLING_INTERVAL_MILLIS = 250;
+
+  private static final int MAX_DOUBLING_COUNT = 20;
 
   private record Marker(
       BatterySession session, long setpointIndex, long applyByUptimeMillis, long dueMillis) {
@@ -55,14 +63,18 @@ final class FanOutPacer {
     }
   }
 
-  boolean isCongested(long nowMillis) {
+  /** {@code lateMillis} is the time since the most urgent fan-out was due. */
+  boolean isCongested(long nowMillis, long lateMillis) {
+    int maxOverdueCount =
+        MAX_OVERDUE_COUNT
+            << Math.clamp(lateMillis / DOUBLING_INTERVAL_MILLIS - 1, 0, MAX_DOUBLING_COUNT);
     boolean isQuiet = nowMillis - instructionMillis >= QUIET_INTERVAL_MILLIS;
     long overdueMillis = isQuiet ? nowMillis - QUIET_TOLERANCE_MILLIS : nowMillis;
     markers.removeIf(
         marker ->
             marker.isAnswered() || overdueMillis - marker.dueMillis() >= MARKER_TIMEOUT_MILLIS);
-    return markers.size() >= MAX_OVERDUE_COUNT
+    return markers.size() >= maxOverdueCount
         && markers.stream().filter(marker -> marker.dueMillis() <= overdueMillis).count()
-            >= MAX_OVERDUE_COUNT;
+            >= maxOverdueCount;
   }
 }

@@ -20,6 +20,9 @@ final class GatewayRegion {
   /** The rows of the current batch that the fan-out has not visited. */
   int remainingRowCount;
 
+  /** Whether the fan-out continues no earlier one, and so may start at any row. */
+  boolean isStartingFromIdle;
+
   /** Regions are fanned out in the order of this time. */
   long dueMillis;
 
@@ -97,6 +100,7 @@ final class GatewayRegion {
    * fan-out.
    */
   void applyFeed(RegionFeed feed, int windowMillis, long feedDueMillis) {
+    isStartingFromIdle |= remainingRowCount == 0;
     // A region that has had a turn queues again; otherwise frequent instructions for it would
     // starve the others.
     boolean isStillWaiting =

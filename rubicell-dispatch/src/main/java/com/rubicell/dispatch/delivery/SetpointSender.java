@@ -27,14 +27,12 @@ final class SetpointSender {
   private static final int PIPELINE_INTERVAL_MILLIS = 20;
 
   private static final int MAX_ATTEMPT_COUNT = 6;
+
+  /** Its multiples have evenly spread fractional parts. */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
+
   private static final int PREFETCH_ROW_COUNT = 32;
   private static final long CONGESTION_POLL_NANOS = 250_000;
-
-  /**
-   * A fan-out this far past its due time is not paced, so that slow answers cannot delay it
-   * further.
-   */
-  private static final int MAX_PACING_DELAY_MILLIS = 500;
 
   /**
    * After this many consecutive expired setpoints, a resend waits for the battery's next status.
@@ -267,9 +265,8 @@ final class SetpointSender {
     isSliceScheduled = false;
     long nowMillis = clock.getNowMillis();
     GatewayRegion dueRegion = findDueRegion();
-    boolean isLate =
-        dueRegion != null && nowMillis - dueRegion.dueMillis >= MAX_PACING_DELAY_MILLIS;
-    if ((pacer.isCongested(nowMillis) && !isLate) || congestion.mustWait(nowMillis)) {
+    long lateMillis = dueRegion == null ? 0 : nowMillis - dueRegion.dueMillis;
+    if (pacer.isCongested(nowMillis, lateMillis) || congestion.mustWait(nowMillis)) {
       scheduleSlice(CONGESTION_POLL_NANOS);
     } else if (clock.canSend(nowMillis)) {
       long previousCount = sentCount;
@@ -342,6 +339,13 @@ final class SetpointSender {
   /** Returns the number of sessions visited. */
   private int sendRows(GatewayRegion region, int maxRowCount, long nowMillis) {
     SetpointBatch batch = region.findCurrentBatch();
+    if (batch != null && region.isStartingFromIdle) {
+      // Batteries that were enrolled together tend to share a network, which every gateway would
+      // load at the same time if they all started at the same row.
+      double startFraction = (environment.getNodeId().index() * GOLDEN_RATIO) % 1;
+      region.cursorRow = (int) (startFraction * batch.getBatteryCount());
+      region.isStartingFromIdle = false;
+    }
     boolean hasCompanions = isAnotherRegionDue(region);
     int rowCount = 0;
     while (batch != null

@@ -60,4 +60,4 @@ The first guess was the pacer, which allows only 3,600 setpoints a second for ea
 late. It was wrong: the run had field links, which are not paced. Pacing now ends anyway when a fan-out is
 500 ms late. Reading the code also showed that a region superseded during its fan-out kept its early due time,
 so it could starve the others. A region that has had a turn now queues again. The overloaded run has not been
-repeated since.
+repeated since. A later reproduction pointed to a receive livelock; see [bugs-gateway.md](bugs-gateway.md).

@@ -8,4 +8,5 @@
 | Under CPU shortage the fixed 6 s timeout made batteries repeat their handshakes, which prolonged the shortage: 2.4 connections a battery, and 180 s to connect the fleet. | A full-scale run on a loaded machine. | The timeout doubles after each failure. |
 | A simulated hub with link delay metered its batteries before they were attached, from second 0, and ran out of memory. | The first hub run with link delay. Without delay the interval is too short to hit. | A battery meters from its first attachment. |
 | A simulated battery's first reading also held the energy of the partial second before it. | The console showed 4.5 kW metered for 3 kW instructed. | The partial second is discarded. |
-| Stopping a gateway dropped all its batteries at once. In a rolling restart of two gateways the second held the whole fleet. | A rolling restart with 18,000 batteries refused 133 feasible instructions. | A stopping gateway disconnects over 6 s. Batteries still do not move back. |
+| Stopping a gateway dropped all its batteries at once. In a rolling restart of two gateways the second held the whole fleet. | A rolling restart with 18,000 batteries refused 133 feasible instructions. | A stopping gateway disconnects over 6 s. |
+| **An overloaded gateway sent almost no setpoints.** Each turn of its loop read every ready socket, but wrote only one slice. | `P1_UNSENT` violations with 36,000 batteries on 8 starved cores. The thread spent 79% of its time reading, and wrote about 250 of 12,000 PUBACKs a second. | A turn reads at most 48 sockets, and writes up to 24 setpoints and 24 PUBACKs. `StreamPollerTest` |

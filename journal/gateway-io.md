@@ -119,8 +119,115 @@ it is user time. The profile is led by the first access to each battery's sessio
 the availability scan and readings. Sessions as columns in region order would be the next step. The
 workload also spreads each hub over all 40 regions, so a write carries only 28 setpoints.
 
+## Second round: a nested epoll set, and BoringSSL without its engine
+
+The sections above describe the gateway up to `2ce7194`. Commit `be0af20` changed four things.
+
+- `StreamPoller` keeps the batteries' sockets in their own epoll set and reads at most 48 in a turn. That
+  fixes a receive livelock ([bugs-gateway.md](bugs-gateway.md)), and node links no longer queue behind
+  batteries. Above 4,000 events a second it is polled by a timer, which replaces `CoalescingIoHandler`
+  and its sleep on every event loop.
+- `TlsSession` calls `SSL_read` and `SSL_write` directly. It reads one private field of Netty's engine.
+  Installing a new BIO needs only public methods, but would leave the engine with a dangling pointer.
+- Clients share a timer wheel. Their reports were due in steps of 10 ms of the same clock, so all
+  simulator threads were busy at the same moments.
+- A PUBACK waits until its reading is 1.25 to 1.55 s old, and up to 200 ms more during a fan-out. With
+  1.65 s as the upper end, `reading_ack_ms` p99 was 2,022 ms on field links.
+
+Three alternating runs at full scale, `stress --no-link-delay --duration-s 15 --warm-up-s 8 --period-s 5
+--seed 7101`. The host was busy during the first pair. Each process had other JVM options (below), and one
+of them wasted 1.8 cores in every run. The four changes were not measured separately.
+
+| | Before | After |
+|---|---|---|
+| Gateway thread with ZGC, user s | 3.54, 3.21, 3.56 | 3.81, 2.75, 2.55 |
+| The same, kernel s | 4.61, 4.12, 4.09 | 4.52, 4.04, 4.01 |
+| A simulator's two threads, user s | 4.54, 4.23, 4.49 | 4.14, 3.15, 3.07 |
+| The same, kernel s | 6.38, 6.06, 5.99 | 7.29, 6.43, 6.24 |
+| Regional delivery p50 / p99 ms | 326 / 793, 264 / 592, 285 / 610 | 282 / 758, 233 / 525, 229 / 589 |
+| Fleet-wide | 525 / 743, 539 / 783, 564 / 781 | 546 / 886, 463 / 642, 434 / 760 |
+| Acknowledgement | 26 / 113, 22 / 50, 22 / 63 | 26 / 290, 19 / 60, 18 / 59 |
+| Received but not applied | 0.9%, 1.8%, 0.9% | 12.5%, 3.6%, 4.7% |
+
+### What gained nothing
+
+All gateways of a run carry the same load, so one run compares twelve variants. Seconds of the gateway's
+thread, user plus kernel, in the second and third run:
+
+| Variant | Thread s | Other threads s | Memory MB |
+|---|---|---|---|
+| ZGC, with each batch's Java and native state prefetched | 6.79, 6.56 | 0.9, 0.7 | 572, 578 |
+| Without the native prefetch, which called BoringSSL's getters in a loop | 6.61, 6.57 | 0.8, 1.0 | 551, 558 |
+| **Without any prefetch** (kept) | 6.74, 6.63 | 0.8, 0.8 | 575, 565 |
+| Huge pages for `malloc` | 6.70, 6.49 | 0.9, 0.8 | 636, 629 |
+| Generational Shenandoah | 6.86, 6.68 | 1.4, 1.0 | 739, 779 |
+| That, with compressed pointers and compact headers | 6.83, 6.67 | 1.4, 1.6 | 695, 744 |
+| That, with huge pages for `malloc` and `UseSystemMemoryBarrier` | 6.90, 6.75 | 1.2, 1.2 | 749, 743 |
+| Shenandoah without generations, at the same soft heap limit | 7.52, 7.56 | 27, 27 | 510, 508 |
+
+**Wrong guess:** that prefetching would hide most cache misses. In a profile on a shared machine it took
+Java's share from 27.1% to 23.7% and BoringSSL's from 15.8% to 17.8%. It is in `be0af20`.
+
+**Wrong guess:** that Shenandoah's heap gets huge pages by `-XX:+UseTransparentHugePages`. It got none
+until it was fixed at 512 MB and pre-touched. With all of the options above the thread then took 5.41
+instead of 5.75 s (shared, one run), in 838 instead of 529 MB, which the memory target does not allow.
+
+### The kernel again
+
+A C program with two pinned processes and 12,000 connections cycled through the three exchanges
+(shared; µs on the gateway's side + the battery's):
+
+| Variant | Setpoint and confirmation | Report alone | PUBACK alone |
+|---|---|---|---|
+| BBR, three runs | 15.0-15.2 + 15.8-17.3 | 3.1-3.4 + 13.4-13.9 | 11.2-11.7 + 3.1-3.3 |
+| Reno, five runs | 14.2-15.6 + 14.6-16.0 | 3.0-3.3 + 12.7-13.4 | 10.3-12.7 + 2.9-3.8 |
+| Reno, nested epoll set | 14.6, 14.8 + 15.9, 16.0 | 2.9, 2.9 + 12.8, 12.5 | 11.9, 10.7 + 3.3, 2.9 |
+| Reno, edge-triggered | 14.7, 14.7 + 14.8, 15.4 | 2.6, 2.5 + 12.4, 12.4 | 11.0, 11.7 + 2.7, 2.5 |
+| Reno, the battery clears `TCP_QUICKACK` after a report | 13.7, 12.8 + 15.9, 15.0 | 3.3, 3.1 + 13.0, 13.3 | 11.8, 9.3 + 3.3, 2.7 |
+| That, and the gateway clears it after a write | 15.6, 14.4 + 16.6, 15.1 | 3.4, 3.2 + 14.4, 13.2 | 12.5, 12.5 + 3.5, 3.0 |
+
+Only the battery's `TCP_QUICKACK` is used: the setpoint's TCP acknowledgement then travels with the
+confirmation. A battery-second has about 0.72 setpoints, 0.62 separate reports and 0.5 separate PUBACKs.
+At these prices that is 7.0 cores of kernel time for both ends of 180,000 connections, and 7.4 were
+measured. Of the gateway's thread, 58% is now kernel, 25% Java and 15% BoringSSL.
+
+### Memory
+
+Four gateways with 15,000 connections each, in one run. The live heap is 70 MB.
+
+| Variant | Resident MB |
+|---|---|
+| Default, with native memory tracking | 595 |
+| `ZUncommitDelay=5` | 537 |
+| That, and a soft heap limit of 176 MB, which leaves hubs too little | 492 |
+| **`TrimNativeHeapInterval`** (kept); a trim took 3 to 51 ms of its own thread | 484 |
+
+### Hubs
+
+Regions were sent one after another, so a write carried about 25 of a hub's 1,000 setpoints, and one of a
+hub's 10. Sessions lie in memory in slot order, so each was also a cache miss. Now, when several regions
+are due, the first write to a hub takes the setpoints of all of them. Four gateways with 75 hubs of 1,000
+each and 4,000 instructions a minute, side by side on 8 shared cores:
+
+| Variant | User s | Kernel s | Setpoints in 15 s | Age when sent, p50 ms, by 5 s |
+|---|---|---|---|---|
+| Region by region | 3.61 | 1.20 | 1.69 million | 167, 160, 117 |
+| That, reading the clock once for each message | 3.56 | 1.33 | 1.67 million | 181, 174, 150 |
+| **Hub by hub** (kept) | 2.59 | 0.42 | 1.91 million | 113, 105, 79 |
+| That, reading the clock once for each message | 2.59 | 0.46 | 1.95 million | 115, 111, 78 |
+
+## Returning to a gateway
+
+After a restart, a gateway stayed empty. It could have been filled by disconnecting batteries from the
+others, but each would be offline for up to a second, and with twelve gateways only one move in eleven
+would reach the empty one. Instead a client retries its preferred gateway every 30 to 150 s, and keeps the
+old connection until 4 s after it has attached. The leader takes the better of two gateways' states, so
+no server changed. With 2,700 batteries and one of three gateways killed, the gateways had 1,064, 1,065
+and 1,064 open files 160 s later. No battery was journaled as offline, and there was no violation.
+
 ## Not tried
 
-- TLS records in the kernel, or in Java with exported keys, would remove most of the 8.7 µs. Netty's
-  BoringSSL binding offers neither, and a record layer of our own is not worth its risk.
-- Touching all connections of a slice before writing any, so that their cache misses overlap.
+- TLS records in the kernel, or in Java with exported keys, would remove up to 15% of the thread's time.
+  Netty's BoringSSL binding offers neither, and a record layer of our own is not worth its risk.
+- Reading confirmations only after a fan-out would shorten the gateway's pass by about a quarter. It would
+  falsify round trips and delay the next barrier, and on one machine the simulators could not follow.

@@ -87,3 +87,68 @@ state. Reading 32 sessions ahead in a short loop, so that the misses overlap, ga
 A confirmation takes about 240 ns when its state has left the cache. Before that change, the parallel
 collector with huge pages gave 150 ns and 80 ns against ZGC's 400 and 240, but it pauses the gateway.
 Columns in send order should do better still, and were not built: they need compaction as batteries move.
+
+## A queue model of delivery
+
+A throwaway model replayed three 60 s `stress` workloads through one of twelve gateways, with the
+production order, 8 ms to commit and a fixed cost for each setpoint. Figures are p99 in ms.
+
+| Cost of a setpoint | Regional | Fleet-wide |
+|---|---|---|
+| 4 µs, as with 70 gateways | 30, 30, 31 | 120, 92, 108 |
+| 15 µs, the kernel alone | 150, 144, 148 | 283, 259, 277 |
+| 23 µs, the gateway's thread | 246, 232, 247 | 395, 373, 402 |
+| 34 µs | 375, 358, 370 | 547, 543, 563 |
+
+So with twelve gateways even free TLS and Java would miss the regional target threefold. More gateways do
+not help on one machine: both ends need about 45 µs a setpoint, or 8 core-seconds for the fleet, and about
+24 of the 32 cores are left beside reports and the other nodes. That is 340 ms.
+
+**Wrong guess: the order of sending causes the tail.** At 25 µs:
+
+| Order | Regional | Fleet-wide |
+|---|---|---|
+| Oldest first, 5 ms later for each region of the instruction, as in production | 258, 246, 260 | 417, 402, 421 |
+| Oldest first | 340, 353, 347 | 344, 337, 346 |
+| The first, with small regions preferred | 286, 279, 288 | 407, 390, 409 |
+
+The measured p99 was twice the model's because the gateways waited for the simulators. Each simulator thread
+spent a quarter of a burst in a run queue, and one stalled thread stops every gateway through the pacer.
+Two changes followed. The pacer tolerates a short delay once instructions have stopped arriving, which was
+not measured alone here. And each simulator loop got its own CPU. One run each at full scale, with builds
+at idle priority beside it: 24 s of `stress`, then 40 isolated regional and 6 isolated fleet-wide
+instructions. Delivery is from a third of the batteries, as p50 / p99.
+
+| | 10 simulators of 2 threads on 15 CPUs | 15 simulators of 1 pinned thread |
+|---|---|---|
+| Regional, in a burst | 198 / 535 | 182 / 497 |
+| Fleet-wide, in a burst | 375 / 684 | 339 / 617 |
+| Regional, isolated | 22 / 105 | 22 / 88 |
+| Fleet-wide, isolated | 261 / 656 | 252 / 617 |
+| Acknowledgement | 7 / 63 | 8 / 42 |
+| Simulator loops in 24 s: running, and waiting to run, s | 171, 80 | 165, 22 |
+| Slowest delivery of the warm-up, which starts with uncompiled code | 1,415 | 4,703 |
+
+The simulators still limit a burst: a gateway waits for them for roughly a seventh of it. The largest
+region has about 25,000 batteries, which take 48 ms at 23 µs even in isolation.
+
+The last row was a danger. A late fan-out flooded the slow simulators, 14,000 setpoints expired at one
+gateway, and their resends went ahead of regions that had had no turn. Resends and fan-outs now take
+alternate slices. Turning off the compiler's speculation (`PerMethodTrapLimit=0`) halved the time of
+a gateway's other threads in the first 6 s, but did not shorten those bursts.
+
+## Longer windows on long links
+
+In a simulation with 2,000 batteries on field links behind a shared bottleneck, as expired share and
+delivery p99 in ms:
+
+| Margin | 80 µs a setpoint at the bottleneck | 150 µs | 300 µs |
+|---|---|---|---|
+| 50 ms (kept) | 4%, 280 | 13%, 900 | 36%, over 1,200 |
+| Plus the gateway's recent queueing delay | the same | the same | the same |
+| Plus twice the least round trip | 1%, 240 | 6%, 500 | 38%, over 1,200 |
+| That, only for 30 s after queueing was seen | 4%, 280 | 13%, 900 | 36%, over 1,200 |
+
+Adaptive margins add nothing to each battery's own estimate. The fixed one helps, but a battery that does
+not answer then holds the barrier for the whole window, and a run with 30,000 real connections on field
+links had under 0.1% expiries anyway. Acknowledgement comes first, so the margin stays.

@@ -54,6 +54,7 @@ final class SetpointSender {
   private @Nullable BatterySession lastRecipient;
   private boolean isSliceScheduled;
   private boolean isSliceFull;
+  private boolean isQueueTurn;
   private long sentCount;
   private long appliedCount;
   private long expiredCount;
@@ -281,7 +282,9 @@ final class SetpointSender {
     isSliceFull = false;
     lastRecipient = null;
     int rowBudget = MAX_SLICE_ROW_COUNT;
-    for (; rowBudget > 0 && !isSliceFull && !queuedSessions.isEmpty(); rowBudget--) {
+    // Otherwise resends that keep expiring would hold up regions that have had no turn.
+    isQueueTurn = !isQueueTurn || findDueRegion() == null;
+    for (; isQueueTurn && rowBudget > 0 && !isSliceFull && !queuedSessions.isEmpty(); rowBudget--) {
       BatterySession session = queuedSessions.removeFirst();
       session.isQueued = false;
       sendCurrent(session, nowMillis);

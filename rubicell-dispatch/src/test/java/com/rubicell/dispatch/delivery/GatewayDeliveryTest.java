@@ -69,6 +69,26 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void resendsDoNotHoldUpAnotherRegion() {
+    DeliveryCluster large = new DeliveryCluster(1, 800, 5);
+    TestGateway gateway = large.gateways.get(0);
+    large.batteries.subList(0, 800).forEach(each -> each.delayMillis = 90);
+    large.submitInstruction(0, 1000);
+    large.runForMillis(170);
+    // The gateway finds 400 expiries and the next instruction together.
+    gateway.environment.pause();
+    large.submitInstruction(1, 2000);
+    large.runForMillis(40);
+    gateway.bottleneckNanos = 100_000;
+
+    gateway.environment.resume();
+    large.runForMillis(15);
+
+    assertEquals(400, gateway.delivery.getStatistics().expiredCount());
+    assertEquals(2000, large.batteries.get(800).getPowerWatts());
+  }
+
+  @Test
   void regionKeepsItsDueTimeOnlyUntilItsFanOutStarts() {
     GatewayRegion region = new GatewayRegion(0);
     byte[] column = IntColumn.encode(new int[] {0, 1});

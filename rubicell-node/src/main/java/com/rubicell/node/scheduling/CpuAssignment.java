@@ -29,6 +29,13 @@ public record CpuAssignment(BitSet dedicatedCpus, BitSet sharedCpus) {
         parseCpuList(SHARED_PROPERTY, System.getProperty(SHARED_PROPERTY, "")));
   }
 
+  /** Returns a copy whose dedicated CPUs are {@code count} shared ones, from {@code firstIndex}. */
+  public CpuAssignment dedicateSharedCpus(int firstIndex, int count) {
+    var selected = new BitSet();
+    sharedCpus.stream().skip(firstIndex).limit(count).forEach(selected::set);
+    return new CpuAssignment(selected, sharedCpus);
+  }
+
   /** Returns the options from which {@link #readSystemProperties} restores this assignment. */
   public List<String> toJvmOptions() {
     return List.of(

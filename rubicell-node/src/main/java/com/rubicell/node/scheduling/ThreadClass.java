@@ -13,6 +13,9 @@ public enum ThreadClass {
   /** Never preempts the thread that woke it, and runs on the shared CPUs. */
   BATCH(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
 
+  /** Like {@link #BATCH}, but runs on the process's dedicated CPUs. */
+  PINNED_BATCH(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
+
   /**
    * Never preempts, has half the default weight, and runs on any CPU. Less would delay safepoints.
    */

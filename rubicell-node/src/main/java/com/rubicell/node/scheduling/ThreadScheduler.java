@@ -83,7 +83,8 @@ public final class ThreadScheduler {
 
   /** Starts scheduling a fleet simulator's threads, on the CPUs that its system properties name. */
   public static void startForFleet() {
-    startScanning(CpuAssignment.readSystemProperties(), Map.of());
+    startScanning(
+        CpuAssignment.readSystemProperties(), Map.of("battery-", ThreadClass.PINNED_BATCH));
   }
 
   private static void startScanning(CpuAssignment cpus, Map<String, ThreadClass> ownClasses) {
@@ -147,7 +148,7 @@ public final class ThreadScheduler {
       kernel.setAllowedCpus(
           threadId,
           switch (threadClass) {
-            case CRITICAL -> dedicatedCpus;
+            case CRITICAL, PINNED_BATCH -> dedicatedCpus;
             case URGENT, BATCH -> sharedCpus;
             case BACKGROUND, DEFERRABLE -> allCpus;
           });

@@ -26,9 +26,17 @@ final class FleetProcesses implements AutoCloseable {
     cpus = assignment;
   }
 
-  void startProcesses(int processCount, boolean hasLinkDelay) throws IOException {
-    int threadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4 / processCount, 1, 6);
+  /**
+   * With assigned CPUs, each event loop gets its own, and processes are added to use them all. Two
+   * loops that share a CPU fall behind in a fan-out, and the gateways then wait for them.
+   */
+  void startProcesses(int minProcessCount, boolean hasLinkDelay) throws IOException {
+    int assignedCount = cpus.sharedCpus().cardinality();
+    int cpuCount =
+        assignedCount > 0 ? assignedCount : Runtime.getRuntime().availableProcessors() * 3 / 4;
+    int threadCount = Math.clamp(cpuCount / minProcessCount, 1, 6);
+    int processCount =
+        threadCount == 1 ? Math.max(minProcessCount, assignedCount) : minProcessCount;
     List<String> jvmOptions =
         JvmOptions.isSmallMachine()
             ? List.of(
@@ -43,9 +51,13 @@ final class FleetProcesses implements AutoCloseable {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled");
     for (int part = 0; part < processCount; part++) {
+      CpuAssignment partCpus =
+          processCount <= assignedCount
+              ? cpus.dedicateSharedCpus(part * threadCount, threadCount)
+              : cpus;
       List<String> command =
           NodeProcesses.createJavaCommand(
-              Stream.concat(jvmOptions.stream(), cpus.toJvmOptions().stream()).toList(),
+              Stream.concat(jvmOptions.stream(), partCpus.toJvmOptions().stream()).toList(),
               "com.rubicell.cli.Main");
       command.addAll(
           List.of(

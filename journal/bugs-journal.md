@@ -9,3 +9,4 @@
 | A restore wrote the whole history to every replica, whose disk holds only what is not archived. | Review of the restore command | It writes a snapshot at the last seal and the entries from there. |
 | A follower's idle payload connection to another follower was reopened only together with the control connection. After a partition it could stay closed until a failover needed it. | Reading the transport for causes of slow failovers; not reproduced | Each control message reopens it. |
 | After a long pause, the leader took queued clock samples as current. Journal time lagged by the pause, and gateways refused valid readings as being from the future. We had assumed that an early sample is harmless. | The whole-system simulation, seed 86979. The journal's own simulation checks only that time is not ahead. | A sample over 100 ms earlier than the last counts only when another confirms it a second later. |
+| Saving a snapshot of 150 MB stopped the leader's whole process for 120 ms, which caused an election. | A task trace of `LeaderBenchmark` with 2,000,000 batteries | Snapshots are written from shared parts, at different entries on each replica; see leader-thread.md. Test: `encodesInPartsThatShareLargeArrays`. |

@@ -35,5 +35,18 @@ path that scales with the fleet.
 
 "The cost per field is not on the path that scales" held at 180,000 batteries. With 110 gateways it did not: the
 number of messages grows with the gateways, and reading and writing record components was 11 to 20% of the
-samples on the dispatch replicas' node threads ([separate-machines.md](separate-machines.md)). Composing method
-handles for each record would remove the boxing without changing the format. That is untried.
+samples on the dispatch replicas' node threads ([separate-machines.md](separate-machines.md)).
+
+The codec now defines a hidden class for each record, with the same format. Processor time of the calling thread in a
+fresh JVM, three alternating runs on a shared machine; the second column also has a faster check of UTF-8:
+
+| | Reflection | Generated |
+|---|---|---|
+| Encoding and decoding a gateway report with 40 regions, warm | 6.3, 6.3, 6.2 us | 0.93, 0.85, 0.90 us |
+| Decoding one enrolment row, warm | 204, 185, 201 ns | 191, 173, 148 ns |
+| Decoding the first 180,000 rows | 167, 198, 198 ms | 80, 64, 82 ms |
+| Creating and first using two codecs | 164, 153, 111 ms | 102, 92, 78 ms |
+| Creating the codecs of all 27 entry types without using them | 25, 18, 22 ms | 108, 114, 93 ms |
+
+Composed method handles were the first plan, and were not built. Reflection's slow first use already comes from the JVM
+generating classes for method handles, and composing them would generate several more for each record.

@@ -55,18 +55,24 @@ million setpoints that batteries received were applied, and 11.5% of the capacit
 
 The tunnels carried only about 9,000 batteries for each host, which forced 110 gateways. The same code serves
 2,000,000 batteries through about ten gateways, behind hubs, with a maximum of 138 ms
-([gateway-io.md](gateway-io.md)). So the number of gateways is the first suspect, not the number of batteries. The
-two were not varied separately.
+([gateway-io.md](gateway-io.md)). So the number of gateways is the first suspect, not the number of batteries. They
+were later varied separately ([leader-thread.md](leader-thread.md)), and [congestion.md](congestion.md) explains the
+expired setpoints.
 
 ## What would stop 20,000,000
 
-1. **The dispatch leader's one thread.** It answers 50 grant requests a second from each gateway, encodes each
-   gateway's feed and merges its reports. With a connection per battery there would be over 1,000 gateways. The
-   remedies are to feed gateways from followers or relays, to aggregate grants and barrier reports for each host,
-   and to build delivery records on another thread. None was built.
-2. **The split.** It takes 11 ms for 2,000,000 batteries and 36 ms with eight profile points, on that same
-   thread. Ten times that uses most of the 500 ms.
-3. **Gateway cores.** At the measured 56 to 67 cores for a million connections, about 1,200. Hubs need a
-   fifteenth of that.
-4. **Fleet-sized files.** Every bundle would carry about 830 MB of enrolments, and one import is limited to
-   5,000,000 rows.
+These are extrapolations from the runs at 2,000,000 in [leader-thread.md](leader-thread.md), in the order in which
+they would be met.
+
+1. **Stated limits.** A fleet has at most 10,000,000 batteries, a cluster 1,000 gateways and 32 shards, and a snapshot
+   2 GB. A battery takes 80 bytes of it, so the fleet and a day of outcomes would not fit. Restoring the fleet alone
+   would take 20 to 30 s, and importing it five minutes.
+2. **The leader's work for each battery.** Splits, checks for re-splits, delivery records and the replication of their
+   entries take about 12% of its node thread at 2,000,000, so more than all of it. A fleet-wide entry would be 7.5 MB
+   and take about 80 ms to commit. The remedy is a dispatch journal for each group of regions, or entries that hold
+   one ratio for each region.
+3. **Messages for each gateway.** At 110 gateways the three link threads use 0.7 cores, and the node thread 13% more
+   than at 10. Both would saturate at 500 to 600 gateways, and one connection for each battery needs over 1,000. Relays
+   would have to aggregate grants, fences and reports. With hubs, 80 gateways would do.
+4. **Gateway cores.** At the measured 56 to 68 cores for a million connections, about 1,200. Hubs need about 50.
+5. **Fleet-sized files.** Every bundle would carry about 830 MB of enrolments.

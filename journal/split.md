@@ -18,29 +18,37 @@ direction. A fleet in which every battery has its own rating falls back to plain
 would then need the whole history of availability and the split algorithm to learn one setpoint, and the
 algorithm could never change. Not built.
 
-**One multiplication a battery.** The level becomes a 32-bit fixed-point ratio, each setpoint is
-`capacity * ratio >> 32`, and the lost watts go one each to the first batteries with headroom. Rounding a
-running sum, as is done between regions, needs a division a battery and scatters the extra watts, which
-doubles the distinct values in every block. Largest remainder needs a sort. Neither was timed.
+**One multiplication a class.** A class is the batteries of a region with one rating and one charge
+level. The level becomes a fixed-point ratio, each class's setpoint is its capacity times that, and the
+lost watts go one each to the first batteries with headroom. The dictionary follows from the classes, so
+a battery costs one table lookup and its bits. Rounding a running sum, as is done between regions, needs
+a division a battery and scatters the extra watts, which doubles the distinct values in every block.
+Largest remainder needs a sort. Neither was timed.
 
-**Regions in parallel.** The state machine takes a `ParallelLoop`. The node passes the common pool and
-the simulation a plain loop. Each iteration writes only its own array element, so the bytes are the same.
+**No cache of packed class codes.** A split would then be a new dictionary and a copy. But for the short
+instructions of `stress`, some 45 classes have only 5 distinct capacities, so codes by class would double
+the entry, and every replica hashes and syncs it. Not built.
 
-`com.rubicell.dispatch.DispatchStateBenchmark` in `rubicell-benchmarks`, with ZGC and
-`-XX:ActiveProcessorCount=8`, on a shared 32-core machine at load 20 to 52. Median and range, in ms:
+**Blocks without a unary part.** They are faster to write, for up to 0.45 bits more a setpoint.
 
-| Batteries | Profile | One thread | Parallel | Decode |
-|---|---|---|---|---|
-| 180,000 | constant | 2.7 (2.1-6.8) | 1.5 (0.7-8.6) | 0.5 |
-| 180,000 | 8 points | 29 (20-31) | 3.3 (2.7-11) | 7.4 |
-| 2,000,000 | constant | 30 (19-33) | 11 (7.6-16) | 5.0 |
-| 2,000,000 | 8 points | 174 (165-236) | 36 (31-50) | 31 |
+**Regions in parallel,** from 500,000 setpoints. The state machine takes a `ParallelLoop`. The node passes
+the common pool and the simulation a plain loop. Each iteration writes only its own array element, so the
+bytes are the same.
 
-A column costs about 10 ns a setpoint on one thread, whether or not capacities must be computed first,
-so allocation and encoding dominate. Memory traffic is about 35 bytes a setpoint, which would allow some
-3 ns. The next step is to keep a class code (rating and level) for each battery, which removes the hash
-lookup from the encoder. It was left because the split is under 1 ms at the median of a traced `stress`
-run, against 10 ms for the slowest gateway to read the update.
+`com.rubicell.dispatch.DispatchStateBenchmark 2000000 MODELS` in `rubicell-benchmarks`, with ZGC on 8 cores
+of a shared machine. Medians in ms, for one thread and in parallel:
+
+| Models, profile | By battery | By class | Bits a setpoint, by battery and by class |
+|---|---|---|---|
+| 8, constant | 38, 7.2 | 5.8, 1.8 | 5.57, 6.01 |
+| 8, 8 points | 187, 163 | 62, 10 | 5.30, 5.14 |
+| 16,800, constant | 40, 7.2 | 37, 4.5 | 11.86, 12.12 |
+| 16,800, 8 points | 118, 169 | 333, 32 | 11.04, 11.14 |
+
+The rows with 8 points are noisy: an earlier run by battery took 174 and 36 ms.
+
+With 16,800 models nearly every battery is its own class. The first version took 153 and 83 ms there,
+because it divided for each class, followed a pointer to its rating and computed capacities on one thread.
 
 ## Re-splits
 

@@ -20,7 +20,7 @@ show where the time goes, but their latencies are unreliable.
 
 ## What each change gained
 
-Shares are of the node thread's wall time.
+Shares are of the node thread's wall time. The third row's later run also had the first two changes.
 
 | Change | Measure | Before | After |
 |---|---|---|---|
@@ -95,8 +95,8 @@ a third of its bytes), and a re-split check that looks only at changed batteries
 Plain ids and integers now bypass regular expressions and Unicode normalization, a part of new rows is examined once
 instead of twice, and a part waits for a confirmation of leadership only if it is rejected. On the idle machine
 180,000 rows take 3.9 s and 2,000,000 take 29 to 34 s. The earlier 6 to 8 s and 64 s were measured beside other work;
-on the shared machine, 1,000,000 went from 32 s to 14 to 16 s. The CSV, examination and codec changes together made no
-difference that showed there.
+on the shared machine, 1,000,000 went from 32 s to 14 to 16 s, but its load varied, so the factor of two is uncertain.
+The CSV, examination and codec changes together made no difference that showed there.
 
 The aim was several times faster. Each 2,000 rows still take three round trips in sequence: to the leader, a commit
 that stages them, and a commit that enrols them. Larger parts would lengthen tasks that already take 2 to 4 ms.

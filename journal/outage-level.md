@@ -14,6 +14,20 @@ readings, in percent of the level. One run.
 
 The level is never missed from below. The excess is the offline batteries' share, for their leases.
 
+**At full size the level collapsed.** With 180,000 batteries in hubs of 10, two gateways and the whole
+storm on 8 cores, power fell to 0% from 9 to 24 s after the reconnection began. Starved gateways read
+sockets without writing to them, and the simulator collected a 4 GB heap continuously. Nearly all
+setpoints expired, and the connected batteries lost their leases. With [bounded reads](gateway-io.md)
+and the [storm's changes](reconnect-storm.md), which were not measured apart here:
+
+| From the reconnection until the instruction's end, on 8 cores | Lowest power |
+|---|---|
+| That case, with a 12 s outage; two runs | 99.3%, 99.9% |
+| 36,000 batteries with their own connections, of which 10,000 return | 100%, to within 0.3 |
+
+A battery whose round trip stays too long still loses its share, whatever the cause. So a machine
+that is starved for many seconds can still lose the level.
+
 **Options.** Only the first was built.
 
 | Option | Link lost, battery runs | Battery stopped |

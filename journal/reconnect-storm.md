@@ -127,8 +127,21 @@ low-priority builds. It also contains the changes to gateway I/O, pacing and thr
 
 - The slowest commit of each burst was 11 to 28 ms during the drain, and 7 to 22 ms in all but two other bursts. Those
   two make the p99. One (61 ms) came before the outage. In the other, just after the disconnection, four answers took 111
-  to 134 ms although their entries were appended on time; that was not traced.
+  to 134 ms although their entries were appended on time. A second run showed the same at the same point: the late answers
+  arrived in one millisecond, while the leader kept appending and no JVM was at a safepoint. The cause was not found.
 - 87% of the late readings took 2.0 to 2.2 s, and they occur without the storm too: the PUBACK deadline of 1.65 s, a
-  fan-out's 200 ms, the queue after it, and the link.
+  fan-out's 200 ms, the queue after it, and the link. The deadline has since been lowered to 1.55 s.
 - 10% of received setpoints were not applied before the outage, and 20% during the drain. So dispatch still
   notices a little: the simulator's side of each handshake, the compiler and the collector do not wait for the gate.
+
+The gate alone, with `--scale 0.4 --duration-s 36 --warm-up-s 10 --seed 1` on 16 shared cores, one run each. With the gate, the
+simulators still waited for a core for longer than they ran, which accounts for some of the expiry.
+
+| | With the gate | Without |
+|---|---|---|
+| Drain | 16.4 s | 13.4 s |
+| Live `reading_ack_ms` p99; maximum | 2,013; 3,203 | 3,445; 6,796 |
+| Received setpoints that were not applied | 17% | 21% |
+| `commit_ms` p99 | 41, from bursts outside the drain | 19 |
+
+An earlier run with the gate, before threads were pinned and on a quieter machine, left 2.4% unapplied.

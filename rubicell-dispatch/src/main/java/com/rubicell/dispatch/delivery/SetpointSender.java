@@ -28,8 +28,8 @@ final class SetpointSender {
 
   private static final int MAX_ATTEMPT_COUNT = 6;
 
-  /** Its multiples have evenly spread fractional parts. */
-  private static final double GOLDEN_RATIO = 1.618033988749895;
+  /** The fractional part of the golden ratio in 1/65536. Its multiples are evenly spread. */
+  private static final long GOLDEN_FRACTION = 40_503;
 
   private static final int PREFETCH_ROW_COUNT = 32;
   private static final long CONGESTION_POLL_NANOS = 250_000;
@@ -345,8 +345,8 @@ final class SetpointSender {
     if (batch != null && region.isStartingFromIdle) {
       // Batteries that were enrolled together tend to share a network, which every gateway would
       // load at the same time if they all started at the same row.
-      double startFraction = (environment.getNodeId().index() * GOLDEN_RATIO) % 1;
-      region.cursorRow = (int) (startFraction * batch.getBatteryCount());
+      long startFraction = (environment.getNodeId().index() * GOLDEN_FRACTION) & 0xffff;
+      region.cursorRow = (int) ((startFraction * batch.getBatteryCount()) >> 16);
       region.isStartingFromIdle = false;
     }
     boolean hasCompanions = isAnotherRegionDue(region);

@@ -106,6 +106,11 @@ with the leader paused / cut off / killed in one run:
 | `2ce7194` | 186 / 202 / 208; 212 / 207 / 208; 245 / 331 / 332 on a busy host | 396, 411, 361 |
 | `56cc317`, without thread scheduling | 133 / 142 / 142; 161 / 119 / 161; 157 / 117 / 103 | 250, 243, 240 |
 
+**With thread scheduling and pinning the target is met**, in one full-scale run at `1b735bd` with 13 mid-burst faults.
+The same three faults gave 93, 97 and 101 ms, and three more on leaders (pause, empty disk, partition) 119, 82 and 82.
+The others hit gateways, api nodes, a follower and a metering leader. All 3,000 instructions were accepted, the
+slowest in 302 ms after a gateway was killed, with no violation and no unplanned election.
+
 ### Not adopted
 
 | Option | Result |

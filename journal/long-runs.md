@@ -34,7 +34,7 @@ forward to close the last partial period, and `simulate check` read the historie
 - 62,519 of 62,520 instructions were accepted, and one was refused as `out_of_order`. Acknowledgements took 13 ms at
   the median, 182 at p99 and 614 at most.
 - Two elections happened during the workload without a fault. The cause was not traced. Twenty processes shared the
-  eight cores, and 60 ms without a core looks like a pause.
+  eight cores, and 60 ms without a core looks like a pause. [failover.md](failover.md) lists the causes found since.
 - The statement was published 11.7 s after its seal, with all three settlers replaying at once beside the live load.
 
 ## A whole day
@@ -47,5 +47,4 @@ readings, with a ruleset change at midday. All 98 verifications gave identical b
 `bench --workload stress --scale 0.05 --gateways 3 --duration-s 240 --period-s 10 --event 5000,rolling_restart,all,1000`
 at `9971c74` had no violation and no refusal for capacity. But 12 instructions were refused as `out_of_order`, and the
 slowest acknowledgement took 1,146 ms. A run with two gateways, beside another cluster, had 28 refusals for capacity and
-1,187 ms. The cause was not traced. The first suspect is that the two api nodes restart one after the other, so both run
-cold code at once ([api-latency.md](api-latency.md)).
+1,187 ms. [rolling-restart.md](rolling-restart.md) has the causes and later runs.

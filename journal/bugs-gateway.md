@@ -9,5 +9,6 @@
 | A simulated hub with link delay metered its batteries before they were attached, from second 0, and ran out of memory. | The first hub run with link delay. Without delay the interval is too short to hit. | A battery meters from its first attachment. |
 | A simulated battery's first reading also held the energy of the partial second before it. | The console showed 4.5 kW metered for 3 kW instructed. | The partial second is discarded. |
 | Stopping a gateway dropped all its batteries at once. In a rolling restart of two gateways the second held the whole fleet. | A rolling restart with 18,000 batteries refused 133 feasible instructions. | A stopping gateway disconnects over 6 s. |
+| **A connected battery followed a superseded setpoint until its lease ended**, if the newer setpoint ended before it could be sent. | `hold_overrun_ms` was 13,954 after a 2 s pause of a gateway. | The gateway revokes that lease at the battery's next status. `GatewayDeliveryTest` |
 | **An overloaded gateway sent almost no setpoints.** Each turn of its loop read every ready socket, but wrote only one slice. | `P1_UNSENT` violations with 36,000 batteries on 8 starved cores. The thread spent 79% of its time reading, and wrote about 250 of 12,000 PUBACKs a second. | A turn reads at most 48 sockets, and writes up to 24 setpoints and 24 PUBACKs. `StreamPollerTest` |
 | A full gateway ran out of file descriptors, because sockets that waited for a paused handshake thread were not yet counted. | A rolling restart with 72,000 batteries. | The acceptor counts and closes them; `MqttListenerTest`. |

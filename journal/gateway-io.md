@@ -187,7 +187,7 @@ A C program with two pinned processes and 12,000 connections cycled through the 
 | That, and the gateway clears it after a write | 15.6, 14.4 + 16.6, 15.1 | 3.4, 3.2 + 14.4, 13.2 | 12.5, 12.5 + 3.5, 3.0 |
 
 Only the battery's `TCP_QUICKACK` is used: the setpoint's TCP acknowledgement then travels with the
-confirmation. A battery-second has about 0.72 setpoints, 0.62 separate reports and 0.5 separate PUBACKs.
+confirmation. A battery-second has an estimated 0.72 setpoints, 0.62 separate reports and 0.5 separate PUBACKs.
 At these prices that is 7.0 cores of kernel time for both ends of 180,000 connections, and 7.4 were
 measured. Of the gateway's thread, 58% is now kernel, 25% Java and 15% BoringSSL.
 
@@ -215,6 +215,10 @@ each and 4,000 instructions a minute, side by side on 8 shared cores:
 | That, reading the clock once for each message | 3.56 | 1.33 | 1.67 million | 181, 174, 150 |
 | **Hub by hub** (kept) | 2.59 | 0.42 | 1.91 million | 113, 105, 79 |
 | That, reading the clock once for each message | 2.59 | 0.46 | 1.95 million | 115, 111, 78 |
+
+With 2,000,000 batteries and 6,000 instructions a minute, two runs of `0107899`, which also has other
+changes, gave 4.75 and 4.76 gateway cores instead of 8.1. Delivery p99 was 146 and 148 ms regional, and
+202 and 199 ms fleet-wide.
 
 ## Returning to a gateway
 

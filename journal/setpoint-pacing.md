@@ -108,7 +108,7 @@ not help on one machine: both ends need about 45 µs a setpoint, or 8 core-secon
 
 | Order | Regional | Fleet-wide |
 |---|---|---|
-| Oldest first, 5 ms later for each region of the instruction, as in production | 258, 246, 260 | 417, 402, 421 |
+| Oldest first, 5 ms later for each region of the instruction, much as in production | 258, 246, 260 | 417, 402, 421 |
 | Oldest first | 340, 353, 347 | 344, 337, 346 |
 | The first, with small regions preferred | 286, 279, 288 | 407, 390, 409 |
 
@@ -134,8 +134,20 @@ region has about 25,000 batteries, which take 48 ms at 23 µs even in isolation.
 
 The last row was a danger. A late fan-out flooded the slow simulators, 14,000 setpoints expired at one
 gateway, and their resends went ahead of regions that had had no turn. Resends and fan-outs now take
-alternate slices. Turning off the compiler's speculation (`PerMethodTrapLimit=0`) halved the time of
-a gateway's other threads in the first 6 s, but did not shorten those bursts.
+alternate slices. The first burst still took 2.9 s in a smaller run. The suspected cause was deoptimization:
+the I/O path is compiled while only reports flow, with traps in place of the branches for setpoints. With
+those traps turned off (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) in only half of the processes,
+nothing was faster. With them off in all gateways and simulators, as is now the default, one run each on 16
+cores of a shared machine (`stress --no-link-delay --scale 0.4 --gateways 5 --duration-s 12`) gave:
+
+| | With traps | Without |
+|---|---|---|
+| First fleet-wide instruction of the warm-up, p99 / maximum | 1,679 / 2,892 | 514 / 522 |
+| Regional delivery p50 / p99 | 188 / 555 | 170 / 435 |
+| Fleet-wide delivery | 409 / 643 | 301 / 483 |
+| Acknowledgement | 8 / 25 | 6 / 15 |
+| Received but not applied | 3.2% | 0.3% |
+| A gateway's loop, and its other threads, s | 5.73, 0.7 | 5.95, 0.2 |
 
 ## Longer windows on long links
 

@@ -81,6 +81,11 @@ final class GatewayRegion {
     return current;
   }
 
+  /** Returns the index of the latest setpoints, even if they have ended. */
+  long getLatestIndex() {
+    return latestIndex;
+  }
+
   List<SetpointBatch> getBatches() {
     return batches;
   }

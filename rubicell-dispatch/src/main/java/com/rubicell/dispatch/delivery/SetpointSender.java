@@ -215,15 +215,14 @@ final class SetpointSender {
   }
 
   /**
-   * Stops a battery that follows a superseded setpoint and cannot take the current one in time.
-   * Stopping starts nothing, so it needs neither a deadline nor a grant.
+   * Stops a battery that follows a superseded setpoint and cannot take the latest one, because its
+   * link is too slow or that one has ended. Stopping starts nothing, so it needs neither a deadline
+   * nor a grant.
    */
   private void revokeSupersededLease(BatterySession session) {
-    SetpointBatch batch = session.region.findCurrentBatch();
-    if (session.link.isMissingDeadlines()
-        && batch != null
+    if ((session.link.isMissingDeadlines() || session.region.findCurrentBatch() == null)
         && session.appliedIndex != 0
-        && session.appliedIndex < batch.key.setpointIndex()) {
+        && session.appliedIndex < session.region.getLatestIndex()) {
       sink.sendRenewal(
           session,
           new LeaseRenewal(session.link.getBootId(), settings.epoch(), session.appliedIndex, 0),

@@ -238,6 +238,21 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void stopsBatteryWhoseNextSetpointEndedBeforeItWasSent() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(100);
+    cluster.gateways.get(0).environment.pause();
+    cluster.awaitLeader().appendCommand(new TestReplica.Instruct(0, 0, 1000));
+    cluster.runForMillis(2000);
+    assertEquals(1000, battery.getPowerWatts());
+
+    cluster.gateways.get(0).environment.resume();
+    cluster.runForMillis(1500);
+
+    assertEquals(0, battery.getPowerWatts());
+  }
+
+  @Test
   void detectsNonDeliveryWhileSetpointsChange() {
     battery.deliveredPercent = 20;
     cluster.batteries.get(1).deliveredPercent = -100;

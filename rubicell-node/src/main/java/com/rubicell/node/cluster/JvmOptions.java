@@ -12,6 +12,13 @@ import java.util.List;
 public final class JvmOptions {
   static final String FILE_NAME = "jvm.options";
 
+  /**
+   * Makes the compiler keep branches that have not run yet. Otherwise the first fan-out discards
+   * the compiled I/O path of each process that it reaches; see journal/setpoint-pacing.md.
+   */
+  public static final List<String> NO_SPECULATION_OPTIONS =
+      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
   private JvmOptions() {}
 
   /**
@@ -69,6 +76,7 @@ public final class JvmOptions {
       // Returns the native memory of finished handshakes and compilations; see
       // journal/gateway-io.md.
       options.add("-XX:TrimNativeHeapInterval=10000");
+      options.addAll(NO_SPECULATION_OPTIONS);
     }
     if (role == NodeRole.API && !sharesFewCores) {
       // At 33 requests a second the default thresholds take minutes to reach; see

@@ -57,7 +57,9 @@ final class FleetProcesses implements AutoCloseable {
               : cpus;
       List<String> command =
           NodeProcesses.createJavaCommand(
-              Stream.concat(jvmOptions.stream(), partCpus.toJvmOptions().stream()).toList(),
+              Stream.of(jvmOptions, JvmOptions.NO_SPECULATION_OPTIONS, partCpus.toJvmOptions())
+                  .flatMap(List::stream)
+                  .toList(),
               "com.rubicell.cli.Main");
       command.addAll(
           List.of(

@@ -47,7 +47,7 @@ kernel's default scheduling, submissions were late by 2.5, 3.2 and 4.1 ms at p90
 
 `ApiWarmUp` sends instructions through TLS, HTTP and the production routes to a private listener. A listener of
 its own, with a throwaway certificate authority, means that the real one needs no exception in its access checks
-and no request that skips the journal.
+and no request that skips the journal. Its gain was not timed alone.
 
 Signing a receipt during the barrier was not built. With a dedicated CPU, the time from the leader's answer to the
 written response, signature included, is 0.2 ms at p50 and 0.6 ms at p99.

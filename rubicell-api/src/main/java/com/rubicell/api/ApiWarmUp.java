@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * compiles the TLS, HTTP, routing and signing code before an operator needs it.
  *
  * <p>The copy listens on a loopback port, has its own certificate authority, signing key and
- * metrics, and sends nothing to a dispatch replica. journal/api-latency.md has the measured gain.
+ * metrics, and sends nothing to a dispatch replica. journal/api-latency.md has the reasons.
  */
 public final class ApiWarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiWarmUp.class);

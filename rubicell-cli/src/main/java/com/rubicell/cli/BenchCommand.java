@@ -45,8 +45,10 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--no-link-delay", description = "Ignore link_rtt_ms.")
   private boolean ignoresLinkDelay;
 
-  @Option(names = "--no-pinning", description = "Do not pin event loops to CPUs.")
-  private boolean skipsPinning;
+  // Gains 2 ms at the median on an idle machine. It is off because the p99 does not gain, and a
+  // pinned thread cannot avoid a busy CPU. See journal/thread-scheduling.md.
+  @Option(names = "--pinning", description = "Pin event loops to CPUs.")
+  private boolean usesPinning;
 
   @Option(
       names = "--gateways",
@@ -101,7 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
     progress.accept("Files and logs are in " + root);
     try (Benchmark benchmark = new Benchmark(workload, options, new RunDirectory(root), progress)) {
       Optional<CpuAssignment> operatorCpus =
-          skipsPinning ? Optional.empty() : benchmark.assignCpus();
+          usesPinning ? benchmark.assignCpus() : Optional.empty();
       ThreadScheduler.startForOperator(operatorCpus.orElseGet(CpuAssignment::createUnrestricted));
       report.put("cpu_pinning", operatorCpus.isPresent());
       report.setAll(benchmark.runWorkload());

@@ -26,7 +26,7 @@ final class FanOutPacer {
   /** This long after the last instruction, a marker may be {@link #QUIET_TOLERANCE_MILLIS} late. */
   private static final int QUIET_INTERVAL_MILLIS = 20;
 
-  private static final int QUIET_TOLERANCE_MILLIS = 4;
+  private static final int QUIET_TOLERANCE_MILLIS = 15;
 
   /**
    * The limit doubles when a fan-out is twice this late, and again after each further interval.

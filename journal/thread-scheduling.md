@@ -46,7 +46,7 @@ run was lost to an error in the sampling script. Cells are p50 / p99 / maximum i
 | Seed 7102 | 8.7 / 22 / 31 | |
 | Seed 7103 | 7.9 / 22 / 43 | 5.9 / 23 / 76 |
 
-Pinning gains 2 ms at the median and nothing at p99. Most of the slowest instructions wait for
+Pinning gains 2 ms at the median and nothing at p99, so it is off by default. Most of the slowest instructions wait for
 confirmations: that hop has a p99 of 12 to 19 ms. In another traced run, most such waits coincided with a
 stall of a simulator's thread, which got a CPU for only a quarter of that time.
 

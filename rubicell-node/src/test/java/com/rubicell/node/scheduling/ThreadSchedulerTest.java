@@ -28,7 +28,8 @@ final class ThreadSchedulerTest {
     BitSet sharedCpus = parseCpus("" + (initial.cpus().length() - 1));
     var cpus = new CpuAssignment(dedicatedCpus, sharedCpus);
     List<BitSet> expectedCpus =
-        List.of(dedicatedCpus, sharedCpus, sharedCpus, initial.cpus(), initial.cpus());
+        List.of(
+            dedicatedCpus, sharedCpus, sharedCpus, dedicatedCpus, initial.cpus(), initial.cpus());
     boolean hasOwnPolicy =
         initial.policy() != LinuxScheduler.SCHED_OTHER
             && initial.policy() != LinuxScheduler.SCHED_BATCH;

@@ -149,6 +149,9 @@ cores of a shared machine (`stress --no-link-delay --scale 0.4 --gateways 5 --du
 | Received but not applied | 3.2% | 0.3% |
 | A gateway's loop, and its other threads, s | 5.73, 0.7 | 5.95, 0.2 |
 
+A second run without traps, at `492893f` and so with a stricter pacer, gave 1,084 / 1,104, 151 / 509,
+303 / 534, 6 / 16 and 1.4% for the first five rows.
+
 ## Longer windows on long links
 
 In a simulation with 2,000 batteries on field links behind a shared bottleneck, as expired share and

@@ -304,7 +304,7 @@ public final class BatteryClient {
   }
 
   private void startStandby(GatewayConnection opened) {
-    if (connection == null || standby != null) {
+    if (connection == null || standby != null || opened.isClosed()) {
       opened.closeConnection();
     } else {
       standby = opened;

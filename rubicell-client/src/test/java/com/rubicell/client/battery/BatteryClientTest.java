@@ -49,6 +49,7 @@ class BatteryClientTest {
           List.of(new RecordingDevice()),
           _ -> {});
   private RecordingStream stream;
+  private boolean closesNewStreams;
   private long unixMillis = 1_800_000_000_000L;
 
   @BeforeEach
@@ -160,6 +161,19 @@ class BatteryClientTest {
   }
 
   @Test
+  void returnsAfterItsPreferredGatewayClosedAConnectionAtOnce() {
+    stream.close();
+    runUntilReconnected();
+    closesNewStreams = true;
+    runUntilAttemptCount(3);
+    closesNewStreams = false;
+
+    runUntilAttemptCount(4);
+
+    assertFalse(stream.isClosed);
+  }
+
+  @Test
   void movesWhenItsGatewayIsReplaced() {
     var added = InetSocketAddress.createUnresolved("third", 1);
 
@@ -241,6 +255,10 @@ class BatteryClientTest {
     attempts.add(gateway);
     stream = new RecordingStream();
     stream.startReceiving(receiverFactory.apply(stream));
+    if (closesNewStreams) {
+      stream.isClosed = true;
+      stream.receiver.handleStreamClosed();
+    }
     return eventLoop.newSucceededFuture(true);
   }
 
@@ -270,8 +288,10 @@ class BatteryClientTest {
 
     @Override
     public void close() {
-      isClosed = true;
-      loop.eventLoop().execute(receiver::handleStreamClosed);
+      if (!isClosed) {
+        isClosed = true;
+        loop.eventLoop().execute(receiver::handleStreamClosed);
+      }
     }
   }
 

@@ -58,6 +58,11 @@ public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
       @Nullable SslHandler tls,
       EventLoop targetLoop,
       Function<ByteStream, ByteStream.Receiver> receiverFactory) {
+    // An SslHandler that is added to a closed channel neither fails nor times out its handshake.
+    if (tls != null && !channel.isActive()) {
+      ReferenceCountUtil.release(tls.engine());
+      return channel.eventLoop().newFailedFuture(new ClosedChannelException());
+    }
     var handoff = new StreamHandoff(channel, tls, targetLoop, receiverFactory);
     Runnable deregistration =
         () -> handoff.continueAfter(channel.deregister(), handoff::moveChannel);

@@ -2,7 +2,9 @@ package com.rubicell.transport.mqtt;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.CertificateAuthority;
@@ -12,18 +14,38 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StreamHandoffTest {
+
+  @Test
+  void failsIfThePeerClosedTheChannelBeforeTheHandshake() throws SSLException {
+    var channel = new EmbeddedChannel();
+    SslHandler tls = SslContextBuilder.forClient().build().newHandler(channel.alloc());
+    channel.close().syncUninterruptibly();
+
+    Future<?> result =
+        StreamHandoff.startHandoff(
+            channel, tls, channel.eventLoop(), _ -> fail("a closed channel needs no receiver"));
+    channel.runPendingTasks();
+
+    assertInstanceOf(ClosedChannelException.class, result.cause());
+  }
 
   @Test
   void deliversEveryByteOnTheTargetLoop(@TempDir Path directory) throws Exception {

@@ -145,3 +145,21 @@ simulators still waited for a core for longer than they ran, which accounts for 
 | `commit_ms` p99 | 41, from bursts outside the drain | 19 |
 
 An earlier run with the gate, before threads were pinned and on a quieter machine, left 2.4% unapplied.
+
+## Credit for large hubs
+
+A connection gets one credit for each round trip. With a fixed 2,000 readings, a hub on a 150 ms link could upload
+13,000 a second, however many batteries it served. The independent check found this; the earlier storms had only single
+batteries and small hubs. A credit is now 16 readings for each attached battery, from 2,000 to 32,000, sent as several
+messages. A larger fixed credit was not built: it would put as many bytes ahead of a small site's confirmations.
+
+`bench --workload reconnect-storm --batteries-per-connection 2000 --gateways 3 --duration-s 36 --period-s 60 --seed 3`,
+one run each, on two 8-core virtual machines, without a violation:
+
+| Credit | Drain | Acknowledgement p99 | Delivery p50 / p99 | Live readings p99 | Refused for capacity |
+|---|---|---|---|---|---|
+| 2,000 | 225 s | 229 ms | 62 / 530 ms | 7.8 s | 2 of 1,200 |
+| 32,000 | 29.5 s | 231 ms | 72 / 793 ms | 7.5 s | 1 of 1,200 |
+
+The last two columns were not traced. In a run this short, the readings that were unacknowledged when the 6 s outage
+began are about 1% of all. The outage takes whole hubs, which can leave a small region without its capacity.

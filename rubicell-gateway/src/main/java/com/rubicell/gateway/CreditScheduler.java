@@ -15,6 +15,9 @@ final class CreditScheduler {
   /** Bounds the backlog that arrives, and so the node thread's time spent on it, in one tick. */
   private static final int MAX_READINGS_PER_TICK = 48_000;
 
+  /** A hub's credit grows with its size, because it gets only one for each round trip. */
+  private static final int READINGS_PER_BATTERY = 16;
+
   /** Unused credit returns to the pool after this time. */
   private static final int CREDIT_TIMEOUT_MILLIS = 3000;
 
@@ -26,9 +29,14 @@ final class CreditScheduler {
 
   /** A connection has at most one request or credit, so this replaces an earlier one. */
   void requestCredit(DeviceConnection connection, int readingCount) {
+    int maxCount =
+        Math.clamp(
+            (long) READINGS_PER_BATTERY * connection.getDevice().getSessionCount(),
+            ProtocolLimits.MESSAGE_READING_COUNT,
+            ProtocolLimits.MAX_CREDIT);
     cancelCredit(connection);
     if (readingCount > 0) {
-      requests.put(connection, Math.min(readingCount, ProtocolLimits.MAX_CREDIT));
+      requests.put(connection, Math.min(readingCount, maxCount));
     }
   }
 
@@ -37,7 +45,18 @@ final class CreditScheduler {
     releaseCredit(connection);
   }
 
-  void releaseCredit(DeviceConnection connection) {
+  void consumeCredit(DeviceConnection connection, int readingCount) {
+    Credit credit = credits.get(connection);
+    if (credit != null && readingCount < credit.readingCount()) {
+      credits.put(
+          connection, new Credit(credit.readingCount() - readingCount, credit.expiryMillis()));
+      outstandingCount -= readingCount;
+    } else {
+      releaseCredit(connection);
+    }
+  }
+
+  private void releaseCredit(DeviceConnection connection) {
     Credit credit = credits.remove(connection);
     if (credit != null) {
       outstandingCount -= credit.readingCount();

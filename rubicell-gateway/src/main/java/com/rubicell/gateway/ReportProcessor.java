@@ -61,15 +61,16 @@ final class ReportProcessor implements ReportHandler, UploadListener {
     oldestSecond = Long.MAX_VALUE;
     unattachedSlot = NO_SLOT;
     readings.clear();
-    if (isBacklog) {
-      gateway.credits.releaseCredit(connection);
-    }
+
     try {
       PayloadDecoder.decodeReports(topic.format(), bytes, offset, length, this);
     } catch (FormatException e) {
       connection.rejectMessage(
           packetId, PubAck.PAYLOAD_FORMAT_INVALID, topic.getName() + ": " + e.getMessage());
       return;
+    }
+    if (isBacklog) {
+      gateway.credits.consumeCredit(connection, readings.getReadingCount());
     }
     if (unattachedSlot != NO_SLOT) {
       connection.requestResend(

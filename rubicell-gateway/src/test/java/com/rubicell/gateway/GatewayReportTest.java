@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
+import com.rubicell.model.dispatch.FleetImportPart;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +146,24 @@ class GatewayReportTest {
     battery.awaitEvent("setpoint");
     battery.expectPacket("PUBACK", 0, "");
     assertEquals(initialWriteCount + 1, battery.getGatewayWriteCount());
+  }
+
+  @Test
+  void scalesAHubsCreditWithItsBatteryCount() {
+    int batteryCount = 200;
+    fixture.importRows(
+        IntStream.range(0, batteryCount)
+            .mapToObj(slot -> GatewayFixture.createRow("cloud-" + slot, "cloud"))
+            .toArray(FleetImportPart.Row[]::new));
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:cloud");
+    for (int slot = 0; slot < batteryCount; slot++) {
+      hub.sendReport("{'type':'attach','slot':%d,'battery_id':'cloud-%d'}".formatted(slot, slot));
+      hub.awaitEvent("attached");
+    }
+
+    hub.sendReport("{'type':'credit_request','reading_count':100000}");
+
+    assertEquals(3200, hub.awaitEvent("credit").get("reading_count").asInt());
   }
 
   @Test

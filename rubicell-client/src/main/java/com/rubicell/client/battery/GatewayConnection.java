@@ -209,14 +209,18 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   @Override
   public void handleCredit(int readingCount) {
     hasRequestedCredit = false;
-    if (store.getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
+    for (int remainingCount = Math.min(readingCount, ProtocolLimits.MAX_CREDIT);
+        remainingCount > 0
+            && store.getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT;
+        remainingCount -= ProtocolLimits.MESSAGE_READING_COUNT) {
       publishReadings(
           Topic.Kind.BACKLOG,
-          store.takeBacklog(attachedSlots, Math.min(readingCount, ProtocolLimits.MAX_CREDIT)));
-      if (store.countSendableBacklog(attachedSlots) == 0) {
-        flushReports();
-        trimBuffers();
-      }
+          store.takeBacklog(
+              attachedSlots, Math.min(remainingCount, ProtocolLimits.MESSAGE_READING_COUNT)));
+    }
+    if (store.countSendableBacklog(attachedSlots) == 0) {
+      flushReports();
+      trimBuffers();
     }
   }
 

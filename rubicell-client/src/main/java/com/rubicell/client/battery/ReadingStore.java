@@ -55,7 +55,7 @@ final class ReadingStore {
     return backlog == null ? 0 : backlog.getReadingCount();
   }
 
-  /** Counts the backlog of the attached slots, up to the size of one message. */
+  /** Counts the backlog of the attached slots, up to the size of one credit. */
   int countSendableBacklog(BitSet attachedSlots) {
     int count = 0;
     for (int slot = backlogCount == 0 ? -1 : attachedSlots.nextSetBit(0);
@@ -69,7 +69,7 @@ final class ReadingStore {
   /** Removes one message of live readings. Those of detached slots go to the backlog. */
   ReadingQueue takeLiveReadings(BitSet attachedSlots) {
     var message = new ReadingQueue();
-    while (hasLiveReadings() && message.getReadingCount() < ProtocolLimits.MAX_CREDIT) {
+    while (hasLiveReadings() && message.getReadingCount() < ProtocolLimits.MESSAGE_READING_COUNT) {
       if (attachedSlots.get(liveReadings.getSlot(0))) {
         liveReadings.moveFirst(message);
       } else {

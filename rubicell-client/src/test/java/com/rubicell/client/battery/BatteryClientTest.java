@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +76,18 @@ class BatteryClientTest {
     assertFalse(stream.hasSent("'second':12"));
     sendAcknowledgement(2, 0);
     assertEquals(List.of("acknowledged 11"), events);
+  }
+
+  @Test
+  void splitsALargeCreditIntoMessages() {
+    reportReadings(LongStream.rangeClosed(1, 5000).toArray());
+    stream.close();
+    runUntilReconnected();
+
+    sendCommand("{'type':'credit','reading_count':4500}");
+
+    assertEquals(3, stream.countSent("v1/json/backlog"));
+    assertEquals(4500, stream.countSent("second"));
   }
 
   @Test
@@ -266,6 +280,10 @@ class BatteryClientTest {
     private final StringBuilder sentText = new StringBuilder();
     private Receiver receiver;
     private boolean isClosed;
+
+    long countSent(String text) {
+      return Pattern.compile(text, Pattern.LITERAL).matcher(sentText).results().count();
+    }
 
     boolean hasSent(String text) {
       return sentText.indexOf(text.replace('\'', '"')) >= 0;

@@ -14,8 +14,11 @@ public final class ProtocolLimits {
   /** The QoS 1 messages that a connection may have unacknowledged: MQTT's Receive Maximum. */
   public static final int MAX_UNACKNOWLEDGED_COUNT = 256;
 
-  /** The most readings that one credit allows. They fit one packet in either format. */
-  public static final int MAX_CREDIT = 2000;
+  /** This many readings fit one packet in either format. */
+  public static final int MESSAGE_READING_COUNT = 2000;
+
+  /** The most readings that one credit allows. */
+  public static final int MAX_CREDIT = 16 * MESSAGE_READING_COUNT;
 
   private ProtocolLimits() {}
 }

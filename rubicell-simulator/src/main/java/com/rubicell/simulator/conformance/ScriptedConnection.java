@@ -132,7 +132,7 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
                 + " backlog readings with a credit of "
                 + remainingCredit);
       }
-      remainingCredit = 0;
+      remainingCredit = Math.max(0, remainingCredit - messageReadingCount);
     }
     if (packetId == NO_PACKET_ID) {
       if (messageReadingCount > 0) {

@@ -58,3 +58,63 @@ That candidate is fixed in `a5f95ac`. Two full-scale `random-faults` runs follow
 machine, had no violation or refusal. In the other, 60 busy loops left no idle CPU for 55 s of 70. It had no violation
 either, but refused 608 of 2,360 instructions for capacity, and its slowest answer took 727 ms. One run without the
 failure does not confirm the cause.
+
+## An independent check of the speed work
+
+A model that had written none of the code compared the design's promises with the checker, read the changes to the
+protocols, transport, clients, replay and existing tests since `2ce7194`, and ran workload directories of its own.
+Unlike the generator's, they have a different rating for every battery, Poisson arrivals, durations from 1 s and
+1 to 300 regions. Every node fault falls inside a burst.
+
+| Finding | How it was found | Outcome |
+|---|---|---|
+| **A battery stayed offline permanently.** A full or stopping gateway closes a connection at once. If that preceded the client's `SslHandler`, the handshake neither failed nor timed out, so the client never tried again. | The first rolling restart of 180,000 batteries: 227 readings of one battery were never acknowledged. Against a server that only closes, 59 of 1,980 attempts never completed. | Fixed: 0 of 3,000. |
+| A connection that closed at the start of a move blocked every later move to the preferred gateway. | Reading the same code. | Fixed. |
+| **The verifier could run the previous release's classes.** JDK 25.0.3 uses an AOT cache even after a jar has changed. The launcher compared modification times, which a reproducible release fixes. | A one-class program printed its old output after its jar was replaced. | The launcher compares status change times. |
+| A connected battery followed a superseded setpoint for 14 s, because the newer instruction ended during a 2 s gateway pause. | `hold_overrun_ms`, with instructions of 1 s. | The gateway ends that lease. It cannot for a battery that has reconnected, because a status names no setpoint. |
+| A connection uploaded at most 2,000 backlog readings in a round trip. Hubs of 4,000 batteries took 152 s for 400 s of backlog. | `backlog_drain_s`, with large hubs on links of up to 140 ms. | A hub's credit grows with its size; see [reconnect-storm.md](reconnect-storm.md). |
+| The checker passed a setpoint beyond a battery's rating, and a final refusal without an entry. | Comparing it with the design. | Both are violations now. |
+
+### Checks and measures that changed
+
+| Change | Verdict |
+|---|---|
+| The barrier wait is counted from the commit | `commit_ms` is still an upper bound, but is lower after a failover for the same behaviour. Do not compare it across `e52b6c1`. |
+| Simulated batteries validate each gateway certificate once, and their certificates are issued faster | The gateway still does a full handshake. Connection and drain times include the simulator's gain. |
+| Most system tests run with C1 only | `DemoTest` and `FaultsUnderLoadTest` keep the default options. |
+| `OperatorApiTest` polls for 120 s instead of 60 s | No assertion changed. |
+| `MosquittoTest` was removed | `OperatorApiTest` has its assertions. |
+| The metric names test needs Prometheus | Stricter where it runs. CI fails on a skipped test. |
+| The simulation allows `after_retirement` refusals | Only after the journaled retirement. Retired batteries must now drain too, which is stricter. |
+| The conformance suite lets one credit cover several messages | It follows the protocol, and still bounds their sum. |
+
+### Runs
+
+Each row is one run with TLS on a shared 32-core host. The directories ran with default options, except for periods of
+100 s with the ramps, which are long enough for settlers to sum readings before the seal. A repeated directory has a
+new seed. The rolling restart is `bench --workload stress --duration-s 330 --seed 1985193134 --event
+500,rolling_restart,all,500`.
+
+| Workload | Commit, cores | Violations | `ack_ms.max` | `commit_ms.max` | `reading_ack_ms.p99` |
+|---|---|---:|---:|---:|---:|
+| Rolling restart, 180,000 connections | `c83201a`, 32 | 8 | 296 | 52 | 2,159 |
+| | `b44c19b`, 32 | 0 | 277 | 43 | 2,021 |
+| 180,000 connections in 97 regions; 8 faults; an outage with a leader pause and a ruleset change | `492893f`, 32 | 0 | 378 | 142 | 2,114 |
+| 45,000 connections; 4 kinds of fault on each of 6 targets | `492893f`, 16 | 0 | 270 | 95 | 2,088 |
+| | `3b5ff58`, 16 | 0 | 274 | 121 | 2,159 |
+| 120,000 batteries behind hubs of up to 4,000; 10 faults, some overlapping; an outage; two rulesets | `492893f`, 16 | 0 | 268 | 109 | 1,366 |
+| | `3b5ff58`, 8 | 0 | 281 | 133 | 1,442 |
+| 9,000 batteries, many empty or full; 120 instructions a second for one region; spreadsheet CSV; 5 faults | `1f5c3cb`, 8 | 0 | 307 | 146 | 2,220 |
+| | `3b5ff58`, 8 | 0 | 342 | 177 | 2,415 |
+| 3,000 batteries; ramps and future starts; 5 faults, two of them on settlers | `3b5ff58`, 8 | 0 | 276 | 104 | 2,014 |
+| 37 batteries; up to 90% of capacity; faults of 10 to 20 s | `1f5c3cb`, 8 | 0 | 261 | 68 | 1,359 |
+
+No feasible instruction was refused, and every acknowledged reading was counted. The hubs' backlog took 152 s before
+the larger credit and 18 s with it. Both verifiers accepted all 189 bundles of six runs; the bundles of the other runs,
+which include those with 180,000 connections, were verified only in Java. A separate pass over the journal of each
+directory's run found no setpoint beyond a rating at any profile point, and no superseded setpoint without a final
+delivery state after 10 s.
+
+Most runs miss the 2 s target for `reading_ack_ms.p99`. In the directories with 3,000, 45,000 and 180,000 connections,
+2% of the links exceed 1 s, and most late readings are theirs. In the one with 9,000, all fall in a 2 s gateway pause.
+The rolling restart's were not traced. No run removed the majority of a dispatch journal.

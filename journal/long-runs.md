@@ -1,6 +1,6 @@
 # Long runs: an hour of faults, a live period and a whole day
 
-Each ran once, on its own 8-core virtual machine.
+Unless stated otherwise, each ran once, on its own 8-core virtual machine.
 
 ## An hour of random faults
 
@@ -24,6 +24,14 @@ slow leak would not appear. Dispatch and settler disks rose and fell with deleti
 about one 8 MB segment, so its disk grew throughout and deletion was not seen there. A better soak would use a larger
 fleet and leave one node of each role alone.
 
+## The soak without restarts
+
+The `soak` workload only pauses, partitions and offsets clocks, and the report now has the figures of each minute. Its
+first run, of 55 minutes at `8cdd8ea` with 36,000 batteries behind hubs of 4, accepted all 110,000 instructions without a
+violation. Memory stayed at 9.1 to 9.3 GB from minute 15, and open files at 12,083 to 12,088. Metering disks now rose and
+fell between 42 and 180 MB at the sampled minutes, and the settlers' levelled at 1.0 GB. One acknowledgement outside any fault took 570 ms, and was not
+traced; the cold warm-up took up to 1.2 s.
+
 ## One period of 1,800 s, live
 
 `bench --workload stress --batteries-per-connection 200 --gateways 2 --period-s 1800 --duration-s 1875` at `17ccd5c`.
@@ -36,6 +44,16 @@ forward to close the last partial period, and `simulate check` read the historie
 - Two elections happened during the workload without a fault. The cause was not traced. Twenty processes shared the
   eight cores, and 60 ms without a core looks like a pause. [failover.md](failover.md) lists the causes found since.
 - The statement was published 11.7 s after its seal, with all three settlers replaying at once beside the live load.
+
+The second run, at `492893f`, used separate hosts: five 4-core ones for dispatch, metering and api nodes, and six 8-core
+ones with two gateways and their two simulators each. Three of those also ran a settler. It had 180,000 TLS connections
+on field links, and 1,800 s of `stress` that began 5 s before the period.
+
+- All 60,000 instructions were accepted, in 157 ms at the median, 228 at p99 and 259 at most. The slowest commit took 72 ms.
+- No journal had an election, and there was no violation among 377,883,743 readings.
+- The statement, of 323,228,555 readings, was published 1.4 s after the grace period ended.
+- Delivery was slower than on one machine, 1.1 s at p99, and 12% of the received setpoints were not applied. That was not
+  traced.
 
 ## A whole day
 

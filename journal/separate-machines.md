@@ -59,6 +59,31 @@ The tunnels carried only about 9,000 batteries for each host, which forced 110 g
 were later varied separately ([leader-thread.md](leader-thread.md)), and [congestion.md](congestion.md) explains the
 expired setpoints.
 
+## Scale, after the work on the leader
+
+Three things changed in the method. Every host slewed its clock to the operator's each 5 s. Offset plus half the round
+trip never exceeded 6 ms, so the histories were checked with `--clock-error-ms 8`. A script on each dispatch host paused
+the leader for 2 s at 25 s and killed it at 46 s, each in the middle of a burst. And for 1,000,000 batteries, three
+gateways shared each 8-core host with their three simulators, so battery traffic stayed out of the tunnels; all links
+between servers still crossed them. At 180,000, each gateway and each simulator had a 2-core host of its own.
+
+| Batteries, gateways | Commit | `ack_ms` p50 / p99 / max | Worst commit | Unplanned elections | Applied of received | Delivery p99 | Server cores |
+|---|---|---|---|---|---|---|---|
+| 180,000, 24 | `492893f` | 41 / 252 / 367 | 132 | 0 | 96% | 607 ms | 10.4 |
+| 1,000,000, 69 | `288adbb` | 246 / 486 / 636 | 435 | 0 | 53% | 914 ms | 74.1 |
+| 1,000,000, 69 | `492893f` | 233 / 308 / 350 | 283 | 1 | 74% | 1,052 ms | 63.1 |
+
+Each accepted all 2,000 instructions, without a violation.
+
+- At `288adbb` the leader's node thread was 46% busy and the elections took 109 and 115 ms. The rest of the 435 ms came
+  after them. The gateways of the one host that was sampled were 98% busy.
+- `492893f` adds congestion control, fences, thread classes and a new leader's sliced reports, which were not varied
+  separately here. The worst commit was 193 ms through the pause and 283 through the kill. In the unplanned election,
+  the leader's whole process had not run for 164 ms; its log cannot tell a safepoint from a stall of the host.
+- Gateways still averaged 0.83 cores each, and a quarter of the setpoints that batteries received were not applied. On
+  these hosts a gateway should have fewer than 14,500 connections.
+- **A failed attempt:** 18,000 connections for each gateway ran out of the hosts' ephemeral ports.
+
 ## What would stop 20,000,000
 
 These are extrapolations from the runs at 2,000,000 in [leader-thread.md](leader-thread.md), in the order in which

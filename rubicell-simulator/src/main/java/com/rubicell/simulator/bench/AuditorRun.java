@@ -18,6 +18,7 @@ import com.rubicell.transport.AccessRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class AuditorRun {
   /** Returns the report, without the figures that only the servers' host can measure. */
   public ObjectNode auditRun(Path historyDirectory, Path bundlesDirectory)
       throws IOException, InterruptedException {
+    HistoryClock.requireSteadyWallClock(Instant.now());
     HistoryChecker checker = new HistoryChecker(workload, historyDirectory, options);
     BundleReader reader =
         new BundleReader(

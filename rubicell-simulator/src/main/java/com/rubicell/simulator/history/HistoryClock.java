@@ -1,5 +1,6 @@
 package com.rubicell.simulator.history;
 
+import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -10,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class HistoryClock {
   private static final int CALIBRATION_SAMPLE_COUNT = 1_000;
+  private static final long MAX_STEP_MILLIS = 2_000;
   private static final long EPOCH_OFFSET_NANOS = measureOffset();
 
   private HistoryClock() {}
@@ -32,6 +34,23 @@ public final class HistoryClock {
   /** Converts a value of {@link System#nanoTime()}. */
   public static long toEpochNanos(long monotonicNanos) {
     return monotonicNanos + EPOCH_OFFSET_NANOS;
+  }
+
+  /**
+   * Rejects a {@code wallClockTime} that has left this time base, as after a suspension of the
+   * machine. The histories of different processes are then not comparable, and instructions carry a
+   * wrong {@code issued_at}.
+   */
+  public static void requireSteadyWallClock(Instant wallClockTime) throws IOException {
+    long stepMillis = wallClockTime.toEpochMilli() - getEpochNanos() / 1_000_000;
+    if (Math.abs(stepMillis) > MAX_STEP_MILLIS) {
+      throw new IOException(
+          "the wall clock stepped by "
+              + stepMillis
+              + " ms during the run (limit "
+              + MAX_STEP_MILLIS
+              + "), so its histories cannot be checked; was the machine suspended?");
+    }
   }
 
   /** Uses the fastest sample, because the thread can be preempted between two clock reads. */

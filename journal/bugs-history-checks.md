@@ -118,3 +118,21 @@ delivery state after 10 s.
 Most runs miss the 2 s target for `reading_ack_ms.p99`. In the directories with 3,000, 45,000 and 180,000 connections,
 2% of the links exceed 1 s, and most late readings are theirs. In the one with 9,000, all fall in a 2 s gateway pause.
 The rolling restart's were not traced. No run removed the majority of a dispatch journal.
+
+## A stepped wall clock
+
+Two of six consecutive runs at `b44c19b`, on a contended host, were anomalous and still exited 0. Their logs were not kept.
+
+- A storm had 960 of 1,520 instructions refused as `expired`. It drained in 23.2 s, with a live reading p99 of 12.9 s.
+- A run with three leader faults counted three times the usual readings and had no delivery sample. Its worst commit took
+  207 ms and its worst acknowledgement 276. It lasted 322 s as timed from outside the machine, and 220 s by its own
+  monotonic clock.
+
+That difference suggests that the machine was suspended and its wall clock then stepped. Journal time follows the
+replicas' wall clocks. The simulated operator derives `issued_at` from a monotonic clock, so after a step all its
+instructions are too old. Setting a machine's clock 60 s ahead in mid-run reproduced the first symptom: 480 of 840
+`expired`, with no violation. A step while the fleet was starting did not reproduce the second, so that cause remains an
+inference.
+
+The check was at fault too: it passed histories with different time bases. A run now fails, with the size of the step, if
+the wall clock has moved by over 2 s against the monotonic clock.

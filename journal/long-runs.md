@@ -32,6 +32,24 @@ violation. Memory stayed at 9.1 to 9.3 GB from minute 15, and open files at 12,0
 fell between 42 and 180 MB at the sampled minutes, and the settlers' levelled at 1.0 GB. One acknowledgement outside any fault took 570 ms, and was not
 traced; the cold warm-up took up to 1.2 s.
 
+The second run, at `18f6c49`, was `bench --workload soak --scale 0.2 --batteries-per-connection 4 --gateways 3
+--duration-s 3600 --period-s 20 --seed 62`. It had 360 faults, no violation and no refusal, and the slowest of 120,000
+acknowledgements took 294 ms.
+
+| Sum over nodes | Minute 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| Memory, MB | 8,892 | 8,353 | 8,360 | 8,469 | 8,708 | 8,645 |
+| Of that, metering | 2,155 | 2,177 | 2,248 | 2,269 | 2,473 | 2,491 |
+| Open files | 12,261 | 12,259 | 12,262 | 12,260 | 12,261 | 12,262 |
+| Dispatch disk, MB | 203 | 199 | 220 | 259 | 250 | 301 |
+| Metering disk, MB | 84 | 174 | 72 | 156 | 54 | 138 |
+| Settler disk, MB | 561 | 975 | 969 | 963 | 963 | 978 |
+
+Two rows rise. Dispatch snapshots hold 24 hours of outcomes, so they must grow for the first day. Metering replicas may
+only be filling their soft heap limit of 512 MB each, but their live heap was not sampled. An hour settles neither.
+
+An hour of `random-faults --scale 0.03` beside it also accepted all 120,000 without a violation, the slowest in 307 ms.
+
 ## One period of 1,800 s, live
 
 `bench --workload stress --batteries-per-connection 200 --gateways 2 --period-s 1800 --duration-s 1875` at `17ccd5c`.

@@ -34,14 +34,7 @@ public record Attestation(StatementClaim claim, List<byte[]> signatures) {
   /** Decodes an envelope without verifying it. A {@code keyid} is unauthenticated and ignored. */
   public static Attestation decodeEnvelope(byte[] envelope) {
     JsonNode json = JsonFields.parseJson(envelope);
-    String payloadType = JsonFields.getText(json, "payloadType");
-    if (!payloadType.equals(PAYLOAD_TYPE)) {
-      throw new AttestationException(
-          "payloadType must be "
-              + PAYLOAD_TYPE
-              + ", but was "
-              + TextEncodings.quoteText(payloadType));
-    }
+    JsonFields.requireText(json, "payloadType", PAYLOAD_TYPE);
     if (!json.path("signatures").isArray()) {
       throw new AttestationException("field signatures is missing or is not an array");
     }

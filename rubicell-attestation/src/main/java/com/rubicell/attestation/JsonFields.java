@@ -61,4 +61,12 @@ final class JsonFields {
     }
     return Digest.parseHex(text);
   }
+
+  static void requireText(JsonNode json, String name, String expected) {
+    String actual = getText(json, name);
+    if (!actual.equals(expected)) {
+      throw new AttestationException(
+          name + " must be " + expected + ", but was " + TextEncodings.quoteText(actual));
+    }
+  }
 }

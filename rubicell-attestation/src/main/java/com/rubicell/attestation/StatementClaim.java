@@ -46,14 +46,7 @@ public record StatementClaim(
   /** Decodes {@code payload}, which must be exactly what {@link #encodePayload} returns. */
   static StatementClaim decodePayload(byte[] payload) {
     JsonNode json = JsonFields.parseJson(payload);
-    String predicateType = JsonFields.getText(json, "predicateType");
-    if (!predicateType.equals(PREDICATE_TYPE)) {
-      throw new AttestationException(
-          "predicateType must be "
-              + PREDICATE_TYPE
-              + ", but was "
-              + TextEncodings.quoteText(predicateType));
-    }
+    JsonFields.requireText(json, "predicateType", PREDICATE_TYPE);
     JsonNode predicate = json.path("predicate");
     var claim =
         new StatementClaim(

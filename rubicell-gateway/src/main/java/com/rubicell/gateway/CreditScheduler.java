@@ -1,6 +1,7 @@
 package com.rubicell.gateway;
 
 import com.rubicell.model.battery.ProtocolLimits;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -15,44 +16,53 @@ final class CreditScheduler {
   /** Bounds the backlog that arrives, and so the node thread's time spent on it, in one tick. */
   private static final int MAX_READINGS_PER_TICK = 48_000;
 
-  /** A hub's credit grows with its size, because it gets only one for each round trip. */
-  private static final int READINGS_PER_BATTERY = 16;
-
   /** Unused credit returns to the pool after this time. */
   private static final int CREDIT_TIMEOUT_MILLIS = 3000;
 
-  private record Credit(int readingCount, long expiryMillis) {}
+  private record Credit(int readingCount, long grantMillis) {}
 
   private final SequencedMap<DeviceConnection, Integer> requests = new LinkedHashMap<>();
   private final SequencedMap<DeviceConnection, Credit> credits = new LinkedHashMap<>();
+  private final Map<DeviceConnection, CreditWindow> windowsByHub = new HashMap<>();
   private int outstandingCount;
+
+  /** Negative after a credit that exceeded the rest of its tick's limit. */
+  private int tickAllowance;
 
   /** A connection has at most one request or credit, so this replaces an earlier one. */
   void requestCredit(DeviceConnection connection, int readingCount) {
-    int maxCount =
-        Math.clamp(
-            (long) READINGS_PER_BATTERY * connection.getDevice().getSessionCount(),
-            ProtocolLimits.MESSAGE_READING_COUNT,
-            ProtocolLimits.MAX_CREDIT);
-    cancelCredit(connection);
+    requests.remove(connection);
+    releaseCredit(connection);
     if (readingCount > 0) {
+      int maxCount =
+          connection.getDevice().isHub
+              ? windowsByHub.computeIfAbsent(connection, _ -> new CreditWindow()).getReadingCount()
+              : ProtocolLimits.MESSAGE_READING_COUNT;
       requests.put(connection, Math.min(readingCount, maxCount));
     }
   }
 
   void cancelCredit(DeviceConnection connection) {
-    requests.remove(connection);
-    releaseCredit(connection);
+    requestCredit(connection, 0);
+    windowsByHub.remove(connection);
   }
 
-  void consumeCredit(DeviceConnection connection, int readingCount) {
+  void consumeCredit(DeviceConnection connection, int readingCount, long nowMillis) {
     Credit credit = credits.get(connection);
     if (credit != null && readingCount < credit.readingCount()) {
       credits.put(
-          connection, new Credit(credit.readingCount() - readingCount, credit.expiryMillis()));
+          connection, new Credit(credit.readingCount() - readingCount, credit.grantMillis()));
       outstandingCount -= readingCount;
-    } else {
-      releaseCredit(connection);
+    } else if (credit != null) {
+      finishCredit(connection, nowMillis - credit.grantMillis());
+    }
+  }
+
+  private void finishCredit(DeviceConnection connection, long durationMillis) {
+    releaseCredit(connection);
+    CreditWindow window = windowsByHub.get(connection);
+    if (window != null) {
+      window.recordDuration(durationMillis, connection.getDevice().getSessionCount());
     }
   }
 
@@ -65,14 +75,17 @@ final class CreditScheduler {
 
   /** {@code capacity} is the number of backlog readings that the uploader would accept now. */
   void grantCredit(int capacity, long nowMillis) {
-    while (!credits.isEmpty() && credits.firstEntry().getValue().expiryMillis() <= nowMillis) {
-      releaseCredit(credits.firstEntry().getKey());
+    while (!credits.isEmpty()
+        && nowMillis - credits.firstEntry().getValue().grantMillis() >= CREDIT_TIMEOUT_MILLIS) {
+      finishCredit(credits.firstEntry().getKey(), CREDIT_TIMEOUT_MILLIS);
     }
-    int limit = Math.min(capacity, outstandingCount + MAX_READINGS_PER_TICK);
-    while (!requests.isEmpty() && outstandingCount + requests.firstEntry().getValue() <= limit) {
+    tickAllowance = Math.min(0, tickAllowance) + MAX_READINGS_PER_TICK;
+    while (tickAllowance > 0
+        && !requests.isEmpty()
+        && outstandingCount + requests.firstEntry().getValue() <= capacity) {
       Map.Entry<DeviceConnection, Integer> request = requests.pollFirstEntry();
-      credits.put(
-          request.getKey(), new Credit(request.getValue(), nowMillis + CREDIT_TIMEOUT_MILLIS));
+      credits.put(request.getKey(), new Credit(request.getValue(), nowMillis));
+      tickAllowance -= request.getValue();
       outstandingCount += request.getValue();
       request.getKey().sendCredit(request.getValue());
     }

@@ -70,7 +70,8 @@ final class ReportProcessor implements ReportHandler, UploadListener {
       return;
     }
     if (isBacklog) {
-      gateway.credits.consumeCredit(connection, readings.getReadingCount());
+      gateway.credits.consumeCredit(
+          connection, readings.getReadingCount(), gateway.getTickMillis());
     }
     if (unattachedSlot != NO_SLOT) {
       connection.requestResend(

@@ -7,10 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
-import com.rubicell.model.dispatch.FleetImportPart;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -149,21 +147,15 @@ class GatewayReportTest {
   }
 
   @Test
-  void scalesAHubsCreditWithItsBatteryCount() {
-    int batteryCount = 200;
-    fixture.importRows(
-        IntStream.range(0, batteryCount)
-            .mapToObj(slot -> GatewayFixture.createRow("cloud-" + slot, "cloud"))
-            .toArray(FleetImportPart.Row[]::new));
-    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:cloud");
-    for (int slot = 0; slot < batteryCount; slot++) {
-      hub.sendReport("{'type':'attach','slot':%d,'battery_id':'cloud-%d'}".formatted(slot, slot));
-      hub.awaitEvent("attached");
-    }
+  void increasesAHubsCreditAfterItIsUsed() {
+    JsonClient hub = connectHub();
+    hub.sendReport("{'type':'credit_request','reading_count':100000}");
+    assertEquals(2000, hub.awaitEvent("credit").get("reading_count").asInt());
 
+    sendBacklog(hub, 700, 2000);
     hub.sendReport("{'type':'credit_request','reading_count':100000}");
 
-    assertEquals(3200, hub.awaitEvent("credit").get("reading_count").asInt());
+    assertEquals(4000, hub.awaitEvent("credit").get("reading_count").asInt());
   }
 
   @Test
@@ -175,17 +167,21 @@ class GatewayReportTest {
       battery.sendReport("{'type':'credit_request','reading_count':100000}");
       battery.expectPacket("PUBACK", 0, "");
       int credit = battery.awaitEvent("credit").get("reading_count").asInt();
-      String readings =
-          LongStream.range(second - credit, second)
-              .mapToObj(value -> formatReading(0, value, 1))
-              .toList()
-              .toString();
-      battery.sendBytes(battery.encodePublish("v1/json/backlog", readings));
+      sendBacklog(battery, 0, credit);
       battery.expectPacket("PUBACK", 0, "");
     }
 
     assertEquals(10_000, countCommittedReadings());
     assertEquals(8000, fixture.gateway.getUploader().getStatistics().duplicateCount());
+  }
+
+  private void sendBacklog(JsonClient client, int slot, int readingCount) {
+    String readings =
+        LongStream.range(second - readingCount, second)
+            .mapToObj(value -> formatReading(slot, value, 1))
+            .toList()
+            .toString();
+    client.sendBytes(client.encodePublish("v1/json/backlog", readings));
   }
 
   private JsonClient connectHub() {

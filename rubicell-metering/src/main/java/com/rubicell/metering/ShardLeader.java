@@ -32,6 +32,12 @@ final class ShardLeader {
   /** Backlog is sent under credit, so its throughput depends on a short delay. */
   private static final long BACKLOG_BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  /**
+   * For this long after an election, live readings also get the short delay. They include those
+   * that gateways resend, which have waited for the previous leader and for the election.
+   */
+  private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** Bounds the time for which encoding or applying one batch occupies the node thread. */
   private static final int MAX_BATCH_READINGS = 1 << 17;
 
@@ -45,6 +51,7 @@ final class ShardLeader {
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final int periodSeconds;
+  private final long startNanos;
   private final ReadingSet acceptedReadings;
   private final Long2ObjectMap<ReadingBatchBuilder> builderByPeriod =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -65,6 +72,7 @@ final class ShardLeader {
     this.environment = environment;
     this.journal = journal;
     this.periodSeconds = periodSeconds;
+    this.startNanos = environment.getMonotonicNanos();
     this.acceptedReadings = acceptedReadings;
     this.appliedIndex = appliedIndex;
   }
@@ -94,7 +102,9 @@ final class ShardLeader {
     if (openReadingCount >= MAX_BATCH_READINGS) {
       appendBatch();
     } else {
-      scheduleAppend(upload.backlog() ? BACKLOG_BATCH_DELAY_NANOS : LIVE_BATCH_DELAY_NANOS);
+      boolean isCatchingUp = environment.getMonotonicNanos() - startNanos < CATCH_UP_NANOS;
+      scheduleAppend(
+          upload.backlog() || isCatchingUp ? BACKLOG_BATCH_DELAY_NANOS : LIVE_BATCH_DELAY_NANOS);
     }
   }
 

@@ -120,7 +120,7 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
     return readings;
   }
 
-  private List<NodeId> listLeaders(int shard) {
+  List<NodeId> listLeaders(int shard) {
     return SETTINGS.getMeteringReplicas(shard).stream()
         .filter(nodeId -> replicas.get(nodeId).isLeader())
         .toList();

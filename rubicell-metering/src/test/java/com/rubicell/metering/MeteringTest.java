@@ -95,6 +95,21 @@ class MeteringTest {
   }
 
   @Test
+  void newLeaderCommitsResentLiveReadingsWithoutAFullBatchDelay() {
+    fixture.commitReadings(createReadings(0, START_SECOND - 1, 1));
+    NodeId previousLeader = fixture.waitForLeader(0);
+    network.isolateNodes(Set.of(previousLeader));
+    long token = fixture.submitReadings(false, createReadings(0, START_SECOND, 1));
+    fixture.simulation.runUntil(
+        () -> fixture.listLeaders(0).stream().anyMatch(leader -> !leader.equals(previousLeader)),
+        TIMEOUT);
+
+    fixture.simulation.runFor(Duration.ofMillis(200));
+
+    assertTrue(fixture.committedTokens.contains(token));
+  }
+
+  @Test
   void fullQueueOfUnreachableShardRefusesOnlyThatShard() {
     MessageFilter noShard1 =
         (source, destination, _) -> source.role() != NodeRole.GATEWAY || destination.shard() != 1;

@@ -43,6 +43,12 @@ public final class BatteryClient {
 
   private static final int MAX_PHASE_MILLIS = 980;
 
+  /**
+   * A link that is too slow for setpoints has no confirmation to wait for, so its phase moves
+   * forward by its excess round trip, down to this value.
+   */
+  private static final int SLOW_LINK_MIN_PHASE_MILLIS = 20;
+
   private final EventLoop eventLoop;
   private final BatteryClientOptions options;
   private final List<BatteryDevice> devices;
@@ -164,6 +170,9 @@ public final class BatteryClient {
         readings.getReadingCount() <= MAX_BACKLOG_READING_COUNT - store.countBacklog(slot);
     if (hasRoom) {
       store.addBacklog(slot, readings);
+      if (connection != null) {
+        connection.announceBacklog();
+      }
     }
     return hasRoom;
   }
@@ -192,6 +201,17 @@ public final class BatteryClient {
     if (!isHub) {
       sendReportIfDue();
     }
+  }
+
+  long getTimerNanos() {
+    return eventLoop.ticker().nanoTime();
+  }
+
+  /** Returns how long after the end of each second the report is due. */
+  long computePhaseMillis() {
+    return Math.max(
+        SLOW_LINK_MIN_PHASE_MILLIS,
+        phaseMillis - (connection == null ? 0 : connection.getExcessRoundTripMillis()));
   }
 
   void reportFailure(String description) {
@@ -315,7 +335,8 @@ public final class BatteryClient {
 
   private void scheduleTick() {
     long nowNanos = System.nanoTime();
-    long delayMillis = 1000 - Math.floorMod(toJournalTimeMillis(nowNanos) - phaseMillis, 1000L);
+    long delayMillis =
+        1000 - Math.floorMod(toJournalTimeMillis(nowNanos) - computePhaseMillis(), 1000L);
     TimerWheel.getWheel(eventLoop)
         .scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::handleTick);
   }

@@ -19,6 +19,7 @@ import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
@@ -29,6 +30,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** One MQTT connection of a {@link BatteryClient}. */
 final class GatewayConnection extends MqttConnection implements CommandHandler {
@@ -39,6 +41,9 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private static final int STABLE_AGE_SECONDS = 30;
 
   private static final int ATTACH_RETRY_SECONDS = 30;
+
+  /** With the default delivery window, a longer round trip makes a slow link. */
+  private static final int MAX_DISPATCH_ROUND_TRIP_MILLIS = 200;
 
   /** Other records leave room for a full message of readings in the same packet. */
   private static final int MAX_CONTROL_BYTES = 32 * 1024;
@@ -76,6 +81,12 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private int silentSeconds;
   private int ageSeconds;
 
+  /** When the latest CONNECT or PINGREQ was sent. */
+  private long requestNanos;
+
+  /** The shortest time to a CONNACK or PINGRESP, or 0 before the CONNACK. */
+  private long roundTripMillis;
+
   GatewayConnection(
       ByteStream stream,
       InetSocketAddress address,
@@ -97,6 +108,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
    * Sends CONNECT and SUBSCRIBE together. The gateway's first time record completes the session.
    */
   void startSession() {
+    requestNanos = client.getTimerNanos();
     var properties = new MqttProperties();
     properties.add(
         new MqttProperties.IntegerProperty(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1));
@@ -125,6 +137,15 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     return attachedSlots.get(slot);
   }
 
+  long getExcessRoundTripMillis() {
+    return Math.max(0, roundTripMillis - MAX_DISPATCH_ROUND_TRIP_MILLIS);
+  }
+
+  void announceBacklog() {
+    requestCredit();
+    flushReports();
+  }
+
   void closeUnlessEstablished() {
     if (!isEstablished) {
       closeWithReason("the gateway did not complete the session");
@@ -141,6 +162,14 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       refusedSlots.stream().forEach(this::requestAttachment);
       refusedSlots.clear();
       trimBuffers();
+    } else if (getExcessRoundTripMillis() > 0
+        && ageSeconds >= 4
+        && Integer.bitCount(ageSeconds) == 1) {
+      // A busy gateway may have caused the long round trip, so it is measured at doubling
+      // intervals.
+      requestNanos = client.getTimerNanos();
+      writeControlPacket(MqttMessage.PINGREQ);
+      flushPackets();
     }
   }
 
@@ -297,7 +326,15 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     } else if (message.variableHeader()
         instanceof MqttReasonCodeAndPropertiesVariableHeader header) {
       closeWithReason("the gateway ended the connection: " + getReasonString(header.properties()));
+    } else if (message.fixedHeader().messageType() == MqttMessageType.CONNACK) {
+      roundTripMillis = measureRoundTripMillis();
+    } else if (message.fixedHeader().messageType() == MqttMessageType.PINGRESP) {
+      roundTripMillis = Math.min(roundTripMillis, measureRoundTripMillis());
     }
+  }
+
+  private long measureRoundTripMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(client.getTimerNanos() - requestNanos);
   }
 
   @Override

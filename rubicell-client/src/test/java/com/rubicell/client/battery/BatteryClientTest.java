@@ -122,6 +122,21 @@ class BatteryClientTest {
   }
 
   @Test
+  void reportsEarlyUntilAPingShowsThatTheLinkIsFast() {
+    long initialPhaseMillis = client.computePhaseMillis();
+    loop.advanceTimeBy(1400, TimeUnit.MILLISECONDS);
+    sendPacket(0x20, "\0\0\0");
+    assertEquals(20, client.computePhaseMillis());
+
+    for (int second = 0; second < 10 && !stream.hasSent((char) 0xC0 + "\0"); second++) {
+      runSeconds(1);
+    }
+    sendPacket(0xD0, "");
+
+    assertEquals(initialPhaseMillis, client.computePhaseMillis());
+  }
+
+  @Test
   void leavesAGatewayThatSendsOnlyProbes() {
     reportReadings(11);
 

@@ -18,7 +18,7 @@ public final class ProtocolLimits {
   public static final int MESSAGE_READING_COUNT = 2000;
 
   /** The most readings that one credit allows. */
-  public static final int MAX_CREDIT = 16 * MESSAGE_READING_COUNT;
+  public static final int MAX_CREDIT = 32 * MESSAGE_READING_COUNT;
 
   private ProtocolLimits() {}
 }

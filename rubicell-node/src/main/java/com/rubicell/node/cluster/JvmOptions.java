@@ -69,7 +69,7 @@ public final class JvmOptions {
               "-XX:ConcGCThreads=2",
               "-XX:CICompilerCount=3",
               "-Xms256m",
-              role == NodeRole.GATEWAY ? "-XX:SoftMaxHeapSize=256m" : "-XX:SoftMaxHeapSize=512m",
+              role == NodeRole.DISPATCH ? "-XX:SoftMaxHeapSize=512m" : "-XX:SoftMaxHeapSize=256m",
               "-Xmx6g"));
     }
     if (role == NodeRole.GATEWAY && !sharesFewCores) {

@@ -2,7 +2,9 @@ package com.rubicell.simulator.fleet;
 
 import com.rubicell.simulator.history.BatteryRecorder;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 
 /** What the batteries of one event loop share. Only that thread uses the mutable fields. */
 final class FleetThread {
@@ -14,11 +16,38 @@ final class FleetThread {
   long unacknowledgedReadingCount;
   boolean isMetering = true;
 
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+
   FleetThread(EventLoop eventLoop, BatteryRecorder recorder, SplittableRandom random) {
     this.eventLoop = eventLoop;
     this.recorder = recorder;
     this.random = random;
     this.connectQueue = new ConnectQueue(eventLoop);
+  }
+
+  /**
+   * Runs {@code task} after the earlier ones, each behind the timers that are due. Real batteries
+   * do not share a thread, so one hub's work must not hold up other connections.
+   */
+  void deferTask(Runnable task) {
+    deferredTasks.addLast(task);
+    if (deferredTasks.size() == 1) {
+      scheduleDeferredTask();
+    }
+  }
+
+  private void scheduleDeferredTask() {
+    // The inner call makes the event loop log a task's exception.
+    var _ =
+        eventLoop.schedule(() -> eventLoop.execute(this::runDeferredTask), 0, TimeUnit.NANOSECONDS);
+  }
+
+  private void runDeferredTask() {
+    Runnable task = deferredTasks.removeFirst();
+    if (!deferredTasks.isEmpty()) {
+      scheduleDeferredTask();
+    }
+    task.run();
   }
 
   FleetStatus getStatus() {

@@ -129,8 +129,9 @@ final class SimulatedBattery implements BatteryDevice {
     thread.connectedBatteryCount++;
     thread.recorder.recordConnected(row, nowNanos);
     if (outage != null && outageReadings != null) {
-      replayBacklog(outage, outageReadings, nowNanos);
-      thread.unacknowledgedReadingCount--;
+      Outage ended = outage;
+      ReadingQueue readings = outageReadings;
+      thread.deferTask(() -> replayBacklog(ended, readings, System.nanoTime()));
       outage = null;
       outageReadings = null;
     }
@@ -251,6 +252,7 @@ final class SimulatedBattery implements BatteryDevice {
               + readings.getReadingCount()
               + " readings");
     }
+    thread.unacknowledgedReadingCount--;
   }
 
   private void recordCreation(long timeNanos, long second, int energyJoules) {

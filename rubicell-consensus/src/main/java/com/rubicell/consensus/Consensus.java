@@ -91,7 +91,7 @@ final class Consensus {
     registerHandler(ReplicaKeepalive.class, this::handleKeepalive);
     registerHandler(RecoveryRequest.class, recovery::handleRequest);
     registerHandler(RecoveryResponse.class, recovery::handleResponse);
-    registerHandler(VoteRequest.class, election::handleRequest);
+    registerHandler(VoteRequest.class, this::handleVoteRequest);
     registerHandler(VoteGrant.class, election::handleGrant);
     registerHandler(LeaderHeartbeat.class, this::handleHeartbeat);
     registerHandler(FollowerProgress.class, this::handleProgress);
@@ -316,6 +316,19 @@ final class Consensus {
     return message.sender().term() == state.getTerm();
   }
 
+  /** A candidate that missed the leader's last entries gets them, and so needs no successor. */
+  private void handleVoteRequest(int peer, VoteRequest request) {
+    if (request.preVote()
+        && state.getRole() == ReplicaRole.FOLLOWER
+        && state.isLogInCurrentTerm()
+        && state.getLastPosition().isAfter(request.lastPosition())
+        && state.log.isCachedAfter(request.lastPosition().index())
+        && !election.hasLiveLeader()) {
+      fetcher.sendEntries(peer, request.nonce(), request.lastPosition().index() + 1);
+    }
+    election.handleRequest(peer, request);
+  }
+
   private void handleOffer(LeadershipOffer offer) {
     if (isCurrentTerm(offer)) {
       election.startVote("the leader has offered its leadership");
@@ -365,7 +378,7 @@ final class Consensus {
     fetcher.handleLeaderLastIndex(peer, heartbeat.lastIndex());
     if (state.isLogInCurrentTerm()) {
       state.log.advanceCommitIndex(Math.min(heartbeat.commitIndex(), state.log.getLastIndex()));
-      handleCommit();
+      scheduleApplying();
     }
   }
 
@@ -383,8 +396,16 @@ final class Consensus {
         followLeader(peer);
       }
       fetcher.handleBatch(peer, batch);
+      election.handleLogGrowth();
     }
-    handleCommit();
+    scheduleApplying();
+  }
+
+  /** Applies after the current input's answers are sent and its write has started. */
+  private void scheduleApplying() {
+    if (applier.getAppliedIndex() != state.log.getCommitIndex()) {
+      state.environment.execute(this::handleCommit);
+    }
   }
 
   /** Acknowledges the entries that an fsync has made durable. */

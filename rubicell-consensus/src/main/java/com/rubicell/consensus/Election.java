@@ -38,6 +38,9 @@ final class Election {
   private int lastLeader = ReplicaState.NO_REPLICA;
   private long lastLeaderTerm;
   private long deadlineNanos;
+  private long requestNanos;
+  private long requestLastIndex;
+  private int unsyncedVoteCount;
   private boolean deadlineExtended;
   private boolean yieldedAttempt;
   private boolean candidacyDisabled;
@@ -96,18 +99,28 @@ final class Election {
    * Repeats unanswered requests, and sets an exact timer if the deadline is before the next tick.
    */
   void handleTick() {
-    if (phase != Phase.IDLE) {
+    if (phase != Phase.IDLE
+        && state.getRunningNanos() - requestNanos > state.options.getHeartbeatIntervalNanos() / 2) {
       sendRequests();
     }
     long remainingNanos = deadlineNanos - state.getRunningNanos();
-    if (timer == null && remainingNanos < state.options.getHeartbeatIntervalNanos()) {
+    if (timer == null
+        && unsyncedVoteCount == 0
+        && remainingNanos < state.options.getHeartbeatIntervalNanos()) {
       timer = state.environment.schedule(Math.max(0, remainingNanos), this::handleTimeout);
+    }
+  }
+
+  /** Repeats a pre-vote that peers may have refused because this log was shorter. */
+  void handleLogGrowth() {
+    if (phase == Phase.PRE_VOTE && state.log.getLastIndex() > requestLastIndex) {
+      sendRequests();
     }
   }
 
   private void handleTimeout() {
     timer = null;
-    if (state.getRunningNanos() >= deadlineNanos && canCampaign()) {
+    if (state.getRunningNanos() >= deadlineNanos && unsyncedVoteCount == 0 && canCampaign()) {
       state.setRole(ReplicaRole.FOLLOWER);
       startPhase(Phase.PRE_VOTE);
       addGrant(state.self, nonce);
@@ -131,13 +144,30 @@ final class Election {
     state.setRole(ReplicaRole.CANDIDATE);
     startPhase(Phase.VOTE);
     long voteNonce = nonce;
-    state.log.runWhenDurable(() -> addGrant(state.self, voteNonce));
+    runWhenVoteIsDurable(() -> addGrant(state.self, voteNonce));
     announcer.announceCandidacy();
     LOGGER.info(
-        "Campaigning in term {}, {} ms after the last message from a leader: {}",
+        "Campaigning in term {}, {} ms after the last message from a leader (own stall: {} ms): {}",
         state.getTerm(),
         state.getMillisSinceLeaderContact(),
+        state.getStallMillisSinceLeaderContact(),
         reason);
+  }
+
+  /** Suspends the timeout meanwhile, because another term would wait for the same disk again. */
+  private void runWhenVoteIsDurable(Runnable task) {
+    unsyncedVoteCount++;
+    state.log.runWhenDurable(
+        () -> {
+          unsyncedVoteCount--;
+          extendDeadline();
+          task.run();
+        });
+  }
+
+  private void extendDeadline() {
+    deadlineNanos =
+        Math.max(deadlineNanos, state.getRunningNanos() + state.options.electionTimeoutNanos() / 2);
   }
 
   private void startPhase(Phase newPhase) {
@@ -149,6 +179,8 @@ final class Election {
   }
 
   private void sendRequests() {
+    requestNanos = state.getRunningNanos();
+    requestLastIndex = state.log.getLastIndex();
     state.broadcastMessage(
         new VoteRequest(
             state.createSenderState(), nonce, phase == Phase.PRE_VOTE, state.getLastPosition()),
@@ -171,15 +203,21 @@ final class Election {
       }
       if (state.log.getVoterState().votedFor() == peer) {
         restartTimeout();
-        state.log.runWhenDurable(() -> sendGrant(peer, request));
+        runWhenVoteIsDurable(() -> sendGrant(peer, request));
       }
     }
   }
 
-  private void handlePreVoteRequest(int peer, VoteRequest request) {
-    long baseNanos = state.options.electionTimeoutNanos();
+  boolean hasLiveLeader() {
     // The margin covers a last heartbeat that reached this replica but not the candidate.
-    if (state.findLeader(baseNanos - 2 * state.options.getHeartbeatIntervalNanos()).isPresent()) {
+    return state
+        .findLeader(
+            state.options.electionTimeoutNanos() - 2 * state.options.getHeartbeatIntervalNanos())
+        .isPresent();
+  }
+
+  private void handlePreVoteRequest(int peer, VoteRequest request) {
+    if (hasLiveLeader()) {
       return;
     }
     // Yield to the candidate to avoid a split vote, but once only: it may be unable to win.
@@ -191,7 +229,7 @@ final class Election {
       yieldedAttempt = phase == Phase.PRE_VOTE || yieldedAttempt;
       phase = Phase.IDLE;
       deadlineExtended = true;
-      deadlineNanos = Math.max(deadlineNanos, state.getRunningNanos() + baseNanos / 2);
+      extendDeadline();
     }
     sendGrant(peer, request);
   }

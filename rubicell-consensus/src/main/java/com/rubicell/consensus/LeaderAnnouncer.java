@@ -3,6 +3,7 @@ package com.rubicell.consensus;
 import com.rubicell.consensus.ClientMessages.CandidateNotice;
 import com.rubicell.consensus.ClientMessages.LeaderNotice;
 import com.rubicell.consensus.ClientMessages.LeaderWatch;
+import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.Map;
@@ -31,11 +32,7 @@ final class LeaderAnnouncer {
   }
 
   void announceCandidacy() {
-    for (NodeId watcher : watchNanosByNode.keySet()) {
-      if (watcher.role() == NodeRole.API) {
-        state.environment.send(watcher, new CandidateNotice(state.getTerm()));
-      }
-    }
+    sendToWatchers(NodeRole.API, new CandidateNotice(state.getTerm()));
   }
 
   void announceLeadership() {
@@ -50,6 +47,20 @@ final class LeaderAnnouncer {
     notice = newNotice;
     long nowNanos = state.getRunningNanos();
     watchNanosByNode.values().removeIf(watchNanos -> nowNanos - watchNanos > WATCH_LIFETIME_NANOS);
-    watchNanosByNode.keySet().forEach(watcher -> state.environment.send(watcher, newNotice));
+    // The first entries of the term are pushed before this task. Other roles can wait for the
+    // answer to their next watch.
+    state.environment.execute(
+        () -> {
+          sendToWatchers(NodeRole.API, newNotice);
+          sendToWatchers(NodeRole.GATEWAY, newNotice);
+        });
+  }
+
+  private void sendToWatchers(NodeRole role, Message message) {
+    for (NodeId watcher : watchNanosByNode.keySet()) {
+      if (watcher.role() == role) {
+        state.environment.send(watcher, message);
+      }
+    }
   }
 }

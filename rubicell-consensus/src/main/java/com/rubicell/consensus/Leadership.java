@@ -173,15 +173,13 @@ final class Leadership {
   void startRound() {
     round++;
     roundNanos = state.getRunningNanos();
-    sendHeartbeats(round);
+    state.broadcastMessage(createHeartbeat(round), peer -> true);
     recordRound(state.self, round);
   }
 
-  private void sendHeartbeats(long heartbeatRound) {
-    state.broadcastMessage(
-        new LeaderHeartbeat(
-            state.createSenderState(), heartbeatRound, pushedIndex, state.log.getCommitIndex()),
-        peer -> true);
+  private LeaderHeartbeat createHeartbeat(long heartbeatRound) {
+    return new LeaderHeartbeat(
+        state.createSenderState(), heartbeatRound, pushedIndex, state.log.getCommitIndex());
   }
 
   /** Counts {@code peer} toward check-quorum, but toward no commit or confirmation. */
@@ -214,7 +212,8 @@ final class Leadership {
     if (majorityIndex >= termStartIndex && majorityIndex > state.log.getCommitIndex()) {
       state.log.advanceCommitIndex(majorityIndex);
       commitListener.run();
-      sendHeartbeats(0);
+      // Only the first candidate of a failover gains from learning this before the next heartbeat.
+      state.sendMessage(state.getNextPeer(state.self), createHeartbeat(0));
     }
   }
 

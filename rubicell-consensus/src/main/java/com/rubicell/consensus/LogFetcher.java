@@ -68,9 +68,13 @@ final class LogFetcher {
   }
 
   void handleRequest(int peer, EntryBatchRequest request) {
+    sendEntries(peer, request.nonce(), request.firstIndex());
+  }
+
+  void sendEntries(int peer, long requestNonce, long requestedFirstIndex) {
     ReplicaLog log = state.log;
     long firstIndex =
-        Math.max(log.getFirstIndex(), Math.min(request.firstIndex(), log.getLastIndex()));
+        Math.max(log.getFirstIndex(), Math.min(requestedFirstIndex, log.getLastIndex()));
     boolean prefixDeleted = firstIndex > 1 && firstIndex == log.getFirstIndex();
     log.readEntries(
         firstIndex,
@@ -82,7 +86,7 @@ final class LogFetcher {
                 peer,
                 new EntryBatch(
                     state.createSenderState(),
-                    request.nonce(),
+                    requestNonce,
                     state.getLastPosition(),
                     log.getCommitIndex(),
                     prefixDeleted,

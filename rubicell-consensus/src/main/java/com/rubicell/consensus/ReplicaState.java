@@ -32,6 +32,7 @@ final class ReplicaState {
   private ReplicaRole role = ReplicaRole.RECOVERING;
   private int leader = NO_REPLICA;
   private long leaderContactNanos;
+  private long leaderContactMonotonicNanos;
   private long runningNanos;
   private long lastMonotonicNanos;
 
@@ -44,6 +45,7 @@ final class ReplicaState {
     self = replicas.indexOf(environment.getNodeId());
     peers = replicas.stream().filter(replica -> !replica.equals(environment.getNodeId())).toList();
     lastMonotonicNanos = environment.getMonotonicNanos();
+    leaderContactMonotonicNanos = lastMonotonicNanos;
   }
 
   /**
@@ -76,6 +78,7 @@ final class ReplicaState {
     role = ReplicaRole.FOLLOWER;
     leader = peer;
     leaderContactNanos = getRunningNanos();
+    leaderContactMonotonicNanos = lastMonotonicNanos;
   }
 
   /** Returns the leader of the current term if it was heard from within {@code maxAgeNanos}. */
@@ -86,9 +89,14 @@ final class ReplicaState {
         : Optional.empty();
   }
 
-  /** Returns the running time since another replica was last heard from as the leader. */
+  /** Returns the time since another replica was last heard from as the leader. */
   long getMillisSinceLeaderContact() {
-    return (getRunningNanos() - leaderContactNanos) / 1_000_000;
+    return (environment.getMonotonicNanos() - leaderContactMonotonicNanos) / 1_000_000;
+  }
+
+  /** Returns the part of {@link #getMillisSinceLeaderContact} that the running time leaves out. */
+  long getStallMillisSinceLeaderContact() {
+    return getMillisSinceLeaderContact() - (getRunningNanos() - leaderContactNanos) / 1_000_000;
   }
 
   int getMajority() {
@@ -162,8 +170,10 @@ final class ReplicaState {
     }
   }
 
+  /** Sends in cyclic order, so that the first candidate to succeed a leader has its last entry. */
   void broadcastMessage(ReplicaMessage message, IntPredicate peerFilter) {
-    for (int peer = 0; peer < replicas.size(); peer++) {
+    for (int offset = 1; offset < replicas.size(); offset++) {
+      int peer = (self + offset) % replicas.size();
       if (peerFilter.test(peer)) {
         sendMessage(peer, message);
       }

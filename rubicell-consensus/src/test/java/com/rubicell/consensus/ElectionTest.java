@@ -8,6 +8,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,17 @@ class ElectionTest {
     cluster.runForMillis(SimulatedCluster.ELECTION_TIMEOUT_MILLIS + 10);
     assertEquals(List.of(cluster.getPeer(leader, 1)), cluster.getLeaders());
     assertEquals(leader.getStatus().term() + 1, cluster.waitForLeader().getStatus().term());
+  }
+
+  @Test
+  void firstRankWinsAlthoughItMissedTheLastEntry() {
+    cluster.runUntil(cluster::isConverged);
+    SimulatedReplica successor = cluster.getPeer(leader, 1);
+    cluster.network.blockLink(leader.nodeId, successor.nodeId);
+    cluster.commitEntries(1);
+    leader.getEnvironment().pause();
+    cluster.runForMillis(SimulatedCluster.ELECTION_TIMEOUT_MILLIS + 10);
+    assertEquals(List.of(successor), cluster.getLeaders());
   }
 
   @Test
@@ -109,6 +121,34 @@ class ElectionTest {
         replica -> replica.disk.setLatency(Duration.ofMillis(200), Duration.ofMillis(300)));
     leader.losePower();
     assertNotEquals(leader, cluster.waitForLeader());
+  }
+
+  @Test
+  void stallOfEveryDiskCostsNoSecondTerm() {
+    cluster.runUntil(cluster::isConverged);
+    cluster.replicas.forEach(
+        replica -> replica.disk.setLatency(Duration.ofMillis(120), Duration.ofMillis(120)));
+    leader.losePower();
+    assertEquals(2, cluster.waitForLeader().getStatus().term());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void failsOverInOneTermBetweenDistantHostsWithJitter(long seed) {
+    SimulatedCluster distantCluster = new SimulatedCluster(seed, 5);
+    distantCluster.network.setConditions(
+        new NetworkConditions(Duration.ofMillis(1), Duration.ofMillis(5), 0, 0, 0, Duration.ZERO));
+    long expectedTerm = distantCluster.waitForLeader().getStatus().term();
+    for (int faultCount = 0; faultCount < 30; faultCount++) {
+      distantCluster.runForMillis(1_000 + faultCount);
+      distantCluster.commitEntries(3);
+      SimulatedReplica oldLeader = distantCluster.waitForLeader();
+      oldLeader.getEnvironment().pause();
+      distantCluster.runForMillis(100);
+      assertEquals(1, distantCluster.getLeaders().size());
+      assertEquals(++expectedTerm, distantCluster.waitForLeader().getStatus().term());
+      oldLeader.getEnvironment().resume();
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.consensus.ClientMessages.CandidateNotice;
 import com.rubicell.consensus.ClientMessages.LeaderNotice;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
@@ -24,6 +25,29 @@ class ResubmissionTest {
         .addFilter((_, _, message) -> !(message instanceof LeaderNotice));
     fixture.awaitLeader().environment().pause();
     fixture.requireAccepted(fixture.createRequest("a", 1_000, "north"));
+  }
+
+  @Test
+  void resendsAtOnceToTheWinnerOfASplitVote() {
+    var oldLeader = fixture.awaitLeader();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (source, _, message) ->
+                message instanceof CandidateNotice
+                    || !source.equals(oldLeader.environment().getNodeId()));
+    var outcome =
+        fixture.startSubmission(fixture.createRequest("a", 1_000, "north"), Optional.empty());
+    fixture.runForMillis(45);
+    oldLeader
+        .environment()
+        .send(DispatchFixture.API, new CandidateNotice(oldLeader.journal().getStatus().term() + 1));
+
+    fixture.runForMillis(40);
+
+    assertTrue(outcome.isDone());
+    assertInstanceOf(Accepted.class, outcome.join());
   }
 
   @Test

@@ -20,13 +20,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The production {@link Disk}: a directory, and one thread per queue. Each operation opens its
- * file, which costs microseconds and leaves no descriptor to invalidate after a rename or deletion.
+ * The production {@link Disk}: a directory, and one thread per queue. Only the last file of {@link
+ * #writeDurably} stays open, which saves a commit 0.2 ms (journal/commit-latency.md).
  */
 public final class FileDisk implements Disk, AutoCloseable {
   /** Bounds the native memory that a transfer to or from the heap needs. */
@@ -38,6 +40,9 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Path directory;
   private final Executor nodeExecutor;
   private final Map<Queue, ExecutorService> executors = new EnumMap<>(Queue.class);
+
+  private final AtomicReference<String> openName = new AtomicReference<>("");
+  private @Nullable FileChannel openChannel;
 
   /** Creates a disk that passes completions and failures to {@code nodeExecutor}. */
   public FileDisk(Path directory, Executor nodeExecutor) {
@@ -119,26 +124,60 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void write(String name, long offset, List<byte[]> buffers) {
-    try (FileChannel channel =
-        FileChannel.open(
-            directory.resolve(name), StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {
-      ByteBuffer transfer = WRITE_BUFFER.get().clear();
-      long fileOffset = offset;
-      for (byte[] buffer : buffers) {
-        int position = 0;
-        while (position < buffer.length) {
-          int byteCount = Math.min(transfer.remaining(), buffer.length - position);
-          transfer.put(buffer, position, byteCount);
-          position += byteCount;
-          if (!transfer.hasRemaining()) {
-            fileOffset = drainBuffer(transfer, channel, fileOffset);
-          }
-        }
-      }
-      drainBuffer(transfer, channel, fileOffset);
+    try (FileChannel channel = openForWriting(name)) {
+      writeBuffers(channel, offset, buffers);
     } catch (IOException e) {
       throw createFailure("write", name, e);
     }
+  }
+
+  /** Only one thread at a time may call this. */
+  @Override
+  public void writeDurably(String name, long offset, List<byte[]> buffers) {
+    try {
+      if (openChannel == null || !name.equals(openName.get())) {
+        closeOpenChannel();
+        openName.set(name);
+        openChannel = openForWriting(name);
+      }
+      writeBuffers(openChannel, offset, buffers);
+      openChannel.force(false);
+    } catch (IOException e) {
+      throw createFailure("write and fsync", name, e);
+    }
+  }
+
+  private void closeOpenChannel() throws IOException {
+    if (openChannel != null) {
+      openChannel.close();
+    }
+  }
+
+  private void invalidateOpenName(String name) {
+    openName.updateAndGet(current -> current.equals(name) ? "" : current);
+  }
+
+  private FileChannel openForWriting(String name) throws IOException {
+    return FileChannel.open(
+        directory.resolve(name), StandardOpenOption.WRITE, StandardOpenOption.CREATE);
+  }
+
+  private static void writeBuffers(FileChannel channel, long offset, List<byte[]> buffers)
+      throws IOException {
+    ByteBuffer transfer = WRITE_BUFFER.get().clear();
+    long fileOffset = offset;
+    for (byte[] buffer : buffers) {
+      int position = 0;
+      while (position < buffer.length) {
+        int byteCount = Math.min(transfer.remaining(), buffer.length - position);
+        transfer.put(buffer, position, byteCount);
+        position += byteCount;
+        if (!transfer.hasRemaining()) {
+          fileOffset = drainBuffer(transfer, channel, fileOffset);
+        }
+      }
+    }
+    drainBuffer(transfer, channel, fileOffset);
   }
 
   private static long drainBuffer(ByteBuffer buffer, FileChannel channel, long offset)
@@ -179,6 +218,8 @@ public final class FileDisk implements Disk, AutoCloseable {
           directory.resolve(sourceName),
           directory.resolve(targetName),
           StandardCopyOption.ATOMIC_MOVE);
+      invalidateOpenName(sourceName);
+      invalidateOpenName(targetName);
     } catch (IOException e) {
       throw createFailure("rename", sourceName, e);
     }
@@ -188,6 +229,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void delete(String name) {
     try {
       Files.deleteIfExists(directory.resolve(name));
+      invalidateOpenName(name);
     } catch (IOException e) {
       throw createFailure("delete", name, e);
     }
@@ -211,6 +253,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void close() {
     executors.values().forEach(ExecutorService::close);
+    try {
+      closeOpenChannel();
+    } catch (IOException e) {
+      throw createFailure("close", String.valueOf(openName), e);
+    }
   }
 
   private UncheckedIOException createFailure(String operation, String name, IOException cause) {

@@ -35,6 +35,22 @@ class FileDiskTest {
   }
 
   @Test
+  void reopensANameAfterItsFileWasRenamedOrDeleted(@TempDir Path directory) {
+    try (FileDisk disk = new FileDisk(directory, Runnable::run)) {
+      disk.writeDurably("log", 0, List.of(new byte[] {1}));
+      disk.rename("log", "old");
+      disk.writeDurably("log", 0, List.of(new byte[] {2}));
+      disk.rename("old", "log");
+      disk.writeDurably("log", 1, List.of(new byte[] {3}));
+      assertArrayEquals(new byte[] {1, 3}, disk.read("log", 0, 10));
+
+      disk.delete("log");
+      disk.writeDurably("log", 0, List.of(new byte[] {4}));
+      assertArrayEquals(new byte[] {4}, disk.read("log", 0, 10));
+    }
+  }
+
+  @Test
   void throwsAFailureOnTheNodeThreadInsteadOfCompleting(@TempDir Path directory)
       throws InterruptedException {
     BlockingQueue<Runnable> nodeTasks = new LinkedBlockingQueue<>();

@@ -41,6 +41,7 @@ final class KeepaliveSender {
   private long lastRunNanos;
   private long nodeThreadCpuNanos;
   private long lastProgressNanos;
+  private @Nullable CpuCounters cpuCounters;
 
   /** Creates a sender that calls {@code sender} only on {@code eventLoop}. */
   KeepaliveSender(EventLoop eventLoop, BiConsumer<NodeId, Message> sender) {
@@ -90,10 +91,14 @@ final class KeepaliveSender {
       lastSendNanos = nowNanos;
       current.destinations().forEach(destination -> sender.accept(destination, current.message()));
     }
-    if (nowNanos - lastRunNanos > LOGGED_GAP_FACTOR * intervalNanos) {
+    if (cpuCounters != null && nowNanos - lastRunNanos > LOGGED_GAP_FACTOR * intervalNanos) {
       LOGGER.info(
-          "The keepalive thread did not run for {} ms: the process was paused, at a safepoint or without a core",
-          (nowNanos - lastRunNanos) / 1_000_000);
+          "The keepalive thread did not run for {} ms; {}",
+          (nowNanos - lastRunNanos) / 1_000_000,
+          CpuCounters.readCounters(nowNanos).describeChangeSince(cpuCounters));
+    }
+    if (cpuCounters == null || nowNanos - cpuCounters.timeNanos() > IDLE_INTERVAL_NANOS) {
+      cpuCounters = CpuCounters.readCounters(nowNanos);
     }
     lastRunNanos = nowNanos;
   }

@@ -32,6 +32,7 @@ final class NettyEnvironment implements Environment {
   private final PeerLinks links;
   private final LinkThreads linkThreads;
   private final KeepaliveSender keepaliveSender;
+  private final boolean batchesFrames;
   private volatile boolean isPartitioned;
   private volatile long wallClockOffsetMillis;
   private boolean hasFailed;
@@ -46,6 +47,8 @@ final class NettyEnvironment implements Environment {
     this.nodeId = nodeId;
     this.eventLoop = eventLoop;
     this.failureHandler = failureHandler;
+    // A gateway's report must not wait for the fan-out that follows it in the same task.
+    this.batchesFrames = nodeId.role() == NodeRole.DISPATCH || nodeId.role() == NodeRole.API;
     this.links = linksFactory.apply(eventLoop, this::receiveFrame);
     this.linkThreads = new LinkThreads(linkGroup, linksFactory, this::decodeFrame, this::execute);
     PeerLinks keepaliveLinks = linksFactory.apply(keepaliveEventLoop, (_, _) -> {});
@@ -165,7 +168,11 @@ final class NettyEnvironment implements Environment {
       return;
     }
     try {
+      if (batchesFrames) {
+        links.startBatch();
+      }
       task.run();
+      links.endBatch();
     } catch (RuntimeException | Error e) {
       hasFailed = true;
       failureHandler.accept(e);

@@ -24,9 +24,11 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -66,6 +68,8 @@ final class PeerLinks {
   private final Map<LinkKey, Link> sendingLinks = new HashMap<>();
   private final Map<LinkKey, Long> reconnectDelaysMillis = new HashMap<>();
   private final Set<Link> openLinks = new HashSet<>();
+  private final SequencedSet<Channel> unflushedChannels = new LinkedHashSet<>();
+  private boolean isBatching;
   private Consumer<LinkKey> acceptListener = _ -> {};
   private long lastWarningNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
 
@@ -107,6 +111,19 @@ final class PeerLinks {
                 .pipeline()
                 .addLast(tls.getServerContext().newHandler(channel.alloc(), blockingExecutor)));
     new Link(null).attachChannel(channel);
+  }
+
+  /** Buffers frames until {@link #endBatch}, so that each connection needs one system call. */
+  void startBatch() {
+    isBatching = true;
+  }
+
+  /** Flushes the connections in the order of their first frames. */
+  void endBatch() {
+    isBatching = false;
+    while (!unflushedChannels.isEmpty()) {
+      unflushedChannels.removeFirst().flush();
+    }
   }
 
   void send(NodeId destination, Message message) {
@@ -205,7 +222,12 @@ final class PeerLinks {
 
     void send(Message message) {
       if (readyChannel != null && readyChannel.isWritable()) {
-        readyChannel.writeAndFlush(MessageRouter.encodeFrame(message), readyChannel.voidPromise());
+        readyChannel.write(MessageRouter.encodeFrame(message), readyChannel.voidPromise());
+        if (isBatching) {
+          unflushedChannels.add(readyChannel);
+        } else {
+          readyChannel.flush();
+        }
       } else if (readyChannel == null
           && !isClosed
           && waitingMessages.size() < MAX_FRAMES_WHILE_CONNECTING) {

@@ -31,6 +31,7 @@ public final class ReplicaLog {
   private final NavigableMap<Long, SegmentReader.FrameLocation> corruptFrames = new TreeMap<>();
   private LogTail tail;
   private ReplicaMetadata metadata;
+  private Consumer<SegmentWriter> metadataWrite = _ -> {};
   private LogAnchor anchor;
   private long commitIndex;
   private long durableIndex;
@@ -121,17 +122,19 @@ public final class ReplicaLog {
   }
 
   public void saveVoterState(VoterState voterState) {
-    ReplicaMetadata next =
-        new ReplicaMetadata(metadata.owner(), metadata.sequence() + 1, voterState, anchor);
+    // A new term and the vote in it arrive in one message, and so share one write to one slot.
+    long sequence = metadata.sequence() + (writeQueue.cancelIfLast(metadataWrite) ? 0 : 1);
+    ReplicaMetadata next = new ReplicaMetadata(metadata.owner(), sequence, voterState, anchor);
     metadata = next;
-    writeQueue.addOperation(
+    metadataWrite =
         writer -> {
           writer.flush();
           MetadataFiles.writeMetadata(disk, next);
           if (next.sequence() == 1) {
             disk.syncDirectory(); // On an empty disk this write created the file.
           }
-        });
+        };
+    writeQueue.addOperation(metadataWrite);
   }
 
   /** Runs {@code callback} after the current input, once every earlier change is durable. */

@@ -84,8 +84,7 @@ final class SegmentWriter {
   void flush() {
     if (!buffers.isEmpty()) {
       String fileName = SegmentFormat.FILE_NAME.formatName(bufferedSegmentIndex);
-      disk.write(fileName, bufferedStartOffset, buffers);
-      disk.sync(fileName);
+      disk.writeDurably(fileName, bufferedStartOffset, buffers);
       buffers.clear();
     }
   }

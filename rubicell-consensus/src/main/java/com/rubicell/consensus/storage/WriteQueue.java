@@ -35,6 +35,15 @@ final class WriteQueue {
     scheduleBatch();
   }
 
+  /**
+   * Removes {@code operation} if it is the last one and has not started; returns whether it was.
+   */
+  boolean cancelIfLast(Consumer<SegmentWriter> operation) {
+    return !operations.isEmpty()
+        && operations.getLast().equals(operation)
+        && operations.remove(operation);
+  }
+
   /** Runs {@code callback} after the current input, once every earlier operation is durable. */
   void runWhenDurable(Runnable callback) {
     callbacks.add(callback);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An instruction is refused for this attempt only if it was never sent. A sent message may still
  * arrive later, so from then on the only true answers are the journaled outcome and {@code
- * pending}. The client therefore probes the leader, and sends only to one that has just reported
+ * pending}. The client therefore probes the leader, and sends only while a leader has just reported
  * capacity.
  */
 public final class DispatchClient {
@@ -55,8 +55,12 @@ public final class DispatchClient {
   private Consumer<String> revocationListener = _ -> {};
   private int revocationCount;
   private long nextRequestId;
+
+  /** The latest known leader or candidate. */
   private @Nullable NodeId leader;
+
   private long leaderTerm;
+  private boolean hasLeaderReported;
   private Admission admission = Admission.NOT_LEADER;
 
   /**
@@ -76,6 +80,7 @@ public final class DispatchClient {
     private boolean wasSent;
     private long lastSendNanos;
     private long lastSendTerm;
+    private @Nullable NodeId lastDestination;
 
     Call(
         long requestId,
@@ -105,15 +110,17 @@ public final class DispatchClient {
     leaderTracker.track(
         JournalIds.DISPATCH,
         newLeader -> {
-          // A new term has forgotten the open calls, even if the same replica leads it.
-          leader = null;
+          redirectCalls(newLeader, leaderTracker.getTerm(JournalIds.DISPATCH), false);
           sendProbe(newLeader);
-          resendInstructions(newLeader, leaderTracker.getTerm(JournalIds.DISPATCH));
         });
     environment.registerHandler(
         CandidateNotice.class,
         Set.of(NodeRole.DISPATCH),
-        (candidate, notice) -> resendInstructions(candidate, notice.term()));
+        (candidate, notice) -> {
+          if (notice.term() > leaderTerm) {
+            redirectCalls(candidate, notice.term(), false);
+          }
+        });
     long intervalNanos =
         environment.getNodeId().role() == NodeRole.API
             ? API_PROBE_INTERVAL_NANOS
@@ -169,30 +176,38 @@ public final class DispatchClient {
     sendCall(call);
   }
 
+  /**
+   * An instruction does not wait for a new leader's report while the previous leader's is valid.
+   * One that was sent can no longer be refused, so it waits for no report at all.
+   */
+  private boolean canSend(Call call) {
+    boolean isInstruction = call.request instanceof DispatchRequest.Submit;
+    return (isInstruction && call.wasSent)
+        || (isReportValid()
+            && (isInstruction || hasLeaderReported)
+            && (admission == Admission.OPEN || call.wasSent || !needsAdmission(call.request)));
+  }
+
   private void sendCall(Call call) {
-    if (leader != null
-        && isReportValid()
-        && (admission == Admission.OPEN || call.wasSent || !needsAdmission(call.request))) {
-      transmitCall(call, leader, leaderTerm);
+    if (leader != null && canSend(call)) {
+      call.wasSent = true;
+      call.lastSendNanos = elapsedNanos;
+      call.lastSendTerm = leaderTerm;
+      call.lastDestination = leader;
+      environment.send(leader, new DispatchCall(call.requestId, leaderTerm, call.request));
     }
   }
 
-  /** An instruction that was sent can no longer be refused, so it need not wait for a report. */
-  private void resendInstructions(NodeId destination, long term) {
+  /** A new term has forgotten the open calls, even if the same replica leads it. */
+  private void redirectCalls(NodeId destination, long term, boolean hasReported) {
+    leader = destination;
+    leaderTerm = term;
+    hasLeaderReported = hasReported;
     for (Call call : openCalls.values()) {
-      if (call.wasSent
-          && call.lastSendTerm < term
-          && call.request instanceof DispatchRequest.Submit) {
-        transmitCall(call, destination, term);
+      if (call.lastSendTerm != term || !destination.equals(call.lastDestination)) {
+        sendCall(call);
       }
     }
-  }
-
-  private void transmitCall(Call call, NodeId destination, long term) {
-    call.wasSent = true;
-    call.lastSendNanos = elapsedNanos;
-    call.lastSendTerm = term;
-    environment.send(destination, new DispatchCall(call.requestId, term, call.request));
   }
 
   /** Returns false for reads, and for archive progress, which is what frees a full disk. */
@@ -224,20 +239,16 @@ public final class DispatchClient {
       return;
     }
     boolean isChanged =
-        !source.equals(leader)
+        !hasLeaderReported
+            || !source.equals(leader)
             || leaderTerm != report.term()
             || admission != report.admission()
             || !isReportValid();
-    leader = source;
-    leaderTerm = report.term();
+
     admission = report.admission();
     lastReportNanos = elapsedNanos;
     if (isChanged) {
-      for (Call call : openCalls.values()) {
-        if (call.lastSendTerm != leaderTerm) {
-          sendCall(call);
-        }
-      }
+      redirectCalls(source, report.term(), true);
     }
   }
 

@@ -16,7 +16,8 @@ final class FenceTest {
   @Test
   void olderSetpointsDrainDuringTheCommit() {
     cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
-    cluster.runForMillis(1);
+    // The first pause takes up to 3 ms, and a region is not paused again for as long.
+    cluster.runForMillis(5);
     setDiskLatency(100);
     network.addFilter((_, _, message) -> !(message instanceof GatewayUpdate));
 

@@ -2,7 +2,6 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.rubicell.node.scheduling.CpuAssignment;
 import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.simulator.bench.Benchmark;
 import com.rubicell.simulator.bench.BenchmarkOptions;
@@ -11,7 +10,6 @@ import com.rubicell.simulator.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +42,6 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--no-link-delay", description = "Ignore link_rtt_ms.")
   private boolean ignoresLinkDelay;
-
-  // Gains 2 ms at the median on an idle machine. It is off because the p99 does not gain, and a
-  // pinned thread cannot avoid a busy CPU. See journal/thread-scheduling.md.
-  @Option(names = "--pinning", description = "Pin event loops to CPUs.")
-  private boolean usesPinning;
 
   @Option(
       names = "--gateways",
@@ -102,10 +95,7 @@ public final class BenchCommand implements Callable<Integer> {
     var progress = new ProgressLog();
     progress.accept("Files and logs are in " + root);
     try (Benchmark benchmark = new Benchmark(workload, options, new RunDirectory(root), progress)) {
-      Optional<CpuAssignment> operatorCpus =
-          usesPinning ? benchmark.assignCpus() : Optional.empty();
-      ThreadScheduler.startForOperator(operatorCpus.orElseGet(CpuAssignment::createUnrestricted));
-      report.put("cpu_pinning", operatorCpus.isPresent());
+      ThreadScheduler.startForOperator();
       report.setAll(benchmark.runWorkload());
     }
     int exitStatus = reportOption.writeReport(report);

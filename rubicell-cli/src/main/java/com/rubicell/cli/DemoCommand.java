@@ -3,7 +3,6 @@ package com.rubicell.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.ClusterDirectory;
-import com.rubicell.node.scheduling.CpuAssignment;
 import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.simulator.bench.Benchmark;
 import com.rubicell.simulator.bench.BenchmarkOptions;
@@ -66,7 +65,7 @@ public final class DemoCommand implements Callable<Integer> {
     Workload workload =
         NamedWorkload.LEADER_PAUSE.generateWorkload(generatorOptions).addEvents(List.of(OUTAGE));
     try (Benchmark benchmark = new Benchmark(workload, OPTIONS, directory, new ProgressLog())) {
-      ThreadScheduler.startForOperator(CpuAssignment.createUnrestricted());
+      ThreadScheduler.startForOperator();
       JsonNode report = benchmark.runWorkload();
       printSummary(report, generatorOptions.getBurstSize(), directory);
       int exitStatus = ReportOption.reportFailures(report);

@@ -2,7 +2,6 @@ package com.rubicell.cli;
 
 import com.rubicell.node.SoftHeapLimit;
 import com.rubicell.node.cluster.ClusterDirectory;
-import com.rubicell.node.scheduling.CpuAssignment;
 import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.settlement.market.AcceptanceCsv;
 import com.rubicell.simulator.bench.Administration;
@@ -199,7 +198,7 @@ public final class SimulateCommand {
               description = "Unmeasured load before offset 0.")
           int warmUpSeconds)
       throws IOException, InterruptedException {
-    ThreadScheduler.startForOperator(CpuAssignment.readSystemProperties());
+    ThreadScheduler.startForOperator();
     var operator = new OperatorRun(run.openCluster(), run.readWorkload(), new ProgressLog());
     Instant earliestStart = Instant.now().plusSeconds(warmUpSeconds + 2L);
     Instant start = recording.startTime.orElse(earliestStart);

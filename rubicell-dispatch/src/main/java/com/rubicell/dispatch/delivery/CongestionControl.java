@@ -18,6 +18,13 @@ final class CongestionControl {
   /** An interval is congested if one in this many answers is an expiry, and likewise for delay. */
   private static final int THRESHOLD_DIVISOR = 4;
 
+  /**
+   * One expiry in this many answers of an interval indicates a bottleneck for the next 10 minutes.
+   */
+  private static final int BOTTLENECK_DIVISOR = 16;
+
+  private static final int BOTTLENECK_DURATION_MILLIS = 600_000;
+
   /** An answer is delayed if it takes this much longer than its battery's shortest round trip. */
   private static final int DELAY_MILLIS = 25;
 
@@ -33,6 +40,7 @@ final class CongestionControl {
   private boolean hasWaited;
   private long setpointsPerInterval = UNLIMITED;
   private long nextSendMicros;
+  private long bottleneckUntilMillis;
 
   void recordStatus(long nowMillis) {
     advanceInterval(nowMillis);
@@ -52,6 +60,10 @@ final class CongestionControl {
             + setpointCount * INTERVAL_MILLIS * 1000 / setpointsPerInterval;
   }
 
+  boolean suspectsBottleneck(long nowMillis) {
+    return nowMillis < bottleneckUntilMillis;
+  }
+
   boolean mustWait(long nowMillis) {
     boolean isAhead = nextSendMicros > nowMillis * 1000;
     hasWaited |= isAhead;
@@ -67,6 +79,9 @@ final class CongestionControl {
     // so that one slow hub does not limit the others.
     long capacity = Arrays.stream(answerCountHistory).max().orElseThrow();
     boolean hasSample = answerCount >= MIN_ANSWER_COUNT;
+    if (hasSample && expiredCount * BOTTLENECK_DIVISOR >= answerCount) {
+      bottleneckUntilMillis = nowMillis + BOTTLENECK_DURATION_MILLIS;
+    }
     if (hasSample && expiredCount * THRESHOLD_DIVISOR >= answerCount) {
       setpointsPerInterval = capacity * 7 / 8;
     } else if (hasWaited) {

@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps a fan-out from running ahead of nearby receivers, such as hubs on the same network.
+ * Keeps a fan-out from running ahead of its receivers, or of a bottleneck on the way to them.
  *
  * <p>A setpoint that waits in a receiver's queue is in flight, so it delays the barrier and may
  * expire. One that waits in the gateway does neither. The last setpoint of each slice serves as a
- * marker, and the fan-out waits while too many markers are overdue. Long links are not paced,
- * because their jitter does not indicate a shared queue.
+ * marker, and the fan-out waits while too many markers are overdue. Long links are paced only after
+ * setpoints have expired, because their jitter alone does not indicate a shared queue.
  *
  * <p>The limit is strict only while instructions are arriving. Afterwards it tolerates a receiver's
  * short stall, but no more, because the next instruction waits for the whole queue. See
@@ -18,15 +18,23 @@ import java.util.List;
  */
 final class FanOutPacer {
   private static final int MAX_OVERDUE_COUNT = 3;
-  private static final int MAX_ROUND_TRIP_MILLIS = 5;
+  private static final int MAX_SHORT_ROUND_TRIP_MILLIS = 5;
+  private static final int LONG_LINK_TOLERANCE_MILLIS = 10;
+
+  /**
+   * What a short link's window adds to its round trip while instructions arrive, and afterwards.
+   */
+  private static final int BURST_MARGIN_MILLIS = 12;
+
+  private static final int QUIET_MARGIN_MILLIS = 32;
 
   /** A marker counts for at most this long, so that unreachable batteries cannot stop a fan-out. */
   private static final int MARKER_TIMEOUT_MILLIS = 20;
 
   /** This long after the last instruction, a marker may be {@link #QUIET_TOLERANCE_MILLIS} late. */
-  private static final int QUIET_INTERVAL_MILLIS = 20;
+  private static final int QUIET_INTERVAL_MILLIS = 30;
 
-  private static final int QUIET_TOLERANCE_MILLIS = 15;
+  private static final int QUIET_TOLERANCE_MILLIS = 10;
 
   /**
    * The limit doubles when a fan-out is twice this late, and again after each further interval.
@@ -50,16 +58,31 @@ final class FanOutPacer {
     instructionMillis = nowMillis;
   }
 
+  /**
+   * Returns the longest window for a setpoint on {@code link}. Pacing leaves few setpoints in a
+   * stalled receiver's queue, so resending them costs less than a barrier that waits for them.
+   */
+  long computeMaxWindowMillis(BatteryLink link, long nowMillis) {
+    if (!isShort(link) || (isQuiet(nowMillis) && link.getFailureCount() > 0)) {
+      return Long.MAX_VALUE;
+    }
+    long marginMillis = isQuiet(nowMillis) ? QUIET_MARGIN_MILLIS : BURST_MARGIN_MILLIS;
+    // One expiry indicates a stall, and only a second one a slower link.
+    return Math.max(link.getMinRoundTripMillis() + marginMillis, link.getRoundTripMillis() * 3L / 2)
+        << Math.max(0, link.getFailureCount() - 1);
+  }
+
   /** Records the setpoint that ended a slice. */
-  void addMarker(BatterySession session, SetpointView setpoint, long nowMillis) {
-    int roundTripMillis = session.link.getMinRoundTripMillis();
-    if (roundTripMillis <= MAX_ROUND_TRIP_MILLIS) {
+  void addMarker(
+      BatterySession session, SetpointView setpoint, long nowMillis, boolean pacesLongLinks) {
+    BatteryLink link = session.link;
+    if (isShort(link) || (pacesLongLinks && !link.needsProbe())) {
+      long dueMillis =
+          nowMillis
+              + link.getMinRoundTripMillis()
+              + (isShort(link) ? 0 : LONG_LINK_TOLERANCE_MILLIS);
       markers.add(
-          new Marker(
-              session,
-              setpoint.setpointIndex(),
-              setpoint.applyByUptimeMillis(),
-              nowMillis + roundTripMillis));
+          new Marker(session, setpoint.setpointIndex(), setpoint.applyByUptimeMillis(), dueMillis));
     }
   }
 
@@ -68,13 +91,20 @@ final class FanOutPacer {
     int maxOverdueCount =
         MAX_OVERDUE_COUNT
             << Math.clamp(lateMillis / DOUBLING_INTERVAL_MILLIS - 1, 0, MAX_DOUBLING_COUNT);
-    boolean isQuiet = nowMillis - instructionMillis >= QUIET_INTERVAL_MILLIS;
-    long overdueMillis = isQuiet ? nowMillis - QUIET_TOLERANCE_MILLIS : nowMillis;
+    long overdueMillis = isQuiet(nowMillis) ? nowMillis - QUIET_TOLERANCE_MILLIS : nowMillis;
     markers.removeIf(
         marker ->
             marker.isAnswered() || overdueMillis - marker.dueMillis() >= MARKER_TIMEOUT_MILLIS);
     return markers.size() >= maxOverdueCount
         && markers.stream().filter(marker -> marker.dueMillis() <= overdueMillis).count()
             >= maxOverdueCount;
+  }
+
+  private boolean isQuiet(long nowMillis) {
+    return nowMillis - instructionMillis >= QUIET_INTERVAL_MILLIS;
+  }
+
+  private static boolean isShort(BatteryLink link) {
+    return link.getMinRoundTripMillis() <= MAX_SHORT_ROUND_TRIP_MILLIS;
   }
 }

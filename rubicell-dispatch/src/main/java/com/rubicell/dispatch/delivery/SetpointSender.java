@@ -294,7 +294,7 @@ final class SetpointSender {
       rowBudget -= sendRows(region, rowBudget, nowMillis);
     }
     if (lastRecipient != null && (isSliceFull || rowBudget <= 0)) {
-      pacer.addMarker(lastRecipient, setpoint, nowMillis);
+      pacer.addMarker(lastRecipient, setpoint, nowMillis, congestion.suspectsBottleneck(nowMillis));
     }
   }
 
@@ -411,10 +411,11 @@ final class SetpointSender {
         || nowMillis >= clock.toGatewayMillis(batch.endMillis)) {
       return false;
     }
-    long deadlineMillis =
+    long windowMillis =
         Math.min(
-            clock.getGrantDeadlineMillis(),
-            nowMillis + link.computeWindowMillis(settings.deliveryWindowMillis()));
+            link.computeWindowMillis(settings.deliveryWindowMillis()),
+            pacer.computeMaxWindowMillis(link, nowMillis));
+    long deadlineMillis = Math.min(clock.getGrantDeadlineMillis(), nowMillis + windowMillis);
     long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
     long elapsedMillis = Math.max(0, nowMillis - clock.toGatewayMillis(batch.startMillis));
     setpoint.setSource(settings.epoch(), setpointIndex, batch.instructionIndex);

@@ -53,6 +53,20 @@ final class BarrierTest {
   }
 
   @Test
+  void stalledNearbyBatteryDelaysBurstOnlyBrieflyAndStillGetsItsSetpoint() {
+    DeliveryCluster nearby = new DeliveryCluster(1, 10, 1);
+    nearby.batteries.getFirst().delayMillis = 60;
+    nearby.submitInstruction(0, 1000);
+    nearby.runForMillis(5);
+
+    long waitMillis = nearby.awaitAcknowledgement(nearby.submitInstruction(0, 2000));
+
+    assertTrue(waitMillis > 2 && waitMillis <= 14, "waitMillis=" + waitMillis);
+    nearby.runForMillis(800);
+    nearby.assertRegionFollows(0, 2000);
+  }
+
+  @Test
   void pausedGatewayCostsOneWindowUntilItIsDeregistered() {
     cluster.gateways.get(0).environment.pause();
     long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.rubicell.model.battery.MutableSetpoint;
 import java.util.List;
@@ -12,23 +13,44 @@ final class FanOutPacerTest {
   void limitGrowsGraduallyWithLateness() {
     assertEquals(
         List.of(3, 3, 6, 24, 384),
-        Stream.of(-200, 499, 500, 1000, 2000).map(FanOutPacerTest::countAllowedSlices).toList());
+        Stream.of(-200, 499, 500, 1000, 2000)
+            .map(lateMillis -> countAllowedSlices(0, lateMillis, new CongestionControl()))
+            .toList());
+  }
+
+  @Test
+  void pacesLongLinksOnlyAfterSetpointsHaveExpired() {
+    assertEquals(1000, countAllowedSlices(60, 0, recordHundredAnswers(5)));
+    assertEquals(3, countAllowedSlices(60, 0, recordHundredAnswers(7)));
+    assertFalse(recordHundredAnswers(7).suspectsBottleneck(601_000));
+  }
+
+  private static CongestionControl recordHundredAnswers(int expiredCount) {
+    var congestion = new CongestionControl();
+    for (int count = 0; count < 100; count++) {
+      congestion.recordAnswer(count < expiredCount, 0, 0);
+    }
+    congestion.recordStatus(100);
+    return congestion;
   }
 
   /** Counts the unanswered slices until the pacer stops a fan-out. */
-  private static int countAllowedSlices(int lateMillis) {
+  private static int countAllowedSlices(
+      int roundTripMillis, int lateMillis, CongestionControl congestion) {
     var session =
         new BatterySession(
             new BatteryEnrolment(0, 0, 0, 0, 5000, 5000, 16_000, 0, Long.MAX_VALUE, ""),
             0,
             new GatewayRegion(0));
-    session.link.recordRoundTrip(0, 0, DeliveryCluster.WINDOW_MILLIS);
+    session.link.recordRoundTrip(roundTripMillis, 0, DeliveryCluster.WINDOW_MILLIS);
     var setpoint = new MutableSetpoint();
     session.addAttempt(setpoint.setpointIndex(), setpoint.applyByUptimeMillis(), 50, 0);
     var pacer = new FanOutPacer();
     int sliceCount = 0;
-    for (; sliceCount < 1000 && !pacer.isCongested(1, lateMillis); sliceCount++) {
-      pacer.addMarker(session, setpoint, 0);
+    for (;
+        sliceCount < 1000 && !pacer.isCongested(121 + roundTripMillis, lateMillis);
+        sliceCount++) {
+      pacer.addMarker(session, setpoint, 100, congestion.suspectsBottleneck(100));
     }
     return sliceCount;
   }

@@ -38,7 +38,8 @@ final class GatewayDeliveryTest {
 
     nearby.runForMillis(10);
     assertEquals(50, nearby.gateways.get(0).delivery.getStatistics().sentCount());
-    nearby.runForMillis(50);
+    // The first attempts miss a short link's window, which costs one more round trip of 60 ms.
+    nearby.runForMillis(50 + 60);
     nearby.assertRegionFollows(1, 2000);
   }
 

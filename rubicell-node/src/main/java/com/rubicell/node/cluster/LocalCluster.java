@@ -10,7 +10,6 @@ import com.rubicell.transport.ClusterConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -82,14 +81,6 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the process of each node that has been started and not stopped. */
   public Map<NodeId, ProcessHandle> getProcesses() {
     return new TreeMap<>(processes);
-  }
-
-  /** Adds options for the next start of {@code node}. */
-  public void addJvmOptions(NodeId node, List<String> options) throws IOException {
-    Files.write(
-        directory.getNodeDirectory(node).resolve(JvmOptions.FILE_NAME),
-        options,
-        StandardOpenOption.APPEND);
   }
 
   /** Starts every node that is not running. */

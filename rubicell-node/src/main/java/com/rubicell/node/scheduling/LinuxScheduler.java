@@ -9,8 +9,6 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
 
@@ -31,18 +29,8 @@ final class LinuxScheduler {
   private static final long NICE_OFFSET = 16;
   private static final long RUNTIME_OFFSET = 24;
 
-  private static final int CPU_SET_WORD_COUNT = CpuAssignment.MAX_CPU_COUNT / Long.SIZE;
-  private static final FunctionDescriptor AFFINITY_DESCRIPTOR =
-      FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
-
   private final long setattrNumber;
-  private final MethodHandle getAffinity = linkFunction("sched_getaffinity", AFFINITY_DESCRIPTOR);
-  private final MethodHandle setAffinity = linkFunction("sched_setaffinity", AFFINITY_DESCRIPTOR);
-  private final MethodHandle systemCall =
-      linkFunction(
-          "syscall",
-          FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
-          Linker.Option.firstVariadicArg(1));
+  private final MethodHandle systemCall = linkSystemCall();
 
   private LinuxScheduler(long setattrNumber) {
     this.setattrNumber = setattrNumber;
@@ -55,29 +43,11 @@ final class LinuxScheduler {
         .map(LinuxScheduler::new);
   }
 
-  /** Returns the CPUs on which the calling thread may run, or none if the call fails. */
-  BitSet getAllowedCpus() {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment cpuSet = arena.allocate(JAVA_LONG, CPU_SET_WORD_COUNT);
-      callFunction(getAffinity, 0, cpuSet.byteSize(), cpuSet);
-      return BitSet.valueOf(cpuSet.toArray(JAVA_LONG));
-    }
-  }
-
-  void setAllowedCpus(int threadId, BitSet cpus) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment cpuSet =
-          arena.allocateFrom(JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), CPU_SET_WORD_COUNT));
-      callFunction(setAffinity, threadId, cpuSet.byteSize(), cpuSet);
-    }
-  }
-
   /** Leaves a higher nice value, and a policy such as real time, as the administrator set them. */
   void setPolicy(long threadId, ThreadClass threadClass) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
-      int result =
-          callFunction(systemCall, setattrNumber + 1, threadId, attributes, ATTRIBUTE_BYTES, 0L);
+      int result = callKernel(setattrNumber + 1, threadId, attributes, ATTRIBUTE_BYTES, 0L);
       int policy = attributes.get(JAVA_INT, POLICY_OFFSET);
       if (result == 0 && (policy == SCHED_OTHER || policy == SCHED_BATCH)) {
         attributes.set(JAVA_INT, POLICY_OFFSET, threadClass.policy);
@@ -86,23 +56,25 @@ final class LinuxScheduler {
             NICE_OFFSET,
             Math.max(threadClass.minNice, attributes.get(JAVA_INT, NICE_OFFSET)));
         attributes.set(JAVA_LONG, RUNTIME_OFFSET, threadClass.sliceNanos);
-        callFunction(systemCall, setattrNumber, threadId, attributes, 0L, 0L);
+        callKernel(setattrNumber, threadId, attributes, 0L, 0L);
       }
     }
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(
-      String name, FunctionDescriptor descriptor, Linker.Option... options) {
+  private static MethodHandle linkSystemCall() {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("syscall"),
+        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+        Linker.Option.firstVariadicArg(1));
   }
 
-  private static int callFunction(MethodHandle function, Object... arguments) {
+  private int callKernel(Object... arguments) {
     try {
-      return (int) function.invokeWithArguments(arguments);
+      return (int) systemCall.invokeWithArguments(arguments);
     } catch (Throwable e) {
-      throw new IllegalStateException("cannot call " + function, e);
+      throw new IllegalStateException("cannot make system call " + arguments[0], e);
     }
   }
 }

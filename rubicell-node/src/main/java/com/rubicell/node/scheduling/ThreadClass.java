@@ -1,30 +1,27 @@
 package com.rubicell.node.scheduling;
 
 /** How a thread competes for CPUs. Linux honours a requested time slice from version 6.12. */
-public enum ThreadClass {
-  /** Preempts other classes when it wakes, and runs on the process's dedicated CPUs. */
+enum ThreadClass {
+  /** Preempts other classes when it wakes. */
   CRITICAL(LinuxScheduler.SCHED_OTHER, Integer.MIN_VALUE, 500_000),
 
   /**
-   * Preempts like {@link #CRITICAL}, but runs on the shared CPUs, in parallel with those threads.
+   * Never preempts. It keeps its weight, because a critical thread or a process that it starts
+   * inherits that weight, and raising it needs a privilege.
    */
-  URGENT(LinuxScheduler.SCHED_OTHER, Integer.MIN_VALUE, 500_000),
+  SUPPORT(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
 
-  /** Never preempts the thread that woke it, and runs on the shared CPUs. */
-  BATCH(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
+  /** Never preempts, and has a third of the default weight. */
+  BULK(LinuxScheduler.SCHED_BATCH, 5, 0),
 
-  /** Like {@link #BATCH}, but runs on the process's dedicated CPUs. */
-  PINNED_BATCH(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
+  /** Like {@link #BULK}, for a loop that yields after each batch and so forfeits a time slice. */
+  YIELDING_BULK(LinuxScheduler.SCHED_BATCH, 5, 500_000),
 
-  /**
-   * Never preempts, has half the default weight, and runs on any CPU. Less would delay safepoints.
-   */
-  BACKGROUND(LinuxScheduler.SCHED_BATCH, 3, 0),
+  /** Has half the weight of {@link #BULK}. Less would delay safepoints. */
+  BACKGROUND(LinuxScheduler.SCHED_BATCH, 8, 0),
 
-  /**
-   * Like {@link #BACKGROUND} with a ninth of the weight, for processes without critical threads.
-   */
-  DEFERRABLE(LinuxScheduler.SCHED_BATCH, 10, 0);
+  /** Has a ninth of the weight of {@link #BULK}, for a process that nothing urgent waits for. */
+  DEFERRABLE(LinuxScheduler.SCHED_BATCH, 15, 0);
 
   final int policy;
   final int minNice;

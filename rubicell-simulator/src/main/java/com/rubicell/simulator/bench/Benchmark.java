@@ -12,9 +12,6 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.node.cluster.ClusterStatus;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
-import com.rubicell.node.scheduling.CpuAssignment;
-import com.rubicell.node.scheduling.CpuLayout;
-import com.rubicell.protocol.NodeId;
 import com.rubicell.simulator.bench.FaultInjector.InjectedFault;
 import com.rubicell.simulator.bench.ResourceMonitor.Usage;
 import com.rubicell.simulator.check.CheckOptions;
@@ -31,7 +28,6 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -88,22 +84,6 @@ public final class Benchmark implements AutoCloseable {
 
   public LocalCluster getCluster() {
     return cluster;
-  }
-
-  /**
-   * Pins the processes that start later to CPUs if possible, and returns the CPUs for this
-   * process's operator.
-   */
-  public Optional<CpuAssignment> assignCpus() throws IOException {
-    Optional<CpuLayout> layout =
-        CpuLayout.reserveCpus(cluster.getDirectory().getGatewayAddresses().size());
-    if (layout.isPresent()) {
-      for (NodeId node : cluster.getNodes()) {
-        cluster.addJvmOptions(node, layout.get().getNodeCpus(node).toJvmOptions());
-      }
-      fleet.setCpus(layout.get().getFleetCpus());
-    }
-    return layout.map(CpuLayout::getOperatorCpus);
   }
 
   /** Starts the cluster and the fleet, replays and audits the workload, and returns the report. */

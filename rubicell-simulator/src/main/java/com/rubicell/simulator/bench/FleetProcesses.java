@@ -2,7 +2,6 @@ package com.rubicell.simulator.bench;
 
 import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.node.cluster.NodeProcesses;
-import com.rubicell.node.scheduling.CpuAssignment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,28 +14,15 @@ import java.util.stream.Stream;
 final class FleetProcesses implements AutoCloseable {
   private final RunDirectory directory;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
-  private CpuAssignment cpus = CpuAssignment.createUnrestricted();
 
   FleetProcesses(RunDirectory directory) {
     this.directory = directory;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "stop-fleet"));
   }
 
-  void setCpus(CpuAssignment assignment) {
-    cpus = assignment;
-  }
-
-  /**
-   * With assigned CPUs, each event loop gets its own, and processes are added to use them all. Two
-   * loops that share a CPU fall behind in a fan-out, and the gateways then wait for them.
-   */
-  void startProcesses(int minProcessCount, boolean hasLinkDelay) throws IOException {
-    int assignedCount = cpus.sharedCpus().cardinality();
-    int cpuCount =
-        assignedCount > 0 ? assignedCount : Runtime.getRuntime().availableProcessors() * 3 / 4;
-    int threadCount = Math.clamp(cpuCount / minProcessCount, 1, 6);
-    int processCount =
-        threadCount == 1 ? Math.max(minProcessCount, assignedCount) : minProcessCount;
+  void startProcesses(int processCount, boolean hasLinkDelay) throws IOException {
+    int cpuCount = Runtime.getRuntime().availableProcessors() * 3 / 4;
+    int threadCount = Math.clamp(cpuCount / processCount, 1, 6);
     List<String> jvmOptions =
         JvmOptions.isSmallMachine()
             ? List.of(
@@ -51,13 +37,9 @@ final class FleetProcesses implements AutoCloseable {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled");
     for (int part = 0; part < processCount; part++) {
-      CpuAssignment partCpus =
-          processCount <= assignedCount
-              ? cpus.dedicateSharedCpus(part * threadCount, threadCount)
-              : cpus;
       List<String> command =
           NodeProcesses.createJavaCommand(
-              Stream.of(jvmOptions, JvmOptions.NO_SPECULATION_OPTIONS, partCpus.toJvmOptions())
+              Stream.of(jvmOptions, JvmOptions.NO_SPECULATION_OPTIONS)
                   .flatMap(List::stream)
                   .toList(),
               "com.rubicell.cli.Main");

@@ -129,6 +129,7 @@ final class StreamPoller implements EpollIoHandle {
     epoll.close();
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   private void pollStreams() {
     if (!epoll.isOpen()) {
       return;
@@ -147,6 +148,9 @@ final class StreamPoller implements EpollIoHandle {
       registration.submit(isPolling ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN);
     }
     if (isPolling) {
+      // Otherwise a thread that waits for this CPU gets it only at the next scheduler tick, which
+      // can be 4 ms away. See journal/thread-scheduling.md.
+      Thread.yield();
       long intervalNanos = answerPollCount > 0 ? ANSWER_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
       answerPollCount = Math.max(0, answerPollCount - 1);
       var _ =

@@ -65,7 +65,9 @@ public final class GatewayDelivery implements EnrolmentView {
     clock = new GatewayClock(environment, settings);
     barrierReporter =
         new BarrierReporter(environment, settings, clock, leaderTracker, regions, incarnation);
-    reporter = new GatewayReporter(environment, settings, clock, regions, incarnation);
+    reporter =
+        new GatewayReporter(
+            environment, settings, clock, regions, incarnation, this::getAppliedIndex);
     sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
     environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
@@ -82,7 +84,7 @@ public final class GatewayDelivery implements EnrolmentView {
     environment.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(GatewayReporter.TICK_MILLIS),
         () -> {
-          reporter.handleTick(appliedIndex);
+          reporter.handleTick();
           barrierReporter.broadcastReport();
         });
     leaderTracker.track(JournalIds.DISPATCH, this::requestGrant);
@@ -275,7 +277,7 @@ public final class GatewayDelivery implements EnrolmentView {
     update.grant().ifPresent(grant -> barrierReporter.setTerm(grant.term()));
     if (update.feedId() > feedId) {
       feedId = update.feedId();
-      reporter.startFeed(source, feedId, appliedIndex);
+      reporter.startFeed(source, feedId);
     }
     update.receipt().ifPresent(reporter::handleReceipt);
     sender.resumeSending();

@@ -1,14 +1,12 @@
 package com.rubicell.dispatch.delivery;
 
-import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,21 +27,8 @@ final class GatewayReporter {
    */
   private static final int MAX_RESULT_DELAY_MILLIS = 800;
 
-  /** A setpoint or probe that is not answered in this time is unconfirmed, and is sent again. */
-  private static final int ANSWER_TIMEOUT_MILLIS = 2000;
-
-  /** The result of a region's last scan. */
-  private static final class RegionScan {
-    private byte[] offsets = PackedOffsets.encode(new BitSet());
-    private byte[] states = {};
-    private long meteredWatts;
-    private int reportingBatteryCount;
-
-    /** The first reports that hold the latest roster and the latest new battery. */
-    private long rosterSequence;
-
-    private long newBatterySequence;
-  }
+  /** A fence waits for at most this many sessions of a scan. */
+  private static final int SCAN_SLICE_SESSION_COUNT = 2048;
 
   private final Environment environment;
   private final ClusterSettings settings;
@@ -51,6 +36,8 @@ final class GatewayReporter {
   private final List<GatewayRegion> regions;
   private final long incarnation;
   private final List<RegionScan> scans = new ArrayList<>();
+  private final ArrayDeque<RegionScan> dueScans = new ArrayDeque<>();
+  private final LongSupplier appliedIndexSource;
   private @Nullable NodeId leader;
   private long feedId;
   private long nextSequence = 1;
@@ -64,7 +51,9 @@ final class GatewayReporter {
       ClusterSettings settings,
       GatewayClock clock,
       List<GatewayRegion> regions,
-      long incarnation) {
+      long incarnation,
+      LongSupplier appliedIndexSource) {
+    this.appliedIndexSource = appliedIndexSource;
     this.environment = environment;
     this.settings = settings;
     this.clock = clock;
@@ -76,14 +65,14 @@ final class GatewayReporter {
    * Repeats every roster and every result that is not yet committed to a leader that has none of
    * them.
    */
-  void startFeed(NodeId source, long newFeedId, long appliedIndex) {
+  void startFeed(NodeId source, long newFeedId) {
     leader = source;
     feedId = newFeedId;
     acknowledgedSequence = 0;
     resultsFromMillis =
         clock.getNowMillis()
             + environment.getRandom().nextInt(TICK_MILLIS, MAX_RESULT_DELAY_MILLIS);
-    sendReport(source, appliedIndex);
+    sendReport(source);
   }
 
   void handleReceipt(GatewayUpdate.ReportReceipt receipt) {
@@ -102,7 +91,10 @@ final class GatewayReporter {
     }
   }
 
-  void handleTick(long appliedIndex) {
+  void handleTick() {
+    if (!dueScans.isEmpty()) {
+      return;
+    }
     tickCount++;
     long nowMillis = clock.getNowMillis();
     for (GatewayRegion region : regions) {
@@ -112,80 +104,50 @@ final class GatewayReporter {
           && clock.getJournalTimeMillis(nowMillis) >= current.endMillis) {
         region.finishCurrentBatch();
       }
-      boolean isScanDue = (tickCount + region.regionIndex) % SCAN_INTERVAL_TICKS == 0;
-      if (isScanDue || region.hasRosterChanged) {
-        scanRegion(region, isScanDue, nowMillis);
+      if (isScanDue(region)) {
+        dueScans.addLast(getScan(region));
+      }
+    }
+    continueScans();
+  }
+
+  private boolean isScanDue(GatewayRegion region) {
+    return (tickCount + region.regionIndex) % SCAN_INTERVAL_TICKS == 0;
+  }
+
+  private void continueScans() {
+    int remainingCount = SCAN_SLICE_SESSION_COUNT;
+    while (!dueScans.isEmpty()) {
+      remainingCount -= dueScans.getFirst().continueFullScan(remainingCount);
+      if (remainingCount == 0) {
+        environment.schedule(0, this::continueScans);
+        return;
+      }
+      dueScans.removeFirst();
+    }
+    finishTick();
+  }
+
+  private void finishTick() {
+    for (GatewayRegion region : regions) {
+      if (isScanDue(region) || region.hasRosterChanged) {
+        getScan(region).updateRoster(nextSequence);
       }
       for (SetpointBatch batch : region.getBatches()) {
-        if (isScanDue || !batch.isAwaitingAnswers()) {
+        if (isScanDue(region) || !batch.isAwaitingAnswers()) {
           batch.publishResults(nextSequence);
         }
       }
     }
     if (leader != null
         && (acknowledgedSequence == nextSequence - 1
-            || nowMillis - sentMillis >= RECEIPT_TIMEOUT_MILLIS)) {
-      sendReport(leader, appliedIndex);
+            || clock.getNowMillis() - sentMillis >= RECEIPT_TIMEOUT_MILLIS)) {
+      sendReport(leader);
     }
   }
 
-  /**
-   * Between full scans, only batteries that were absent or offline are examined. In a reconnect
-   * storm every roster changes in every tick, and each session costs several cache misses.
-   */
-  private void scanRegion(GatewayRegion region, boolean isFullScan, long nowMillis) {
-    RegionScan scan = getScan(region);
-    if (isFullScan) {
-      scan.meteredWatts = 0;
-      scan.reportingBatteryCount = 0;
-    }
-    long journalTimeMillis = clock.getJournalTimeMillis(nowMillis);
-    BitSet offsets = region.getAttachedOffsets();
-    byte[] states = new byte[offsets.cardinality()];
-    int offset = -1;
-    for (int row = 0; row < states.length; row++) {
-      offset = offsets.nextSetBit(offset + 1);
-      if (isFullScan || region.stateByOffset[offset] == RegionAvailability.OFFLINE) {
-        BatterySession session = Objects.requireNonNull(region.findSession(offset));
-        expireUnanswered(session, nowMillis);
-        region.stateByOffset[offset] = session.computeAvailability(nowMillis, journalTimeMillis);
-        if (isFullScan && session.isReporting(nowMillis)) {
-          scan.meteredWatts += session.meteredWatts;
-          scan.reportingBatteryCount++;
-        }
-      }
-      states[row] = region.stateByOffset[offset];
-    }
-    if (region.hasRosterChanged) {
-      scan.offsets = PackedOffsets.encode(offsets);
-    }
-    if (region.hasRosterChanged || !Arrays.equals(states, scan.states)) {
-      scan.states = states;
-      scan.rosterSequence = nextSequence;
-    }
-    if (region.hasNewBattery) {
-      scan.newBatterySequence = nextSequence;
-    }
-    region.hasRosterChanged = false;
-    region.hasNewBattery = false;
-  }
-
-  private void expireUnanswered(BatterySession session, long nowMillis) {
-    long limitMillis = nowMillis - ANSWER_TIMEOUT_MILLIS - settings.deliveryWindowMillis();
-    int attemptCount = session.getAttemptCount();
-    session.abandonAttempts(limitMillis);
-    boolean isProbeUnanswered =
-        session.probeSentMillis != BatterySession.NO_TIME && session.probeSentMillis < limitMillis;
-    if (isProbeUnanswered) {
-      session.probeSentMillis = BatterySession.NO_TIME;
-    }
-    if (isProbeUnanswered || session.getAttemptCount() < attemptCount) {
-      session.link.recordRoundTrip(
-          nowMillis - limitMillis, nowMillis, settings.deliveryWindowMillis());
-    }
-  }
-
-  private void sendReport(NodeId destination, long appliedIndex) {
+  private void sendReport(NodeId destination) {
+    long appliedIndex = appliedIndexSource.getAsLong();
     List<GatewayReport.RegionSummary> summaries = new ArrayList<>();
     List<GatewayReport.Roster> rosters = new ArrayList<>();
     List<GatewayReport.Result> results = new ArrayList<>();
@@ -227,7 +189,7 @@ final class GatewayReporter {
 
   private RegionScan getScan(GatewayRegion region) {
     while (scans.size() <= region.regionIndex) {
-      scans.add(new RegionScan());
+      scans.add(new RegionScan(regions.get(scans.size()), clock, settings.deliveryWindowMillis()));
     }
     return scans.get(region.regionIndex);
   }

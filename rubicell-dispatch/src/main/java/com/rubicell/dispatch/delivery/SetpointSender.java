@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SetpointSender {
   /** Bounds the rows visited in a slice when the sink does not end it, as with hubs. */
-  private static final int MAX_SLICE_ROW_COUNT = 2048;
+  private static final int MAX_SLICE_ROW_COUNT = 1000;
 
   /**
    * A battery gets one more setpoint in flight for each such part of its round trip. On a short

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamPoller implements EpollIoHandle {
   private static final int MAX_BATCH_EVENT_COUNT = 48;
+
+  /** One hub's input can take as long as a whole batch of single batteries. */
+  private static final long MAX_TURN_NANOS = 700_000;
+
   private static final long MAX_EVENT_INTERVAL_NANOS = 250_000;
 
   /** A burst must have about 16 events before polling starts. */
@@ -60,6 +64,8 @@ final class StreamPoller implements EpollIoHandle {
   private long levelNanos;
 
   private long lastPollNanos = System.nanoTime();
+  private int eventCount;
+  private int nextEventIndex;
   private int answerPollCount;
   private boolean isPolling;
 
@@ -134,13 +140,16 @@ final class StreamPoller implements EpollIoHandle {
     if (!epoll.isOpen()) {
       return;
     }
-    int eventCount = readEvents();
-    handleEvents(eventCount);
+    if (nextEventIndex == eventCount) {
+      eventCount = readEvents();
+      nextEventIndex = 0;
+    }
+    int handledCount = handleEvents();
 
     long nowNanos = System.nanoTime();
     levelNanos = Math.max(0, levelNanos - (nowNanos - lastPollNanos));
     levelNanos =
-        Math.min(levelNanos + eventCount * MAX_EVENT_INTERVAL_NANOS, 2 * POLLING_LEVEL_NANOS);
+        Math.min(levelNanos + handledCount * MAX_EVENT_INTERVAL_NANOS, 2 * POLLING_LEVEL_NANOS);
     lastPollNanos = nowNanos;
     if (isPolling != (levelNanos > POLLING_LEVEL_NANOS)) {
       isPolling = !isPolling;
@@ -156,20 +165,28 @@ final class StreamPoller implements EpollIoHandle {
       var _ =
           eventLoop.schedule(
               this::pollStreams,
-              eventCount == MAX_BATCH_EVENT_COUNT ? 0 : intervalNanos,
+              eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount ? 0 : intervalNanos,
               TimeUnit.NANOSECONDS);
     }
   }
 
-  private void handleEvents(int eventCount) {
-    for (int index = 0; index < eventCount; index++) {
-      long offset = (long) index * EVENT_BYTES;
-      // An earlier event of the batch may have closed the stream.
+  /**
+   * Returns the number of events handled. The sockets of any others stay ready for the next turn.
+   */
+  private int handleEvents() {
+    long startNanos = System.nanoTime();
+    int firstIndex = nextEventIndex;
+    for (boolean hasTime = true;
+        hasTime && nextEventIndex < eventCount;
+        hasTime = System.nanoTime() - startNanos < MAX_TURN_NANOS) {
+      long offset = (long) nextEventIndex++ * EVENT_BYTES;
+      // The stream may have been closed or replaced since the event, and a read never blocks.
       EpollStream stream = streamsByDescriptor[events.get(JAVA_INT, offset + DESCRIPTOR_OFFSET)];
       if (stream != null) {
         stream.handleEvent((events.get(JAVA_INT, offset) & Native.EPOLLOUT) != 0);
       }
     }
+    return nextEventIndex - firstIndex;
   }
 
   private int readEvents() {

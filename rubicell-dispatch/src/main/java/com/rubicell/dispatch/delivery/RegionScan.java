@@ -1,0 +1,112 @@
+package com.rubicell.dispatch.delivery;
+
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+
+/** Examines a gateway's sessions in one region, and holds the resulting roster and totals. */
+final class RegionScan {
+  /** A setpoint or probe that is not answered in this time is unconfirmed, and is sent again. */
+  private static final int ANSWER_TIMEOUT_MILLIS = 2000;
+
+  final GatewayRegion region;
+
+  byte[] offsets = PackedOffsets.encode(new BitSet());
+  byte[] states = {};
+  long meteredWatts;
+  int reportingBatteryCount;
+
+  /** The first reports that hold the latest roster and the latest new battery. */
+  long rosterSequence;
+
+  long newBatterySequence;
+
+  private final GatewayClock clock;
+  private final int windowMillis;
+
+  // The full scan in progress.
+  private int nextOffset;
+  private long partialWatts;
+  private int partialBatteryCount;
+
+  RegionScan(GatewayRegion region, GatewayClock clock, int windowMillis) {
+    this.region = region;
+    this.clock = clock;
+    this.windowMillis = windowMillis;
+  }
+
+  /**
+   * Continues a scan of all sessions, and returns how many it examined. Fewer than {@code maxCount}
+   * means that the scan is complete.
+   */
+  int continueFullScan(int maxCount) {
+    long nowMillis = clock.getNowMillis();
+    for (int count = 0; count < maxCount; count++) {
+      int offset = region.getAttachedOffsets().nextSetBit(nextOffset);
+      nextOffset = offset + 1;
+      if (offset < 0) {
+        meteredWatts = partialWatts;
+        reportingBatteryCount = partialBatteryCount;
+        partialWatts = 0;
+        partialBatteryCount = 0;
+        return count;
+      }
+      BatterySession session = examineSession(offset, nowMillis);
+      if (session.isReporting(nowMillis)) {
+        partialWatts += session.meteredWatts;
+        partialBatteryCount++;
+      }
+    }
+    return maxCount;
+  }
+
+  /**
+   * Rebuilds the roster for the report {@code sequence}. It examines only batteries that were
+   * absent or offline: in a reconnect storm every roster changes in every tick, and each session
+   * costs several cache misses.
+   */
+  void updateRoster(long sequence) {
+    long nowMillis = clock.getNowMillis();
+    BitSet attachedOffsets = region.getAttachedOffsets();
+    byte[] newStates = new byte[attachedOffsets.cardinality()];
+    int offset = -1;
+    for (int row = 0; row < newStates.length; row++) {
+      offset = attachedOffsets.nextSetBit(offset + 1);
+      if (region.stateByOffset[offset] == RegionAvailability.OFFLINE) {
+        examineSession(offset, nowMillis);
+      }
+      newStates[row] = region.stateByOffset[offset];
+    }
+    if (region.hasRosterChanged) {
+      offsets = PackedOffsets.encode(attachedOffsets);
+    }
+    if (region.hasRosterChanged || !Arrays.equals(newStates, states)) {
+      states = newStates;
+      rosterSequence = sequence;
+    }
+    if (region.hasNewBattery) {
+      newBatterySequence = sequence;
+    }
+    region.hasRosterChanged = false;
+    region.hasNewBattery = false;
+  }
+
+  private BatterySession examineSession(int offset, long nowMillis) {
+    BatterySession session = Objects.requireNonNull(region.findSession(offset));
+    long limitMillis = nowMillis - ANSWER_TIMEOUT_MILLIS - windowMillis;
+    int attemptCount = session.getAttemptCount();
+    session.abandonAttempts(limitMillis);
+    boolean isProbeUnanswered =
+        session.probeSentMillis != BatterySession.NO_TIME && session.probeSentMillis < limitMillis;
+    if (isProbeUnanswered) {
+      session.probeSentMillis = BatterySession.NO_TIME;
+    }
+    if (isProbeUnanswered || session.getAttemptCount() < attemptCount) {
+      session.link.recordRoundTrip(nowMillis - limitMillis, nowMillis, windowMillis);
+    }
+    region.stateByOffset[offset] =
+        session.computeAvailability(nowMillis, clock.getJournalTimeMillis(nowMillis));
+    return session;
+  }
+}

@@ -86,7 +86,12 @@ final class EventChunk {
     return eventCount;
   }
 
-  int getByteCount() {
+  /** Returns the size of the encoded events and of their columns. */
+  int getSnapshotBytes() {
+    return getByteCount() + eventCount * ((2 + COUNTER_COUNT) * Long.BYTES + 2 * Integer.BYTES);
+  }
+
+  private int getByteCount() {
     return getStartOffset(eventCount);
   }
 

@@ -17,7 +17,7 @@ final class EventStore {
   static final long RETENTION_MILLIS = 86_400_000;
 
   /** Keeps a snapshot within one array. It is reached after about 9,000,000 events. */
-  private static final long MAX_ENCODED_BYTES = 1L << 30;
+  private static final long MAX_SNAPSHOT_BYTES = 1_700_000_000L;
 
   private final ArrayDeque<EventChunk> chunks = new ArrayDeque<>();
   private long expiredIndex;
@@ -55,12 +55,12 @@ final class EventStore {
 
   void addEvent(long index, long timeMillis, DispatchEvent event) {
     if (chunks.isEmpty() || chunks.getLast().getEventCount() == EventChunk.MAX_EVENT_COUNT) {
-      long byteCount = chunks.stream().mapToLong(EventChunk::getByteCount).sum();
+      long byteCount = chunks.stream().mapToLong(EventChunk::getSnapshotBytes).sum();
       while (!chunks.isEmpty()
           && (chunks.getFirst().getLastTimeMillis() < timeMillis - RETENTION_MILLIS
-              || byteCount > MAX_ENCODED_BYTES)) {
+              || byteCount > MAX_SNAPSHOT_BYTES)) {
         EventChunk expired = chunks.removeFirst();
-        byteCount -= expired.getByteCount();
+        byteCount -= expired.getSnapshotBytes();
         expiredIndex = expired.getLastIndex();
         markIncompleteUntil(expired.getLastTimeMillis());
       }

@@ -10,6 +10,7 @@ import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,20 @@ class EventStoreTest {
     store.updateCounters(1, new DeliveryCounts(1, 1, 1, 1, 0), 0);
     assertEquals(
         DeliveryCounts.ZERO, store.findDecision("i" + (CHUNK_SIZE + 1)).orElseThrow().delivery());
+  }
+
+  @Test
+  void snapshotStopsGrowingAfterTheFirstDay() {
+    int eventsPerHour = 4_000;
+    long[] snapshotBytesByDay = new long[3];
+    for (long hour = 0; hour < 72; hour++) {
+      addEvents(hour * eventsPerHour + 1, (hour + 1) * eventsPerHour, hour * 3_600_000);
+      if (hour % 24 == 23) {
+        snapshotBytesByDay[(int) hour / 24] = CODEC.computeSize(store.captureSnapshot());
+      }
+    }
+    assertTrue(
+        snapshotBytesByDay[2] < snapshotBytesByDay[0] * 1.2, Arrays.toString(snapshotBytesByDay));
   }
 
   private void addEvents(long firstIndex, long lastIndex, long timeMillis) {

@@ -20,11 +20,14 @@ import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.RecordCodec;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,9 +61,17 @@ final class DispatchWarmUp implements BatterySink {
   private final GatewayDelivery gateway;
   private final LeaderTracker leaderTracker;
   private final DispatchClient client;
+  private final ByteBuffer directBuffer = ByteBuffer.allocateDirect(1 << 20);
   private int acceptedCount;
 
   DispatchWarmUp(ParallelLoop parallelLoop) {
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              copyThroughDirectBuffer(message.getClass(), message);
+              return true;
+            });
     for (NodeId nodeId : SETTINGS.getDispatchReplicas()) {
       SimulatedEnvironment environment = simulation.startNode(nodeId);
       SimulatedDisk disk = new SimulatedDisk(simulation);
@@ -92,6 +103,16 @@ final class DispatchWarmUp implements BatterySink {
       runBurst(number);
     }
     return acceptedCount;
+  }
+
+  /**
+   * Real links use direct buffers, which would invalidate codecs compiled only for heap buffers.
+   */
+  private <M extends Message> void copyThroughDirectBuffer(Class<M> type, Message message) {
+    RecordCodec<M> codec = RecordCodec.of(type);
+    int byteCount = codec.computeSize(type.cast(message));
+    codec.encode(type.cast(message), directBuffer.slice(0, byteCount));
+    var _ = codec.decode(directBuffer.slice(0, byteCount));
   }
 
   private void runBurst(int firstNumber) {

@@ -39,3 +39,13 @@ that is starved for many seconds can still lose the level.
 Settlement charges a shortfall and ignores an excess, so the first option has the cheaper error. An
 operator for whom the excess matters more can lower `hold_timeout_s`, at the cost of more renewals
 and of batteries going idle in shorter outages of the dispatch journal.
+
+**Why no fourth option removes the excess.** Until its lease expires, a running battery without a link and a stopped one
+send the servers the same thing: nothing. So any rule on the servers gives both cases the same setpoints, and their
+errors differ by the offline share. A rule can only move the 28% between excess and shortfall. Two ways to add the missing
+information were examined and not built:
+
+- A battery announces that it will keep running, or stop, as it disconnects. A real link failure allows no last message,
+  so this would improve only the simulator, whose outage closes its sockets in an orderly way.
+- A battery stops after a few failed reconnections. Behind a silent link it needs 6 s to notice, and when all gateways
+  are unreachable the whole fleet would drop within a second. The staggered lease exists to prevent that.

@@ -51,6 +51,7 @@ final class DeviceConnection extends MqttConnection {
   // Owned by WriteScheduler.
   boolean isInSlice;
   boolean isInFlushQueue;
+  long flushQueuedMillis;
 
   private final Gateway gateway;
   private final @Nullable BigInteger serialNumber;

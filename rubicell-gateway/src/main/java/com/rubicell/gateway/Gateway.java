@@ -7,6 +7,7 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.transport.Revocations;
 import com.rubicell.transport.mqtt.ByteStream;
+import com.rubicell.transport.mqtt.RecoveryGate;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.security.cert.X509Certificate;
@@ -29,12 +30,15 @@ public final class Gateway {
   /** Each connection's timeouts are checked once in this many ticks. */
   private static final int TICKS_PER_SWEEP = 250;
 
+  /** Confirmations arrive for about this long after the last setpoint. */
+  private static final int RECOVERY_HOLD_MILLIS = 100;
+
   final GatewayCounters counters = new GatewayCounters();
 
   /** {@link MqttListener} counts a connection from before its handshake. */
   final AtomicInteger connectionCount = new AtomicInteger();
 
-  final RecoveryGate recoveryGate = new RecoveryGate();
+  final RecoveryGate recoveryGate = new RecoveryGate(RECOVERY_HOLD_MILLIS);
   final Revocations revocations;
   final DeviceRegistry devices;
   final WriteScheduler writes;

@@ -89,6 +89,9 @@ public final class MqttListener implements AutoCloseable {
                         certificate.set(copyPeerCertificate(handler));
                       }
                     }));
+    if (tls.isPresent()) {
+      gateway.recoveryGate.addChannel(channel);
+    }
     StreamHandoff.startHandoff(
             channel,
             tls.orElse(null),
@@ -102,9 +105,6 @@ public final class MqttListener implements AutoCloseable {
                 countFailure(GatewayCounter.HANDSHAKES_FAILED);
               }
             });
-    if (tls.isPresent()) {
-      channel.pipeline().addFirst(new GateHandler());
-    }
   }
 
   /**
@@ -121,19 +121,6 @@ public final class MqttListener implements AutoCloseable {
       } else {
         context.fireChannelRead(accepted);
       }
-    }
-  }
-
-  /** Makes the handshake thread wait for the {@link RecoveryGate} before each flight. */
-  private final class GateHandler extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object input)
-        throws InterruptedException {
-      // Without epoll, the channel and its pipeline later move to the node thread.
-      if (!nodeLoop.inEventLoop()) {
-        gateway.recoveryGate.waitUntilOpen();
-      }
-      context.fireChannelRead(input);
     }
   }
 

@@ -42,6 +42,7 @@ final class WriteScheduler implements BatterySink {
   /** By device index. Scanning this array costs less than keeping a timer for each device. */
   private long[] deadlinesMillis = new long[0];
 
+  private final FlushAdvance advance = new FlushAdvance();
   private long tickMillis;
 
   /** When {@link #flushQueue} was last empty. */
@@ -116,6 +117,7 @@ final class WriteScheduler implements BatterySink {
   void scheduleFlush(DeviceConnection connection) {
     if (!connection.isInFlushQueue) {
       connection.isInFlushQueue = true;
+      connection.flushQueuedMillis = tickMillis;
       if (flushQueue.isEmpty()) {
         queueStartMillis = tickMillis;
         environment.schedule(0, this::flushQueued);
@@ -152,7 +154,9 @@ final class WriteScheduler implements BatterySink {
 
   void flushDeferred(long nowMillis) {
     tickMillis = nowMillis;
-    long dueMillis = isFanOutActive ? nowMillis - FAN_OUT_HOLD_MILLIS : nowMillis;
+    advance.recordQueueDelay(
+        flushQueue.isEmpty() ? 0 : nowMillis - flushQueue.getFirst().flushQueuedMillis);
+    long dueMillis = nowMillis + advance.getMillis() - (isFanOutActive ? FAN_OUT_HOLD_MILLIS : 0);
     isFanOutActive = false;
     for (int index = 0; index < deadlinesMillis.length; index++) {
       if (deadlinesMillis[index] <= dueMillis) {

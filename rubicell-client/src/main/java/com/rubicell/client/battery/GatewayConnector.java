@@ -4,6 +4,7 @@ import com.rubicell.transport.NettyTransport;
 import com.rubicell.transport.mqtt.ByteStream;
 import com.rubicell.transport.mqtt.StreamHandoff;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -14,6 +15,7 @@ import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseNotifier;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Opens connections to gateways. */
@@ -34,10 +36,12 @@ public interface GatewayConnector {
   /**
    * Returns a connector that connects and runs handshakes on {@code handshakeGroup}.
    *
-   * @param tlsFactory gives no handler for a plaintext cluster
+   * @param tlsFactory is called on the thread of the connected channel, and gives no handler for a
+   *     plaintext cluster
    */
   static GatewayConnector createConnector(
-      EventLoopGroup handshakeGroup, Function<InetSocketAddress, Optional<SslHandler>> tlsFactory) {
+      EventLoopGroup handshakeGroup,
+      BiFunction<InetSocketAddress, Channel, Optional<SslHandler>> tlsFactory) {
     return (gateway, eventLoop, receiverFactory) -> {
       Promise<Object> result = eventLoop.newPromise();
       ChannelFuture connection =
@@ -53,7 +57,7 @@ public interface GatewayConnector {
               result.setFailure(connection.cause());
               return;
             }
-            Optional<SslHandler> tls = tlsFactory.apply(gateway);
+            Optional<SslHandler> tls = tlsFactory.apply(gateway, connection.channel());
             tls.ifPresent(handler -> handler.setHandshakeTimeoutMillis(TIMEOUT_MILLIS));
             StreamHandoff.startHandoff(
                     connection.channel(), tls.orElse(null), eventLoop, receiverFactory)

@@ -57,7 +57,9 @@ public final class FleetSimulator implements AutoCloseable {
     batteryGroup = NettyTransport.createEventLoopGroup("battery", options.threadCount());
     var random = new SplittableRandom(options.seed() + options.firstRow());
     for (int count = 0; count < options.threadCount(); count++) {
-      threads.add(new FleetThread(batteryGroup.next(), recorders.get(), random.split()));
+      threads.add(
+          new FleetThread(
+              batteryGroup.next(), handshakeGroup.next(), recorders.get(), random.split()));
     }
     List<FleetRow> rows = options.batteries();
     while (connectionsByBattery.size() < rows.size()) {
@@ -146,9 +148,15 @@ public final class FleetSimulator implements AutoCloseable {
             .orElseGet(() -> new Identity(AccessRole.BATTERY, first.batteryId()));
     GatewayConnector direct =
         GatewayConnector.createConnector(
-            handshakeGroup,
-            gateway ->
-                Optional.ofNullable(credentials).map(tls -> tls.createHandler(identity, gateway)));
+            thread.handshakeLoop,
+            (gateway, channel) -> {
+              if (credentials == null) {
+                return Optional.empty();
+              }
+              thread.handshakeGate.waitUntilOpen();
+              thread.handshakeGate.addChannel(channel);
+              return Optional.of(credentials.createHandler(identity, gateway));
+            });
     int roundTripMillis = options.hasLinkDelay() ? first.linkRoundTripMillis() : 0;
     GatewayConnector delayed =
         (gateway, eventLoop, receiverFactory) ->

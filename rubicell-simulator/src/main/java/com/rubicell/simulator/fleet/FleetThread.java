@@ -1,6 +1,7 @@
 package com.rubicell.simulator.fleet;
 
 import com.rubicell.simulator.history.BatteryRecorder;
+import com.rubicell.transport.mqtt.RecoveryGate;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
@@ -8,21 +9,43 @@ import java.util.concurrent.TimeUnit;
 
 /** What the batteries of one event loop share. Only that thread uses the mutable fields. */
 final class FleetThread {
+  private static final int GATE_TICK_MILLIS = 5;
+  private static final int GATE_HOLD_MILLIS = 20;
+
   final EventLoop eventLoop;
+  final EventLoop handshakeLoop;
   final BatteryRecorder recorder;
   final SplittableRandom random;
   final ConnectQueue connectQueue;
+
+  /** A real battery's handshake takes no CPU time from other batteries, or from the servers. */
+  final RecoveryGate handshakeGate = new RecoveryGate(GATE_HOLD_MILLIS);
+
   int connectedBatteryCount;
   long unacknowledgedReadingCount;
   boolean isMetering = true;
 
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
 
-  FleetThread(EventLoop eventLoop, BatteryRecorder recorder, SplittableRandom random) {
+  FleetThread(
+      EventLoop eventLoop,
+      EventLoop handshakeLoop,
+      BatteryRecorder recorder,
+      SplittableRandom random) {
     this.eventLoop = eventLoop;
+    this.handshakeLoop = handshakeLoop;
     this.recorder = recorder;
     this.random = random;
     this.connectQueue = new ConnectQueue(eventLoop);
+    long originNanos = System.nanoTime();
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            () ->
+                handshakeGate.updateState(
+                    false, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos)),
+            0,
+            GATE_TICK_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /**

@@ -70,7 +70,7 @@ public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
     if (tls == null) {
       channel.eventLoop().execute(deregistration);
     } else {
-      channel.pipeline().addFirst(tls);
+      channel.pipeline().addBefore(channel.pipeline().context(handoff).name(), null, tls);
       handoff.continueAfter(tls.handshakeFuture(), deregistration);
     }
     return handoff.completion;

@@ -36,6 +36,8 @@ final class StreamPoller implements EpollIoHandle {
   /** One hub's input can take as long as a whole batch of single batteries. */
   private static final long MAX_TURN_NANOS = 700_000;
 
+  private static final long MIN_BEHIND_NANOS = 10_000_000;
+
   private static final long MAX_EVENT_INTERVAL_NANOS = 250_000;
 
   /** A burst must have about 16 events before polling starts. */
@@ -69,6 +71,9 @@ final class StreamPoller implements EpollIoHandle {
   private int answerPollCount;
   private boolean isPolling;
 
+  /** The last time at which no input was waiting. */
+  private long drainedNanos = lastPollNanos;
+
   private StreamPoller(IoEventLoop eventLoop) {
     this.eventLoop = eventLoop;
     // On the loop's own thread, registration completes before it returns.
@@ -82,6 +87,12 @@ final class StreamPoller implements EpollIoHandle {
       POLLERS.set(new StreamPoller(eventLoop));
     }
     return POLLERS.get();
+  }
+
+  /** Returns whether input has been waiting on the calling thread for {@link #MIN_BEHIND_NANOS}. */
+  static boolean isCurrentLoopBehind() {
+    StreamPoller poller = POLLERS.getIfExists();
+    return poller != null && poller.lastPollNanos - poller.drainedNanos >= MIN_BEHIND_NANOS;
   }
 
   void addStream(int descriptor, EpollStream stream) throws IOException {
@@ -156,6 +167,10 @@ final class StreamPoller implements EpollIoHandle {
       // With NONE Netty would remove the set, and adding it again visits each of its sockets.
       registration.submit(isPolling ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN);
     }
+    boolean hasInput = eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount;
+    if (!isPolling || !hasInput) {
+      drainedNanos = nowNanos;
+    }
     if (isPolling) {
       // Otherwise a thread that waits for this CPU gets it only at the next scheduler tick, which
       // can be 4 ms away. See journal/thread-scheduling.md.
@@ -163,10 +178,7 @@ final class StreamPoller implements EpollIoHandle {
       long intervalNanos = answerPollCount > 0 ? ANSWER_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
       answerPollCount = Math.max(0, answerPollCount - 1);
       var _ =
-          eventLoop.schedule(
-              this::pollStreams,
-              eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount ? 0 : intervalNanos,
-              TimeUnit.NANOSECONDS);
+          eventLoop.schedule(this::pollStreams, hasInput ? 0 : intervalNanos, TimeUnit.NANOSECONDS);
     }
   }
 

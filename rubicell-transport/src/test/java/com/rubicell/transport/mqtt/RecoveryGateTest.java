@@ -1,4 +1,4 @@
-package com.rubicell.gateway;
+package com.rubicell.transport.mqtt;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -8,15 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class RecoveryGateTest {
   private static final int TICK_MILLIS = 20;
+  private static final int HOLD_MILLIS = 100;
 
-  private final RecoveryGate gate = new RecoveryGate();
+  private final RecoveryGate gate = new RecoveryGate(HOLD_MILLIS);
   private long nowMillis;
 
   @Test
   void isClosedThroughEachFanOutAndOpensBetweenThem() {
     for (int burst = 0; burst < 20; burst++) {
       assertEquals(0, countOpenTicks(true, 700));
-      assertEquals(0, countOpenTicks(false, RecoveryGate.HOLD_MILLIS - TICK_MILLIS));
+      assertEquals(0, countOpenTicks(false, HOLD_MILLIS - TICK_MILLIS));
       assertEquals(20, countOpenTicks(false, 20 * TICK_MILLIS));
     }
   }

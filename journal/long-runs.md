@@ -45,8 +45,12 @@ acknowledgements took 294 ms.
 | Metering disk, MB | 84 | 174 | 72 | 156 | 54 | 138 |
 | Settler disk, MB | 561 | 975 | 969 | 963 | 963 | 978 |
 
-Two rows rise. Dispatch snapshots hold 24 hours of outcomes, so they must grow for the first day. Metering replicas may
-only be filling their soft heap limit of 512 MB each, but their live heap was not sampled. An hour settles neither.
+Two rows rise. Dispatch snapshots hold 24 hours of outcomes, so they must grow for the first day. Metering replicas were
+filling their soft heap limit, which was 512 MB and is now 256. After a storm with 90,000 batteries, two replicas had 38
+and 42 MB of live heap, half of it the log's cache of at most 20 MB. A throwaway test ran six replicas for four simulated
+hours, with deletion of archived segments: their heap histograms had 5.59, 5.60, 5.58 and 5.61 MB at the full hours. By the
+code, only `PeriodIndex` grows with time, by about 50 bytes a period or 1 MB a year. It is not pruned, because a seal's list of
+periods must never lack one.
 
 An hour of `random-faults --scale 0.03` beside it also accepted all 120,000 without a violation, the slowest in 307 ms.
 

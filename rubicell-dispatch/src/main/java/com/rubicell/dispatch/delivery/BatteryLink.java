@@ -14,6 +14,7 @@ final class BatteryLink {
   private static final int WINDOW_MARGIN_MILLIS = 50;
 
   private static final int MAX_BACKOFF_EXPONENT = 8;
+  private static final int ESTABLISHED_SAMPLE_COUNT = 5;
 
   /** Smoothed values are kept in units of 1/16 ms. */
   private static final int SCALE = 16;
@@ -24,6 +25,7 @@ final class BatteryLink {
   private int scaledRoundTrip = -1;
   private int scaledDeviation;
   private int minRoundTripMillis = Integer.MAX_VALUE;
+  private int sampleCount;
   private int failureCount;
   private int slowSampleCount;
   private long slowSinceMillis;
@@ -73,6 +75,7 @@ final class BatteryLink {
       long roundTripMillis, long receiveDelayMillis, long nowMillis, int windowMillis) {
     int sample = SCALE * (int) Math.min(roundTripMillis, windowMillis);
     minRoundTripMillis = Math.min(minRoundTripMillis, sample / SCALE);
+    sampleCount = Math.min(sampleCount + 1, ESTABLISHED_SAMPLE_COUNT);
     if (scaledRoundTrip < 0) {
       scaledRoundTrip = sample;
       scaledDeviation = sample / 2;
@@ -116,6 +119,11 @@ final class BatteryLink {
 
   int getMinRoundTripMillis() {
     return minRoundTripMillis;
+  }
+
+  /** Returns whether there are enough samples to trust {@link #getMinRoundTripMillis}. */
+  boolean isEstablished() {
+    return sampleCount == ESTABLISHED_SAMPLE_COUNT;
   }
 
   void recordOutcome(boolean isInTime) {

@@ -44,6 +44,11 @@ final class FanOutPacer {
 
   private static final int MAX_DOUBLING_COUNT = 20;
 
+  /** The score stays high only while nine in ten established links are short. */
+  private static final int LONG_LINK_PENALTY = 9;
+
+  private static final int MAX_SHORT_LINK_SCORE = 1024;
+
   private record Marker(
       BatterySession session, long setpointIndex, long applyByUptimeMillis, long dueMillis) {
     boolean isAnswered() {
@@ -54,6 +59,9 @@ final class FanOutPacer {
   private final List<Marker> markers = new ArrayList<>();
   private long instructionMillis;
 
+  /** Rises with each setpoint on an established short link, and falls with each on a long one. */
+  private int shortLinkScore;
+
   void recordInstruction(long nowMillis) {
     instructionMillis = nowMillis;
   }
@@ -63,12 +71,19 @@ final class FanOutPacer {
    * stalled receiver's queue, so resending them costs less than a barrier that waits for them.
    */
   long computeMaxWindowMillis(BatteryLink link, long nowMillis) {
+    if (link.isEstablished()) {
+      shortLinkScore =
+          Math.clamp(
+              shortLinkScore + (isShort(link) ? 1 : -LONG_LINK_PENALTY), 0, MAX_SHORT_LINK_SCORE);
+    }
     if (!isShort(link) || (isQuiet(nowMillis) && link.getFailureCount() > 0)) {
       return Long.MAX_VALUE;
     }
     long marginMillis = isQuiet(nowMillis) ? QUIET_MARGIN_MILLIS : BURST_MARGIN_MILLIS;
     // One expiry indicates a stall, and only a second one a slower link.
-    return Math.max(link.getMinRoundTripMillis() + marginMillis, link.getRoundTripMillis() * 3L / 2)
+    return Math.max(
+            estimateMinRoundTripMillis(link) + marginMillis,
+            isPresumedShort(link) ? 0 : link.getRoundTripMillis() * 3L / 2)
         << Math.max(0, link.getFailureCount() - 1);
   }
 
@@ -79,7 +94,7 @@ final class FanOutPacer {
     if (isShort(link) || (pacesLongLinks && !link.needsProbe())) {
       long dueMillis =
           nowMillis
-              + link.getMinRoundTripMillis()
+              + estimateMinRoundTripMillis(link)
               + (isShort(link) ? 0 : LONG_LINK_TOLERANCE_MILLIS);
       markers.add(
           new Marker(session, setpoint.setpointIndex(), setpoint.applyByUptimeMillis(), dueMillis));
@@ -104,7 +119,19 @@ final class FanOutPacer {
     return nowMillis - instructionMillis >= QUIET_INTERVAL_MILLIS;
   }
 
-  private static boolean isShort(BatteryLink link) {
-    return link.getMinRoundTripMillis() <= MAX_SHORT_ROUND_TRIP_MILLIS;
+  private boolean isShort(BatteryLink link) {
+    return estimateMinRoundTripMillis(link) <= MAX_SHORT_ROUND_TRIP_MILLIS;
+  }
+
+  private int estimateMinRoundTripMillis(BatteryLink link) {
+    return isPresumedShort(link) ? 0 : link.getMinRoundTripMillis();
+  }
+
+  /**
+   * A reconnect storm inflates a new link's first round trips, so among short links it starts as
+   * one. If that is wrong, its first setpoints expire and are sent again.
+   */
+  private boolean isPresumedShort(BatteryLink link) {
+    return !link.isEstablished() && shortLinkScore > MAX_SHORT_LINK_SCORE / 2;
   }
 }

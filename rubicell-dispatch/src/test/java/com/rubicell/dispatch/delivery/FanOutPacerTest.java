@@ -25,6 +25,31 @@ final class FanOutPacerTest {
     assertFalse(recordHundredAnswers(7).suspectsBottleneck(601_000));
   }
 
+  @Test
+  void presumesThatANewLinkIsShortOnlyAmongShortLinks() {
+    var pacer = new FanOutPacer();
+    BatteryLink newLink = createLink(80, 1);
+    assertEquals(Long.MAX_VALUE, pacer.computeMaxWindowMillis(newLink, 0));
+
+    for (int count = 0; count < 1000; count++) {
+      pacer.computeMaxWindowMillis(createLink(1, 5), 0);
+    }
+    assertEquals(12, pacer.computeMaxWindowMillis(newLink, 0));
+
+    for (int count = 0; count < 100; count++) {
+      assertEquals(Long.MAX_VALUE, pacer.computeMaxWindowMillis(createLink(80, 5), 0));
+    }
+    assertEquals(Long.MAX_VALUE, pacer.computeMaxWindowMillis(newLink, 0));
+  }
+
+  private static BatteryLink createLink(int roundTripMillis, int sampleCount) {
+    var link = new BatteryLink();
+    for (int count = 0; count < sampleCount; count++) {
+      link.recordRoundTrip(roundTripMillis, 0, DeliveryCluster.WINDOW_MILLIS);
+    }
+    return link;
+  }
+
   private static CongestionControl recordHundredAnswers(int expiredCount) {
     var congestion = new CongestionControl();
     for (int count = 0; count < 100; count++) {

@@ -11,17 +11,17 @@ enum ThreadClass {
    */
   SUPPORT(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
 
-  /** Never preempts, and has a third of the default weight. */
-  BULK(LinuxScheduler.SCHED_BATCH, 5, 0),
+  /** Never preempts, and has an eighth of the default weight. */
+  BULK(LinuxScheduler.SCHED_BATCH, 9, 0),
 
   /** Like {@link #BULK}, for a loop that yields after each batch and so forfeits a time slice. */
-  YIELDING_BULK(LinuxScheduler.SCHED_BATCH, 5, 500_000),
+  YIELDING_BULK(LinuxScheduler.SCHED_BATCH, 9, 500_000),
 
-  /** Has half the weight of {@link #BULK}. Less would delay safepoints. */
-  BACKGROUND(LinuxScheduler.SCHED_BATCH, 8, 0),
+  /** Has a fifth of the weight of {@link #BULK}. Less would delay safepoints. */
+  BACKGROUND(LinuxScheduler.SCHED_BATCH, 16, 0),
 
   /** Has a ninth of the weight of {@link #BULK}, for a process that nothing urgent waits for. */
-  DEFERRABLE(LinuxScheduler.SCHED_BATCH, 15, 0);
+  DEFERRABLE(LinuxScheduler.SCHED_BATCH, 19, 0);
 
   final int policy;
   final int minNice;

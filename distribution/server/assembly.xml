@@ -20,6 +20,7 @@
       <includes>
         <include>README.md</include>
         <include>bin/run-verifier.sh</include>
+        <include>bin/verifier-directives.txt</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>examples/**</include>

@@ -19,6 +19,7 @@
       <includes>
         <include>bin/find-java.sh</include>
         <include>bin/run-verifier.sh</include>
+        <include>bin/verifier-directives.txt</include>
         <include>docs/auditor-guide.md</include>
         <include>docs/journal-format.md</include>
         <include>docs/spec/**</include>

@@ -34,7 +34,7 @@ def _read_varint(reader: RecordReader, field_name: str, minimum: int, maximum: i
 def _read_high_part(reader: RecordReader, value_count: int) -> list[int]:
     window = reader.content[reader.position : reader.position + MAX_HIGH_PART_BYTES]
     bits = format(int.from_bytes(window, "little"), "b")[::-1]
-    highs = [len(zero_run) for zero_run in bits.split("1", value_count)[:-1]]
+    highs = list(map(len, bits.split("1", value_count)[:-1]))
     require_equal("value count of a high part", len(highs), value_count)
     reader.read_raw((sum(highs) + value_count + 7) // 8)
     return highs

@@ -1,5 +1,6 @@
 """Counts the readings and applies the market entries of one period: docs/spec/algorithms.md."""
 
+from array import array
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -9,7 +10,7 @@ from columns import decode_readings
 from encoding import RecordReader, check_range
 from entries import Entry, EntryType, Instruction
 from errors import require_equal
-from registry import Registry
+from registry import Battery, Registry
 
 
 @dataclass(frozen=True)
@@ -47,17 +48,23 @@ class RegionInputs:
     bid_price: int = 0
 
 
-@dataclass(slots=True)
-class BatteryTotals:
-    counted_seconds: int = 0
-    """Bit i is set if the reading of second offset i is counted."""
-    attributed_j: int = 0
-    uninstructed_j: int = 0
-    invalid_reference_j: int = 0
+class FleetTotals:
+    """One array for each quantity, by battery index. An object for each battery would cost cache misses."""
 
-    @property
-    def metered_j(self) -> int:
-        return self.attributed_j + self.uninstructed_j + self.invalid_reference_j
+    def __init__(self, period_seconds: int) -> None:
+        self.shards, self.region_indexes, self.reading_counts = array("i"), array("i"), array("i")
+        self.metered_j, self.uninstructed_j, self.invalid_reference_j = array("q"), array("q"), array("q")
+        self.counted_masks = [bytearray() for _ in range(0, period_seconds, 8)]
+        """Bit `second % 8` of `counted_masks[second // 8][battery]` is set if that reading is counted."""
+
+    def add_batteries(self, batteries: list[Battery]) -> None:
+        self.shards.extend(battery.shard for battery in batteries)
+        self.region_indexes.extend(battery.region_index for battery in batteries)
+        zeros = bytes(len(batteries))
+        for totals in (self.reading_counts, self.metered_j, self.uninstructed_j, self.invalid_reference_j):
+            totals.extend(zeros)
+        for masks in self.counted_masks:
+            masks.extend(zeros)
 
 
 class PeriodInputs:
@@ -69,7 +76,7 @@ class PeriodInputs:
         self.period_seconds = registry.genesis.period_seconds
         self.start_s = registry.period * self.period_seconds
         self.regions: defaultdict[int, RegionInputs] = defaultdict(RegionInputs)
-        self.batteries: defaultdict[int, BatteryTotals] = defaultdict(BatteryTotals)
+        self._totals = FleetTotals(self.period_seconds)
         self.duplicate_count = 0
         self.system_price: int | None = None
         self._add_instructions(closing_state)
@@ -102,6 +109,12 @@ class PeriodInputs:
         for inputs in self.regions.values():
             inputs.instructions = dict(reversed(inputs.instructions.items()))
 
+    def get_totals(self) -> FleetTotals:
+        """Return the totals, extended to the batteries enrolled since. No battery moves in a closed period."""
+        if new_batteries := self.registry.batteries[len(self._totals.shards) :]:
+            self._totals.add_batteries(new_batteries)
+        return self._totals
+
     def apply_entry(self, entry: Entry) -> None:
         if entry.header.entry_type == EntryType.READING_BATCH:
             self._count_readings(entry)
@@ -118,31 +131,31 @@ class PeriodInputs:
         return start_s - grace_s - self.start_s, end_s + grace_s - self.start_s
 
     def _count_readings(self, entry: Entry) -> None:
-        shard, batteries, totals_by_battery = entry.header.journal - 1, self.registry.batteries, self.batteries
-        battery_count = len(batteries)
+        shard, totals = entry.header.journal - 1, self.get_totals()
+        shards, region_indexes, battery_count = totals.shards, totals.region_indexes, len(totals.shards)
         current_region = current_instruction = -1
         for battery_index, second, energy, instruction_index in decode_readings(entry.payload, self.period_seconds):
-            if battery_index >= battery_count or batteries[battery_index].shard != shard:
+            if battery_index >= battery_count or shards[battery_index] != shard:
                 battery = self.registry.get_battery(battery_index)
                 require_equal(f"shard of battery {battery.battery_id}", battery.shard, shard)
-            region_index, totals = batteries[battery_index].region_index, totals_by_battery[battery_index]
-            if region_index != current_region or instruction_index != current_instruction:
-                current_region, current_instruction = region_index, instruction_index
-                region = self.regions[region_index]
+            if region_indexes[battery_index] != current_region or instruction_index != current_instruction:
+                current_region, current_instruction = region_indexes[battery_index], instruction_index
+                region = self.regions[current_region]
                 start_offset, end_offset = self._find_attributed_offsets(region, instruction_index)
-            bit = 1 << second
-            if totals.counted_seconds & bit:
+            masks, bit = totals.counted_masks[second >> 3], 1 << (second & 7)
+            if masks[battery_index] & bit:
                 self.duplicate_count += 1
                 continue
-            totals.counted_seconds |= bit
+            masks[battery_index] |= bit
+            totals.reading_counts[battery_index] += 1
+            totals.metered_j[battery_index] += energy
             if instruction_index == 0:
-                totals.uninstructed_j += energy
+                totals.uninstructed_j[battery_index] += energy
             elif start_offset <= second < end_offset:
-                totals.attributed_j += energy
                 region.attributed_by_second[second] += energy
                 region.attributed_by_instruction[instruction_index] += energy
             else:
-                totals.invalid_reference_j += energy
+                totals.invalid_reference_j[battery_index] += energy
 
     def _apply_market_entry(self, entry: Entry) -> None:
         reader = RecordReader(entry.payload)

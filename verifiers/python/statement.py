@@ -1,6 +1,7 @@
 """The bytes of statement.json and batteries.csv: docs/spec/statements.md."""
 
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import date, datetime, timedelta, timezone
 from typing import NamedTuple
@@ -8,7 +9,7 @@ from typing import NamedTuple
 from algorithms import get_system_price, settle_gb_balancing, settle_pay_as_instructed
 from encoding import JsonObject, check_range, compute_hash, encode_json, format_decimals
 from entries import MAX_S, Cut, Seal
-from period_inputs import BatteryTotals, PeriodInputs
+from period_inputs import FleetTotals, PeriodInputs
 from registry import GB_BALANCING
 
 FORMAT = "rubicell-statement/1"
@@ -70,12 +71,16 @@ def _format_ranges(ranges: list[JournalRange]) -> JsonObject:
     }
 
 
-def _format_energy(totals: list[BatteryTotals]) -> JsonObject:
+def _format_energy(totals: FleetTotals, battery_indexes: Sequence[int]) -> JsonObject:
+    metered_j, uninstructed_j, invalid_reference_j = (
+        sum(joules[index] for index in battery_indexes)
+        for joules in (totals.metered_j, totals.uninstructed_j, totals.invalid_reference_j)
+    )
     return format_decimals(
-        metered_j=sum(item.metered_j for item in totals),
-        attributed_j=sum(item.attributed_j for item in totals),
-        uninstructed_j=sum(item.uninstructed_j for item in totals),
-        invalid_reference_j=sum(item.invalid_reference_j for item in totals),
+        metered_j=metered_j,
+        attributed_j=metered_j - uninstructed_j - invalid_reference_j,
+        uninstructed_j=uninstructed_j,
+        invalid_reference_j=invalid_reference_j,
     )
 
 
@@ -84,35 +89,33 @@ def _escape_csv_id(identifier: str) -> str:
 
 
 def _encode_batteries_csv(inputs: PeriodInputs) -> bytes:
-    rows = [CSV_HEADER]
+    rows, totals = [CSV_HEADER], inputs.get_totals()
     for index, battery in sorted(enumerate(inputs.registry.batteries), key=lambda item: item[1].battery_id):
-        totals = inputs.batteries[index]
-        if totals.counted_seconds or battery.expected_count:
+        if totals.reading_counts[index] or battery.expected_count:
             region_id = inputs.registry.region_ids[battery.region_index]
             rows.append(
                 f"{_escape_csv_id(battery.battery_id)},{_escape_csv_id(region_id)},"
-                f"{totals.counted_seconds.bit_count()},{battery.expected_count},"
-                f"{totals.metered_j},{totals.uninstructed_j},{totals.invalid_reference_j}\n"
+                f"{totals.reading_counts[index]},{battery.expected_count},"
+                f"{totals.metered_j[index]},{totals.uninstructed_j[index]},{totals.invalid_reference_j[index]}\n"
             )
     return "".join(rows).encode()
 
 
 def _settle_regions(inputs: PeriodInputs) -> list[JsonObject]:
-    registry = inputs.registry
+    registry, totals = inputs.registry, inputs.get_totals()
     battery_indexes: list[list[int]] = [[] for _ in registry.region_ids]
     for index, battery in enumerate(registry.batteries):
         battery_indexes[battery.region_index].append(index)
     regions = []
     for region_index, region_id in sorted(enumerate(registry.region_ids), key=lambda item: item[1]):
         indexes, region = battery_indexes[region_index], inputs.regions[region_index]
-        totals = [inputs.batteries[index] for index in indexes]
-        energy = _format_energy(totals)
+        energy = _format_energy(totals, indexes)
         if inputs.ruleset.version == GB_BALANCING:
             net_pence, details = settle_gb_balancing(inputs, region, int(energy["metered_j"]))
         else:
             net_pence, details = settle_pay_as_instructed(inputs, region)
         decimals = format_decimals(
-            readings_counted=sum(item.counted_seconds.bit_count() for item in totals),
+            readings_counted=sum(totals.reading_counts[index] for index in indexes),
             readings_expected=sum(registry.batteries[index].expected_count for index in indexes),
             net_pence=net_pence,
         )
@@ -160,7 +163,7 @@ def build_revision(inputs: PeriodInputs, seal: Seal, ranges: list[JournalRange],
             duplicates=inputs.duplicate_count,
             completeness_bp=counted * 10_000 // expected if expected else 10_000,
         ),
-        "energy": _format_energy(list(inputs.batteries.values())),
+        "energy": _format_energy(inputs.get_totals(), range(len(inputs.registry.batteries))),
         "batteries_csv_digest": compute_hash(batteries_csv).hex(),
         "regions": regions,
         **format_decimals(period=inputs.registry.period, net_pence=net_pence),

@@ -19,18 +19,16 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.commons.io.FileUtils;
 
 /**
  * Answers the console's drill-down with the tables of {@code explain --csv}. A replay reads every
  * reading of a period, so it runs in a child process at the lowest priority, one at a time: its
- * memory and garbage collection cannot pause the api node. The last bundle stays on disk, and its
- * process stays until it is idle, so further requests need no replay.
+ * memory and garbage collection cannot pause the api node. The last bundle stays on disk, and the
+ * process stays until it is idle, so further requests need no replay, or find it compiled.
  */
 final class ConsoleExplanations {
   private static final int QUEUE_TIMEOUT_SECONDS = 30;
   private static final int REPLAY_TIMEOUT_SECONDS = 180;
-  private static final long MAX_BUNDLE_BYTES = 2L << 30;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
 
   /** The answers of the verifier's {@code ExplanationWorker}. */
@@ -40,23 +38,24 @@ final class ConsoleExplanations {
 
   private final StatementRoutes statements;
   private final List<String> verifierCommand;
-  private final Path bundleDirectory;
+  private final Path bundlesDirectory;
+  private final ConsoleBundleCache bundleCache;
   private final Path outputFile;
   private final Path errorFile;
 
   /** Guards the three paths, the child process and the fields below. */
   private final Semaphore permit = new Semaphore(1, true);
 
-  private String storedStatementDigest = "";
   private long queryCount;
   private volatile Optional<Process> lastProcess = Optional.empty();
 
   ConsoleExplanations(NodeContext node, StatementRoutes statements, List<String> verifierCommand) {
     this.statements = statements;
     this.verifierCommand = List.copyOf(verifierCommand);
-    this.bundleDirectory = node.getDataDirectory().resolve("console", "bundle");
-    this.outputFile = bundleDirectory.resolveSibling("explanation.csv");
-    this.errorFile = bundleDirectory.resolveSibling("explanation.log");
+    this.bundlesDirectory = node.getDataDirectory().resolve("console", "bundles");
+    this.bundleCache = new ConsoleBundleCache(statements, bundlesDirectory);
+    this.outputFile = bundlesDirectory.resolveSibling("explanation.csv");
+    this.errorFile = bundlesDirectory.resolveSibling("explanation.log");
     node.addShutdownTask(() -> lastProcess.ifPresent(Process::destroyForcibly));
   }
 
@@ -91,8 +90,9 @@ final class ConsoleExplanations {
           429, "overloaded", "other replays ran for the last " + QUEUE_TIMEOUT_SECONDS + " s");
     }
     try {
-      storeBundle(listing);
-      runQuery(query);
+      // The process starts during the copy.
+      Process process = prepareProcess();
+      runQuery(process, bundleCache.storeBundle(listing) + "," + query);
       InputStream input = Files.newInputStream(outputFile);
       Files.delete(outputFile);
       return input;
@@ -101,43 +101,12 @@ final class ConsoleExplanations {
     }
   }
 
-  private void storeBundle(BundleListing listing) throws IOException {
-    if (listing.statement().sha256().equals(storedStatementDigest)) {
-      return;
-    }
-    long sizeBytes =
-        listing.files().stream().mapToLong(BundleListing.FileReference::sizeBytes).sum();
-    if (sizeBytes > MAX_BUNDLE_BYTES) {
-      throw DispatchAccess.createRejection(
-          "the bundle has "
-              + sizeBytes
-              + " bytes, above the console's limit of "
-              + MAX_BUNDLE_BYTES
-              + "; download it and run rubicell explain");
-    }
-    storedStatementDigest = "";
-    stopProcess();
-    FileUtils.deleteDirectory(bundleDirectory.toFile());
-    for (BundleListing.Document document : listing.documents()) {
-      Files.writeString(prepareFile(document.path()), document.text());
-    }
-    for (BundleListing.FileReference file : listing.files()) {
-      Files.copy(statements.openFile(file.source(), 0), prepareFile(file.path()));
-    }
-    storedStatementDigest = listing.statement().sha256();
-  }
-
-  private Path prepareFile(String relativePath) throws IOException {
-    Path file = bundleDirectory.resolve(relativePath);
-    Files.createDirectories(file.getParent());
-    return file;
-  }
-
-  private void runQuery(String query) throws IOException, InterruptedException {
+  private Process prepareProcess() throws IOException {
     if (lastProcess.filter(Process::isAlive).isEmpty()) {
+      Files.createDirectories(bundlesDirectory);
       List<String> command = new ArrayList<>(List.of("nice", "-n", "19"));
       command.addAll(verifierCommand);
-      command.addAll(List.of(bundleDirectory.toString(), outputFile.toString()));
+      command.addAll(List.of(bundlesDirectory.toString(), outputFile.toString()));
       lastProcess =
           Optional.of(new ProcessBuilder(command).redirectError(errorFile.toFile()).start());
     }
@@ -145,7 +114,11 @@ final class ConsoleExplanations {
     CompletableFuture.delayedExecutor(
             IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS, Thread::startVirtualThread)
         .execute(() -> stopIdleProcess(queryNumber));
-    String answer = readAnswer(lastProcess.orElseThrow(), query);
+    return lastProcess.orElseThrow();
+  }
+
+  private void runQuery(Process process, String query) throws InterruptedException {
+    String answer = readAnswer(process, query);
     if (answer.startsWith(UNKNOWN_ID_PREFIX)) {
       throw new ApiException(404, "not_found", answer.substring(UNKNOWN_ID_PREFIX.length()));
     }

@@ -27,6 +27,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Creates the HTTP/1.1 and HTTP/2 listeners of an api node. */
 final class HttpListeners {
+  /** With the default of 64 KiB, a fleet file of 180,000 rows needs over 100 round trips. */
+  private static final int STREAM_WINDOW_BYTES = 1 << 20;
+
   private HttpListeners() {}
 
   /** Returns a Vert.x instance with one HTTP thread. */
@@ -91,7 +94,11 @@ final class HttpListeners {
     var options =
         new HttpServerOptions()
             .setIdleTimeout(300)
-            .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(4096));
+            .setHttp2ConnectionWindowSize(2 * STREAM_WINDOW_BYTES)
+            .setInitialSettings(
+                new Http2Settings()
+                    .setMaxConcurrentStreams(4096)
+                    .setInitialWindowSize(STREAM_WINDOW_BYTES));
     optionalCredentials.ifPresent(
         credentials -> configureTls(options.setClientAuth(clientAuth), credentials));
     return options;

@@ -138,15 +138,16 @@ public final class StatementRoutes {
             .filter(candidate -> candidate.path().equals(name))
             .findFirst()
             .orElseThrow(() -> createNotFound("the bundle has no file " + name));
-    copyFile(openFile(file.source(), 0), file.sizeBytes(), contentType, output);
+    copyFile(openFile(file), contentType, output);
   }
 
   private void sendFileRange(ApiRequest request, BlockingResponseStream output) throws IOException {
     long offset = request.getLongParameter("offset", 0, 0, Long.MAX_VALUE);
     long maxLength = request.getLongParameter("length", Long.MAX_VALUE, 0, Long.MAX_VALUE);
-    RemoteFileStream input = openFile(request.findParameter("source").orElse(""), offset);
     copyFile(
-        input, Math.min(maxLength, input.getRemainingBytes()), "application/octet-stream", output);
+        openFile(request.findParameter("source").orElse(""), offset, maxLength),
+        "application/octet-stream",
+        output);
   }
 
   private void sendBundleZip(ApiRequest request, BlockingResponseStream output) throws IOException {
@@ -167,7 +168,7 @@ public final class StatementRoutes {
     }
     for (FileReference file : listing.files()) {
       zip.putNextEntry(new ZipEntry(bundleName + "/" + file.path()));
-      openFile(file.source(), 0).transferTo(zip);
+      openFile(file).transferTo(zip);
     }
     zip.close();
     output.endResponse();
@@ -201,9 +202,13 @@ public final class StatementRoutes {
                     "revision " + revision + " of period " + period + " is not published"));
   }
 
-  RemoteFileStream openFile(String source, long offset) throws IOException {
+  RemoteFileStream openFile(FileReference file) throws IOException {
+    return openFile(file.source(), 0, file.sizeBytes());
+  }
+
+  private RemoteFileStream openFile(String source, long offset, long maxLength) throws IOException {
     return settlers
-        .openFile(source, offset)
+        .openFile(source, offset, maxLength)
         .orElseThrow(() -> createNotFound("source " + source + " is not a published file"));
   }
 
@@ -231,12 +236,14 @@ public final class StatementRoutes {
   }
 
   private static void copyFile(
-      RemoteFileStream input, long length, String contentType, BlockingResponseStream output)
+      RemoteFileStream input, String contentType, BlockingResponseStream output)
       throws IOException {
+    long length = input.getRemainingBytes();
     output.startResponse(
         contentType, response -> response.putHeader("content-length", Long.toString(length)));
-    for (long remaining = length; remaining > 0; remaining -= WRITE_BYTES) {
-      output.write(input.readNBytes((int) Math.min(WRITE_BYTES, remaining)));
+    byte[] buffer = new byte[(int) Math.min(WRITE_BYTES, length)];
+    while (input.getRemainingBytes() > 0) {
+      output.write(buffer, 0, input.readNBytes(buffer, 0, buffer.length));
     }
     output.endResponse();
   }

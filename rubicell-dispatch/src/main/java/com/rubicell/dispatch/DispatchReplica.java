@@ -136,7 +136,7 @@ public final class DispatchReplica implements StateMachine {
       delivery.invalidateBatteries(
           state.getFleet().applyDueChange(header.index()), /* leavesRegion= */ true);
     }
-    DispatchEntry.decode(entry).ifPresent(payload -> applyPayload(header, payload));
+    DispatchEntry.decode(entry).ifPresent(payload -> applyPayload(entry, payload));
     delivery.endEntry();
     seals.applyEntry(entry);
     if (leader != null) {
@@ -193,7 +193,8 @@ public final class DispatchReplica implements StateMachine {
     journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));
   }
 
-  private void applyPayload(EntryHeader header, DispatchEntry payload) {
+  private void applyPayload(Entry entry, DispatchEntry payload) {
+    EntryHeader header = entry.header();
     state.getRegistry().applyEntry(header, payload);
     Fleet fleet = state.getFleet();
     switch (payload) {
@@ -231,7 +232,7 @@ public final class DispatchReplica implements StateMachine {
                   changes -> fleet.getRegion(changes.regionIndex()).applyAvailability(changes));
       case GatewayRegistration registration -> delivery.applyRegistration(registration);
       case DeliveryEntry deliveries -> delivery.applyDelivery(deliveries);
-      case FleetImportPart part -> state.getImports().applyPart(part);
+      case FleetImportPart part -> state.getImports().applyPart(part, entry.payload());
       case FleetImportEnd end -> state.getImports().applyEnd(end);
       case Enrolment enrolment -> {
         fleet.applyEnrolment(enrolment);

@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.request.DispatchReply.Imported;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.protocol.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,28 +18,41 @@ import java.util.TreeSet;
 final class ImportLedger {
   private static final int MAX_RESULT_COUNT = 64;
 
-  private final List<FleetImportPart> parts = new ArrayList<>();
+  private final List<StagedPart> parts = new ArrayList<>();
   private final ArrayDeque<Result> results = new ArrayDeque<>();
   private final Set<String> stagedRegionIds = new TreeSet<>();
   private Imported progress;
 
   record Result(long importId, Imported counts) {}
 
-  record Snapshot(List<FleetImportPart> parts, Imported progress, List<Result> results) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), new Imported(0, 0, 0, 0), List.of());
+  /** A part stays encoded, so that neither the garbage collector nor a snapshot visits its rows. */
+  record StagedPart(long importId, int partCount, byte[] payload) {
+    FleetImportPart decode() {
+      return RecordCodec.of(FleetImportPart.class).decode(payload);
+    }
+  }
+
+  record Snapshot(
+      List<StagedPart> parts,
+      List<String> stagedRegionIds,
+      Imported progress,
+      List<Result> results) {
+    static final Snapshot EMPTY =
+        new Snapshot(List.of(), List.of(), new Imported(0, 0, 0, 0), List.of());
   }
 
   ImportLedger(Snapshot snapshot) {
-    snapshot.parts().forEach(this::addPart);
+    parts.addAll(snapshot.parts());
+    stagedRegionIds.addAll(snapshot.stagedRegionIds());
     results.addAll(snapshot.results());
     progress = snapshot.progress();
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(getParts(), progress, List.copyOf(results));
+    return new Snapshot(getParts(), List.copyOf(stagedRegionIds), progress, List.copyOf(results));
   }
 
-  List<FleetImportPart> getParts() {
+  List<StagedPart> getParts() {
     return List.copyOf(parts);
   }
 
@@ -59,23 +73,19 @@ final class ImportLedger {
   }
 
   /** Stages a part. A first part discards an import that was left incomplete. */
-  void applyPart(FleetImportPart part) {
+  void applyPart(FleetImportPart part, byte[] payload) {
     if (part.partIndex() == 0) {
       stagedRegionIds.clear();
       parts.clear();
       progress = Snapshot.EMPTY.progress();
     }
-    addPart(part);
+    parts.add(new StagedPart(part.importId(), part.partCount(), payload));
+    part.rows().forEach(row -> stagedRegionIds.add(row.regionId()));
     addProgress(part.rows().size(), 0, 0, 0);
   }
 
   Set<String> getStagedRegionIds() {
     return stagedRegionIds;
-  }
-
-  private void addPart(FleetImportPart part) {
-    parts.add(part);
-    part.rows().forEach(row -> stagedRegionIds.add(row.regionId()));
   }
 
   void addProgress(int rowCount, int enrolledCount, int changedCount, int movedCount) {

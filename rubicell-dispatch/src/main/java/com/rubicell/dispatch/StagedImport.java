@@ -21,10 +21,10 @@ import java.util.stream.IntStream;
  * done.
  */
 final class StagedImport {
-  private final List<FleetImportPart> parts;
+  private final List<ImportLedger.StagedPart> parts;
   private int partIndex;
 
-  StagedImport(List<FleetImportPart> parts) {
+  StagedImport(List<ImportLedger.StagedPart> parts) {
     this.parts = parts;
   }
 
@@ -65,7 +65,7 @@ final class StagedImport {
     if (partIndex == parts.size()) {
       return Optional.of(new FleetImportEnd(parts.getFirst().importId()));
     }
-    FleetImportPart part = parts.get(partIndex);
+    FleetImportPart part = parts.get(partIndex).decode();
     Fleet fleet = state.getFleet();
     List<Row> newRows = new ArrayList<>();
     List<Row> changedRows = new ArrayList<>();

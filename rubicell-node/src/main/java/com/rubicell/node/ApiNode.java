@@ -28,8 +28,11 @@ public final class ApiNode {
   private static final long QUORUM_POLL_NANOS = 10_000_000;
   private static final List<String> REPLAY_JVM_OPTIONS =
       List.of(
-          "-XX:+UseSerialGC",
-          "-XX:ActiveProcessorCount=2",
+          "-XX:+UseParallelGC",
+          "-XX:ActiveProcessorCount="
+              + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
+          "-XX:Tier3BackEdgeThreshold=2000",
+          "-Xmn256m",
           "-Xmx2g",
           "-Xlog:disable",
           "-XX:+DisplayVMOutputToStderr");

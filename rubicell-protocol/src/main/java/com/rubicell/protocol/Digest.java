@@ -5,11 +5,16 @@ import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 value, held as four big-endian words. */
 public record Digest(long word0, long word1, long word2, long word3) {
   public static final int BYTES = 32;
   public static final Digest ZERO = new Digest(0, 0, 0, 0);
+
+  /** Creating a hasher costs more than hashing an entry header. */
+  private static final ThreadLocal<MessageDigest> HASHERS =
+      ThreadLocal.withInitial(Digest::createHasher);
 
   public static MessageDigest createHasher() {
     try {
@@ -24,7 +29,7 @@ public record Digest(long word0, long word1, long word2, long word3) {
   }
 
   public static Digest compute(byte[] bytes, int offset, int length) {
-    MessageDigest hasher = createHasher();
+    MessageDigest hasher = HASHERS.get();
     hasher.update(bytes, offset, length);
     return fromBytes(hasher.digest());
   }
@@ -70,6 +75,21 @@ public record Digest(long word0, long word1, long word2, long word3) {
 
   public String toHex() {
     return HexFormat.of().formatHex(toBytes());
+  }
+
+  /** The generated method would link method handles for 30 ms at its first call. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Digest digest
+        && word0 == digest.word0
+        && word1 == digest.word1
+        && word2 == digest.word2
+        && word3 == digest.word3;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(word0 ^ word1 ^ word2 ^ word3);
   }
 
   @Override

@@ -2,7 +2,6 @@ package com.rubicell.settlement;
 
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -20,15 +19,18 @@ public record CarriedInputs(
       new CarriedInputs(0, Digest.ZERO, new long[0], List.of());
 
   public CarriedInputs {
-    Comparator<CarriedInput> order =
-        Comparator.comparingLong(CarriedInput::entryIndex)
-            .thenComparingLong(CarriedInput::lastPeriod);
     for (int i = 1; i < inputs.size(); i++) {
-      if (order.compare(inputs.get(i - 1), inputs.get(i)) >= 0) {
+      if (!isBefore(inputs.get(i - 1), inputs.get(i))) {
         throw new IllegalArgumentException(
             "the input of entry " + inputs.get(i).entryIndex() + " is out of order");
       }
     }
+  }
+
+  private static boolean isBefore(CarriedInput first, CarriedInput second) {
+    return first.entryIndex() == second.entryIndex()
+        ? first.lastPeriod() < second.lastPeriod()
+        : first.entryIndex() < second.entryIndex();
   }
 
   public static CarriedInputs decode(byte[] bytes) {

@@ -16,7 +16,7 @@ import com.rubicell.settlement.CarriedInput.InstructionLevels;
 import com.rubicell.settlement.CarriedInput.RegionLevels;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.security.MessageDigest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -138,8 +138,21 @@ public final class CarriedState {
     }
   }
 
-  /** Applies a decoded entry, and returns the inputs that it added. */
-  public List<CarriedInput> applyPayload(EntryHeader header, DispatchEntry payload) {
+  /** Applies a decoded entry. */
+  public void applyPayload(EntryHeader header, DispatchEntry payload) {
+    if (payload instanceof Seal seal) {
+      chainByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
+      levelCountByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
+      levelCount = levelCountByLastPeriod.values().stream().mapToLong(Long::longValue).sum();
+    }
+    deriveInputs(header, payload).forEach(this::addInput);
+  }
+
+  /**
+   * Returns the inputs that the next entry adds, without hashing them. A caller that collects them
+   * uses {@link #attachInputs}, and not {@link #computeDigest}.
+   */
+  public List<CarriedInput> deriveInputs(EntryHeader header, DispatchEntry payload) {
     if (Registry.includesType(header.type())) {
       registryDigest = Registry.extendDigest(registryDigest, header);
     }
@@ -149,9 +162,6 @@ public final class CarriedState {
     } else if (payload instanceof Instruction instruction) {
       inputs = List.of(summarizeInstruction(header.index(), instruction));
     } else if (payload instanceof Seal seal) {
-      chainByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
-      levelCountByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
-      levelCount = levelCountByLastPeriod.values().stream().mapToLong(Long::longValue).sum();
       inputs =
           Arrays.stream(seal.periods())
               .filter(period -> period > seal.lastClosedPeriod())
@@ -159,7 +169,6 @@ public final class CarriedState {
                   period -> new CarriedInput(header.index(), period, new EarlyRange(seal.number())))
               .toList();
     }
-    inputs.forEach(this::addInput);
     return inputs;
   }
 
@@ -175,9 +184,9 @@ public final class CarriedState {
   }
 
   static Digest extendChain(Digest chain, byte[] bytes) {
-    MessageDigest hasher = Digest.createHasher();
-    hasher.update(chain.toBytes());
-    return Digest.fromBytes(hasher.digest(bytes));
+    ByteBuffer input = ByteBuffer.allocate(Digest.BYTES + bytes.length);
+    chain.writeTo(input);
+    return Digest.compute(input.put(bytes).array());
   }
 
   private CarriedInput summarizeInstruction(long entryIndex, Instruction instruction) {

@@ -138,13 +138,15 @@ public final class Registry {
         Arrays.stream(retirement.batteryIndexes()).forEach(battery -> expectedCounts[battery] = 0);
       }
     }
+    int[] partitionKeys = assignPartitionKeys(regionIndexes);
     return new PeriodFleet(
         regionIds,
         regionCreationMillis.toLongArray(),
         batteryIds,
         regionIndexes,
         shards.toIntArray(),
-        assignPartitionKeys(regionIndexes),
+        partitionKeys,
+        findKeyRunEnds(partitionKeys),
         expectedCounts,
         sortBatteries());
   }
@@ -166,6 +168,16 @@ public final class Registry {
       keys[battery] = key;
     }
     return keys;
+  }
+
+  private static int[] findKeyRunEnds(int[] keys) {
+    int[] runEnds = new int[keys.length];
+    int runEnd = keys.length;
+    for (int battery = keys.length - 1; battery >= 0; battery--) {
+      runEnd = keys[battery] == keys[runEnd - 1] ? runEnd : battery + 1;
+      runEnds[battery] = runEnd;
+    }
+    return runEnds;
   }
 
   private void applyEnrolment(EntryHeader header, Enrolment enrolment) {

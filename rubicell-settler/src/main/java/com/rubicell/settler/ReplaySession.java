@@ -21,6 +21,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Replays and publishes each seal after the catalog's last complete one, on the replay thread.
  * Every step can be repeated, so recovery from any failure is a new session.
  */
-final class ReplaySession {
+final class ReplaySession implements AutoCloseable {
   /** Bounds the work that waits for a quorum, and how long new periods may postpone corrections. */
   static final int MAX_OPEN_SEALS = 8;
 
@@ -54,6 +58,9 @@ final class ReplaySession {
   private final PublicationDelays delays;
   private final RangeSpool spool;
   private final Deque<OpenSeal> openSeals = new ArrayDeque<>();
+  private final ExecutorService syncExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("seal-sync").factory());
+  private Optional<Future<?>> completion = Optional.empty();
   private MerkleFrontier frontier;
   private int subscribedJournalCount;
   private long lastUnsealedReplayNanos = System.nanoTime();
@@ -118,12 +125,35 @@ final class ReplaySession {
     }
   }
 
-  private void completeFinishedSeals() throws IOException {
-    while (!openSeals.isEmpty() && openSeals.getFirst().isFinished()) {
-      OpenSeal seal = openSeals.removeFirst();
-      seal.publications().forEach(CompletableFuture::join);
-      store.getCatalog().completeSeal(seal.number());
+  /** Syncs one seal at a time on another thread, so that no later statement waits for the disk. */
+  private void completeFinishedSeals() throws IOException, InterruptedException {
+    if (completion.isPresent() && completion.get().isDone()) {
+      try {
+        completion.get().get();
+      } catch (ExecutionException e) {
+        throw new IOException(
+            "cannot sync seal " + openSeals.getFirst().number() + ": " + e.getCause(), e);
+      }
+      completion = Optional.empty();
+      openSeals.removeFirst();
     }
+    if (completion.isEmpty() && !openSeals.isEmpty() && openSeals.getFirst().isFinished()) {
+      OpenSeal seal = openSeals.getFirst();
+      seal.publications().forEach(CompletableFuture::join);
+      completion =
+          Optional.of(
+              syncExecutor.submit(
+                  () -> {
+                    store.getCatalog().completeSeal(seal.number());
+                    return seal;
+                  }));
+    }
+  }
+
+  /** Waits for the sync in progress, because the next session rewrites that seal's files. */
+  @Override
+  public void close() {
+    syncExecutor.close();
   }
 
   private boolean openNextSeal() throws IOException {
@@ -143,7 +173,7 @@ final class ReplaySession {
     List<Long> cutIndexes = range.get().seal().cuts().stream().map(Cut::index).toList();
     List<StoredFile> files =
         describeFiles(
-            Stream.concat(range.get().paths().stream(), prepared.files().stream()).toList());
+            Stream.concat(range.get().paths().stream(), prepared.files().stream()).parallel());
     seal.publications()
         .add(publisher.publishSeal(sealNumber, cutIndexes, startFrontier, frontier, files));
     for (long period : prepared.closedPeriods()) {
@@ -185,12 +215,12 @@ final class ReplaySession {
             List.of());
 
     return publisher
-        .publishStatement(claim, describeFiles(settled.files()), summary)
+        .publishStatement(claim, describeFiles(settled.files().stream()), summary)
         .thenCompose(_ -> journalWriter.appendDigest(claim));
   }
 
-  private List<StoredFile> describeFiles(List<String> paths) {
-    return paths.parallelStream().map(this::describeFile).toList();
+  private List<StoredFile> describeFiles(Stream<String> paths) {
+    return paths.map(this::describeFile).toList();
   }
 
   private StoredFile describeFile(String path) {

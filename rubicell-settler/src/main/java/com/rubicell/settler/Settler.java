@@ -162,9 +162,9 @@ public final class Settler {
       }
     }
     store.markCaughtUp();
-    try (var feed = new EntryFeed(environment, subscriber)) {
-      new ReplaySession(store, feed, publisher, journalWriter, publicationDelays)
-          .runSession(1 + context.getSettings().meteringShardCount());
+    try (var feed = new EntryFeed(environment, subscriber);
+        var session = new ReplaySession(store, feed, publisher, journalWriter, publicationDelays)) {
+      session.runSession(1 + context.getSettings().meteringShardCount());
     } finally {
       publisher.cancelPublications();
     }

@@ -144,6 +144,13 @@ final class ConsoleTest {
     assertEquals("404 not_found", fetchProblem(path + "--help", Map.of()));
     assertEquals("400 invalid", fetchProblem(path + "two%20words", Map.of()));
     assertEquals("400 invalid", fetchProblem("/day?date=2027-02-30", Map.of()));
+
+    // An unknown id is reported only after a replay, here of bundles that share files.
+    for (long period : List.of(summary.period() - 1, summary.period())) {
+      assertEquals(
+          "404 not_found",
+          fetchProblem("/explanations/" + period + "/0?battery=unknown", Map.of()));
+    }
   }
 
   @Test

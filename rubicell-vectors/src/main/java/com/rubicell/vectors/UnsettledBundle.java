@@ -49,7 +49,7 @@ public final class UnsettledBundle {
       while (unsealedEntries.element().header().index() <= seal.cuts().getFirst().index()) {
         Entry sealed = unsealedEntries.remove();
         inputs.addAll(
-            state.applyPayload(sealed.header(), DispatchEntry.decode(sealed).orElseThrow()));
+            state.deriveInputs(sealed.header(), DispatchEntry.decode(sealed).orElseThrow()));
         if (Registry.includesType(sealed.header().type())) {
           appendEntry(directory.resolve(SealFiles.getRegistryPath(seal.number())), sealed);
         }

@@ -24,6 +24,7 @@ public final class VerifierMain {
   private VerifierMain() {}
 
   public static void main(String[] arguments) throws IOException {
+    Preloader.startPreloading();
     Optional<Verification> verification = Verification.matchArguments(List.of(arguments));
     System.exit(
         verification.isPresent()

@@ -125,10 +125,9 @@ export async function showDrillDown(statement, path) {
   } else {
     try {
       const response = await sendRequest(csvUrl, { signal: controller.signal });
-      const [header, ...rows] = parseCsv(await response.text());
-      const regionIndex = header.indexOf("region_id");
+      const [header, ...rows] = parseCsv(await response.text(), region.region_id);
       showTable(
-        rows.filter((row) => regionIndex < 0 || row[regionIndex] === region.region_id),
+        rows,
         header.map((name, index) => createCsvColumn(name, index, createLink)),
       );
     } catch (error) {
@@ -149,16 +148,22 @@ function getCsvUrl({ period, revision }, path) {
 }
 
 /**
- * The fields are identifiers, numbers and times, so none is quoted. An apostrophe occurs only as
- * the guard against spreadsheet formulas.
+ * Returns the header and the rows of one region, or all rows if there is no region column. The
+ * fields are identifiers, numbers and times, so none is quoted. An apostrophe occurs only as the
+ * guard against spreadsheet formulas.
  * @param {string} text
+ * @param {string} regionId
  */
-function parseCsv(text) {
-  return text
-    .replaceAll("'", "")
-    .trimEnd()
-    .split("\n")
-    .map((line) => line.split(","));
+function parseCsv(text, regionId) {
+  const lines = text.replaceAll("'", "").trimEnd().split("\n");
+  const header = lines[0].split(",");
+  const regionIndex = header.indexOf("region_id");
+  const rows = lines
+    // A fleet's file has mostly other regions' lines, which need not be split.
+    .filter((line, index) => index > 0 && (regionIndex < 0 || line.includes(regionId)))
+    .map((line) => line.split(","))
+    .filter((row) => regionIndex < 0 || row[regionIndex] === regionId);
+  return [header, ...rows];
 }
 
 /** @param {string} name @param {number} index @param {LinkFactory} createLink @returns {Column<string[]>} */

@@ -95,6 +95,7 @@ public final class VerifyBenchmark implements Callable<Integer> {
       new BundleReplay(bundleDirectory, 1)
           .selectReadings(
               bundle,
+              _ -> true,
               (header, batch) -> {
                 appendBatch(appender, header, batch);
                 return List.of(EntryHeader.BYTES + header.payloadLength());

@@ -6,7 +6,6 @@ import static com.rubicell.model.column.PackedBlocks.UNARY_FLAG;
 
 import com.rubicell.protocol.FormatException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * Reads {@link PackedBlocks} from buffers that wrap a whole array. Each loop is a method of its
@@ -19,36 +18,115 @@ public final class BlockDecoder {
   /** Four values up to this width start at a nibble, so they fit in a 64-bit load. */
   private static final int MAX_QUAD_WIDTH = 16;
 
-  /** For each byte of a unary part, the count of zeros before each of its ones, in 8 bits each. */
-  private static final long[] ZERO_RUNS_BY_BYTE = computeZeroRuns();
-
-  private final byte[] highParts = new byte[BLOCK_SIZE + Long.BYTES];
+  // The header of the current block.
+  private int width;
+  private boolean hasUnary;
+  private int base;
 
   /** Fills {@code values[start, end)}, or throws {@link FormatException}. */
   public void readValues(ByteBuffer input, int[] values, int start, int end) {
     for (int blockStart = start; blockStart < end; blockStart += BLOCK_SIZE) {
-      readBlock(input, values, blockStart, Math.min(end, blockStart + BLOCK_SIZE));
+      readHeader(input);
+      readBody(input, values, blockStart, Math.min(end, blockStart + BLOCK_SIZE));
     }
   }
 
-  private void readBlock(ByteBuffer input, int[] values, int start, int end) {
+  /** Returns the sum of {@code dictionary} at the next {@code codeCount} values. */
+  long sumLookups(ByteBuffer input, int[] dictionary, int codeCount) {
+    int[] codes = new int[BLOCK_SIZE];
+    long sum = 0;
+    for (int remaining = codeCount; remaining > 0; remaining -= BLOCK_SIZE) {
+      sum += sumBlockLookups(input, dictionary, codes, Math.min(remaining, BLOCK_SIZE));
+    }
+    return sum;
+  }
+
+  static int lookUpCode(int[] dictionary, int code) {
+    if (code < 0 || code >= dictionary.length) {
+      throw createCodeError(dictionary, code);
+    }
+    return dictionary[code];
+  }
+
+  private static FormatException createCodeError(int[] dictionary, int code) {
+    return new FormatException(
+        "dictionary code must be in [0, " + dictionary.length + "), but was " + code);
+  }
+
+  private long sumBlockLookups(ByteBuffer input, int[] dictionary, int[] codes, int codeCount) {
+    readHeader(input);
+    int byteCount = BLOCK_SIZE / Byte.SIZE * width;
+    if (hasUnary
+        || codeCount < BLOCK_SIZE
+        || width > Byte.SIZE
+        || input.remaining() < byteCount + Long.BYTES) {
+      readBody(input, codes, 0, codeCount);
+      return sumUnpackedLookups(dictionary, codes, codeCount);
+    }
+    int position = input.position();
+    input.position(position + byteCount);
+    return sumPackedLookups(input.array(), position, dictionary, base, width);
+  }
+
+  private static long sumUnpackedLookups(int[] dictionary, int[] codes, int codeCount) {
+    long sum = 0;
+    for (int i = 0; i < codeCount; i++) {
+      sum += lookUpCode(dictionary, codes[i]);
+    }
+    return sum;
+  }
+
+  /** Sums a whole block without storing its codes. Eight codes fill {@code width} bytes. */
+  private static long sumPackedLookups(
+      byte[] bytes, int position, int[] dictionary, int base, int width) {
+    int mask = (1 << width) - 1;
+    long sum = 0;
+    for (int octet = 0; octet < BLOCK_SIZE / Byte.SIZE; octet++) {
+      long word = (long) LONG_VIEW.get(bytes, position + octet * width);
+      sum +=
+          sumFourLookups(word, dictionary, base, width, mask)
+              + sumFourLookups(word >>> (4 * width), dictionary, base, width, mask);
+    }
+    return sum;
+  }
+
+  private static long sumFourLookups(long word, int[] dictionary, int base, int width, int mask) {
+    int first = (int) word;
+    int second = first >>> width;
+    int third = second >>> width;
+    return (long) lookUpCode(dictionary, base + (first & mask))
+        + lookUpCode(dictionary, base + (second & mask))
+        + lookUpCode(dictionary, base + (third & mask))
+        + lookUpCode(dictionary, base + ((third >>> width) & mask));
+  }
+
+  private void readHeader(ByteBuffer input) {
     requireBytes(input, 1);
     int mode = Byte.toUnsignedInt(input.get());
-    int width = mode & ~UNARY_FLAG;
-    boolean hasUnary = mode >= UNARY_FLAG;
+    width = mode & ~UNARY_FLAG;
+    hasUnary = mode >= UNARY_FLAG;
     if (width > (hasUnary ? 31 : 32)) {
       throw new FormatException("block mode must be 0 to 32 or 128 to 159, but was " + mode);
     }
     int zigzagBase = (int) Varints.readVarint(input, "block base", 0xffff_ffffL);
-    int base = (zigzagBase >>> 1) ^ -(zigzagBase & 1);
+    base = (zigzagBase >>> 1) ^ -(zigzagBase & 1);
+  }
+
+  private void readBody(ByteBuffer input, int[] values, int start, int end) {
     if (width == 0) {
-      Arrays.fill(values, start, end, base);
+      fillValues(values, start, end, base);
     } else {
       readLowBits(input, values, start, end, base, width);
     }
     if (hasUnary) {
-      readHighParts(input, values, start, end - start, width, highParts);
-      addHighParts(highParts, values, start, end - start, width);
+      addHighParts(input, values, start, end, width);
+    }
+  }
+
+  /** Unlike {@code Arrays.fill}, this has a profile of its own. */
+  private static void fillValues(int[] values, int start, int end, int value) {
+    for (int i = start; i < end; i++) {
+      values[i] = value;
     }
   }
 
@@ -91,48 +169,44 @@ public final class BlockDecoder {
     }
   }
 
-  /**
-   * Decodes the unary part into {@code highParts}, a byte at a time and without a branch for each
-   * value. Bytes of only zeros go straight to {@code values}, so no high part exceeds its byte.
-   */
-  private static void readHighParts(
-      ByteBuffer input, int[] values, int start, int valueCount, int width, byte[] highParts) {
+  /** Decodes the unary part, eight values at a time wherever one load holds them. */
+  private static void addHighParts(ByteBuffer input, int[] values, int start, int end, int width) {
     byte[] bytes = input.array();
     int position = input.position();
-    int limit = position + Math.min(input.remaining(), MAX_UNARY_BYTES);
-    int decodedCount = 0;
-    int zeroCount = 0;
-    while (decodedCount < valueCount) {
-      if (position == limit) {
-        throw new FormatException(
-            "the unary part of a block is truncated or longer than " + MAX_UNARY_BYTES + " bytes");
-      }
-      int bits = bytes[position++] & 0xff;
-      if (bits == 0) {
-        values[start + decodedCount] += Byte.SIZE << width;
+    int bitLimit = Math.min(input.remaining(), MAX_UNARY_BYTES) * Byte.SIZE;
+    int bitIndex = 0;
+    int i = start;
+    while (i < end && bitIndex <= bitLimit) {
+      long word = loadWord(bytes, position + (bitIndex >>> 3)) >>> (bitIndex & 7);
+      if (end - i >= 8 && Long.bitCount(word) >= 8) {
+        bitIndex += addEightZeroRuns(word, values, i, width);
+        i += 8;
       } else {
-        LONG_VIEW.set(highParts, decodedCount, ZERO_RUNS_BY_BYTE[bits] + zeroCount);
-        decodedCount += Integer.bitCount(bits);
-        zeroCount = Integer.numberOfLeadingZeros(bits) - (Integer.SIZE - Byte.SIZE);
+        int zeroCount = Math.min(Long.numberOfTrailingZeros(word), Integer.SIZE);
+        int oneCount = (int) (word >>> zeroCount) & 1;
+        values[i] += zeroCount << width;
+        bitIndex += zeroCount + oneCount;
+        i += oneCount;
       }
     }
-    input.position(position);
+    if (bitIndex > bitLimit) {
+      throw new FormatException(
+          "the unary part of a block is truncated or longer than " + MAX_UNARY_BYTES + " bytes");
+    }
+    input.position(position + PackedBlocks.toByteCount(bitIndex));
   }
 
-  private static void addHighParts(
-      byte[] highParts, int[] values, int start, int valueCount, int width) {
-    for (int i = 0; i < valueCount; i++) {
-      values[start + i] += highParts[i] << width;
+  /** Returns the number of bits up to and including the eighth one of {@code word}. */
+  private static int addEightZeroRuns(long word, int[] values, int start, int width) {
+    long remainingOnes = word;
+    int runStart = 0;
+    for (int i = 0; i < 8; i++) {
+      int runEnd = Long.numberOfTrailingZeros(remainingOnes);
+      values[start + i] += (runEnd - runStart) << width;
+      runStart = runEnd + 1;
+      remainingOnes &= remainingOnes - 1;
     }
-  }
-
-  private static long[] computeZeroRuns() {
-    long[] zeroRuns = new long[256];
-    for (int bits = 1; bits < zeroRuns.length; bits++) {
-      int zeroCount = Integer.numberOfTrailingZeros(bits);
-      zeroRuns[bits] = zeroCount | (zeroRuns[bits >>> (zeroCount + 1)] << Byte.SIZE);
-    }
-    return zeroRuns;
+    return runStart;
   }
 
   /** Loads 8 little-endian bytes, of which those past the end of the array are zero. */

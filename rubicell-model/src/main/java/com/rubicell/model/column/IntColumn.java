@@ -101,11 +101,7 @@ public final class IntColumn {
   /** Returns the exact sum of the values, in memory that does not grow with their count. */
   public static long sumValues(byte[] column) {
     var reader = new Reader(column);
-    int[] buffer = new int[PackedBlocks.BLOCK_SIZE];
-    long sum = 0;
-    for (int remaining = reader.valueCount; remaining > 0; remaining -= buffer.length) {
-      sum += reader.sumValues(buffer, Math.min(remaining, buffer.length));
-    }
+    long sum = reader.sumValues();
     reader.requireEnd();
     return sum;
   }
@@ -169,34 +165,25 @@ public final class IntColumn {
         }
       } else if (transform == DICTIONARY) {
         for (int i = 0; i < count; i++) {
-          values[i] = lookUpCode(values[i]);
+          values[i] = BlockDecoder.lookUpCode(dictionary, values[i]);
         }
       }
     }
 
-    /** Returns the sum of what {@link #readValues} would read. Overwrites {@code buffer}. */
-    long sumValues(int[] buffer, int count) {
-      long sum = 0;
+    long sumValues() {
       if (transform == DICTIONARY) {
-        blocks.readValues(input, buffer, 0, count);
-        for (int i = 0; i < count; i++) {
-          sum += lookUpCode(buffer[i]);
-        }
-      } else {
+        return blocks.sumLookups(input, dictionary, valueCount);
+      }
+      int[] buffer = new int[PackedBlocks.BLOCK_SIZE];
+      long sum = 0;
+      for (int remaining = valueCount; remaining > 0; remaining -= buffer.length) {
+        int count = Math.min(remaining, buffer.length);
         readValues(buffer, count);
         for (int i = 0; i < count; i++) {
           sum += buffer[i];
         }
       }
       return sum;
-    }
-
-    private int lookUpCode(int code) {
-      if (code < 0 || code >= dictionary.length) {
-        throw new FormatException(
-            "dictionary code must be in [0, " + dictionary.length + "), but was " + code);
-      }
-      return dictionary[code];
     }
 
     void requireEnd() {

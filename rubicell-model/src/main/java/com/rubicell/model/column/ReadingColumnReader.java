@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 /** Reads what {@link ReadingColumnWriter} writes. Not thread-safe. */
 public final class ReadingColumnReader {
   private final BlockDecoder blocks = new BlockDecoder();
-  private final int[] bandAddends = new int[MAX_BAND_COUNT];
 
   /** Fills {@code values[start, end)}, which is not empty, or throws {@link FormatException}. */
   public void readColumn(ByteBuffer input, int[] values, int start, int end) {
@@ -21,11 +20,9 @@ public final class ReadingColumnReader {
     }
     input.get();
     int bandCount = (int) Varints.readVarint(input, "band count", MAX_BAND_COUNT);
+    int[] bandAddends = new int[bandCount];
     blocks.readValues(input, bandAddends, 0, bandCount);
     readPatchedBlocks(input, values, start, end);
-    if (!isBelow(values, start, end, bandCount << width)) {
-      throw new FormatException("a stored value is outside the column's " + bandCount + " bands");
-    }
     for (int band = 0; band < bandCount; band++) {
       bandAddends[band] -= band << width;
     }
@@ -43,17 +40,14 @@ public final class ReadingColumnReader {
     }
   }
 
-  private static boolean isBelow(int[] values, int start, int end, int limit) {
-    int signs = 0;
-    for (int i = start; i < end; i++) {
-      signs |= values[i] | (limit - 1 - values[i]);
-    }
-    return signs >= 0;
-  }
-
   private static void resolveBands(int[] values, int start, int end, int[] addends, int width) {
     for (int i = start; i < end; i++) {
-      values[i] += addends[values[i] >>> width];
+      int band = values[i] >>> width;
+      if (band < 0 || band >= addends.length) {
+        throw new FormatException(
+            "a stored value is outside the column's " + addends.length + " bands");
+      }
+      values[i] += addends[band];
     }
   }
 

@@ -2,6 +2,7 @@ package com.rubicell.model.column;
 
 import com.rubicell.protocol.FormatException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Unsigned LEB128 integers of at most 63 bits. */
 public final class Varints {
@@ -17,6 +18,26 @@ public final class Varints {
       remaining >>>= 7;
     }
     output.put((byte) remaining);
+  }
+
+  /** Encodes a count, and each of {@code values}, which are in [-2^62, 2^62), in zigzag form. */
+  public static byte[] encodeSignedValues(long[] values) {
+    ByteBuffer output = ByteBuffer.allocate((values.length + 1) * MAX_BYTES);
+    writeVarint(output, values.length);
+    for (long value : values) {
+      writeVarint(output, Math.multiplyExact(value, 2) ^ (value >> 63));
+    }
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  public static long[] decodeSignedValues(byte[] bytes) {
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    long[] values = new long[(int) readVarint(input, "value count", bytes.length)];
+    for (int i = 0; i < values.length; i++) {
+      long zigzag = readVarint(input, "value", Long.MAX_VALUE);
+      values[i] = (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+    return values;
   }
 
   /** Reads a value of at most {@code maximum}; {@code fieldName} names it in an error. */

@@ -29,7 +29,9 @@ public final class Fields {
     for (int i = 0; isValid && i < value.length(); i++) {
       char character = value.charAt(i);
       isValid =
-          (character < 128 && Character.isLetterOrDigit(character))
+          (character >= 'a' && character <= 'z')
+              || (character >= '0' && character <= '9')
+              || (character >= 'A' && character <= 'Z')
               || character == '_'
               || character == '-';
     }

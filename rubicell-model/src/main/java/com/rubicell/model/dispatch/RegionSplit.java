@@ -1,7 +1,6 @@
 package com.rubicell.model.dispatch;
 
 import com.rubicell.model.column.IntColumn;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -32,9 +31,14 @@ public record RegionSplit(
    * Returns the sum of the setpoints at each point. A valid entry has these as {@link #levelWatts}.
    */
   public long[] sumSetpoints() {
-    long[] columnSums = columns.stream().mapToLong(IntColumn::sumValues).toArray();
+    long[] columnSums = new long[columns.size()];
+    for (int column = 0; column < columnSums.length; column++) {
+      columnSums[column] = IntColumn.sumValues(columns.get(column));
+    }
     long[] pointSums = new long[columnIndexes.length];
-    Arrays.setAll(pointSums, pointIndex -> columnSums[columnIndexes[pointIndex]]);
+    for (int point = 0; point < pointSums.length; point++) {
+      pointSums[point] = columnSums[columnIndexes[point]];
+    }
     return pointSums;
   }
 }

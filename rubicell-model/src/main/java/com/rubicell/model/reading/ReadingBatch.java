@@ -25,6 +25,7 @@ public final class ReadingBatch {
   private final ReadingColumnReader columns = new ReadingColumnReader();
   private int readingCount;
   private int groupCount;
+  private boolean hasAscendingBatteries;
   private int[] batteryIndexes = new int[0];
   private int[] secondOffsets = new int[0];
   private int[] energyJoules = new int[0];
@@ -46,6 +47,7 @@ public final class ReadingBatch {
     readingCount = (int) Varints.readVarint(input, "reading count", MAX_READING_COUNT);
     groupCount = (int) Varints.readVarint(input, "group count", readingCount);
     ensureCapacity();
+    hasAscendingBatteries = true;
     long instructionIndex = 0;
     int start = 0;
     for (int group = 0; group < groupCount; group++) {
@@ -85,6 +87,11 @@ public final class ReadingBatch {
     return batteryIndexes;
   }
 
+  /** Returns true only if the battery indexes never decrease within a group. */
+  public boolean hasAscendingBatteries() {
+    return hasAscendingBatteries;
+  }
+
   /** Returns each reading's second, counted from the start of the period. */
   public int[] getSecondOffsets() {
     return secondOffsets;
@@ -92,6 +99,17 @@ public final class ReadingBatch {
 
   public int[] getEnergyJoules() {
     return energyJoules;
+  }
+
+  /** Returns the first offset in {@code [start, end)} with {@code batteryIndex}, or {@code end}. */
+  public int findBattery(int batteryIndex, int start, int end) {
+    int[] batteries = batteryIndexes;
+    for (int offset = start; offset < end; offset++) {
+      if (batteries[offset] == batteryIndex) {
+        return offset;
+      }
+    }
+    return end;
   }
 
   public int getGroupCount() {
@@ -119,8 +137,9 @@ public final class ReadingBatch {
   private boolean hasOnlyAbsoluteSeconds(int start, int end, int periodSeconds) {
     int[] batteries = batteryIndexes;
     int[] seconds = secondOffsets;
-    int signs = 0;
-    for (int i = start; i < end; i++) {
+    // The first delta may be 0, for battery 0.
+    int signs = batteries[start] | seconds[start] | (periodSeconds - 1 - seconds[start]);
+    for (int i = start + 1; i < end; i++) {
       signs |= batteries[i] | (batteries[i] - 1) | seconds[i] | (periodSeconds - 1 - seconds[i]);
     }
     return signs >= 0;
@@ -142,9 +161,11 @@ public final class ReadingBatch {
     int[] seconds = secondOffsets;
     int batteryIndex = 0;
     int secondOffset = -1;
+    int deltaSigns = 0;
     for (int i = start; i < end; i++) {
       int batteryDelta = batteries[i];
       batteryIndex += batteryDelta;
+      deltaSigns |= batteryDelta;
       secondOffset = seconds[i] + (batteryDelta == 0 ? secondOffset + 1 : 0);
       // Both sums start from a value that is not negative, so an overflow is negative.
       if ((batteryIndex | secondOffset) < 0 || secondOffset >= periodSeconds) {
@@ -161,6 +182,7 @@ public final class ReadingBatch {
       batteries[i] = batteryIndex;
       seconds[i] = secondOffset;
     }
+    hasAscendingBatteries &= deltaSigns >= 0;
   }
 
   private void ensureCapacity() {

@@ -28,6 +28,28 @@ class IntColumnTest {
     }
   }
 
+  @Test
+  void sumsWholeBlocksOfDictionaryCodesAndRejectsAnyCodeOutsideTheDictionary() {
+    var random = new SplittableRandom(4);
+    for (int size = 1; size < 600; size++) {
+      int[] dictionary = random.ints(size).toArray();
+      int[] codes = random.ints(500, random.nextInt(size), size).toArray();
+      assertEquals(
+          Arrays.stream(codes).mapToLong(code -> dictionary[code]).sum(),
+          sumCodes(dictionary, codes));
+      codes[random.nextInt(codes.length)] = random.nextBoolean() ? size : -1;
+      assertThrows(FormatException.class, () -> sumCodes(dictionary, codes));
+    }
+  }
+
+  @Test
+  void acceptsAUnaryPartOf512BytesAndNoMore() {
+    assertArrayEquals(
+        new int[] {4095}, IntColumn.decode(parseHex("0100 8000" + "00".repeat(511) + "80")));
+    byte[] longerColumn = parseHex("0100 8000" + "00".repeat(512) + "01");
+    assertThrows(FormatException.class, () -> IntColumn.decode(longerColumn));
+  }
+
   /** The examples in docs/spec/readings.md. */
   @ParameterizedTest
   @CsvSource({
@@ -76,6 +98,12 @@ class IntColumnTest {
   void storesEightDistinctValuesInAboutThreeBitsEach() {
     int[] values = new SplittableRandom(3).ints(10_000, 0, 8).map(code -> code * 1234).toArray();
     assertTrue(IntColumn.encode(values).length * 8 < 3.2 * values.length);
+  }
+
+  private static long sumCodes(int[] dictionary, int[] codes) {
+    ColumnWriter writer = ColumnWriter.createWithDictionary(codes.length, dictionary);
+    Arrays.stream(codes).forEach(writer::addValue);
+    return IntColumn.sumValues(writer.finishColumn());
   }
 
   private static int[] generateValues(SplittableRandom random) {

@@ -67,16 +67,20 @@ public final class CountedReadings {
 
   boolean intersects(CountedReadings other) {
     for (int block = 0; block < masksByBlock.length; block++) {
-      int[] masks = masksByBlock[block];
-      int[] otherMasks = other.masksByBlock[block];
-      int commonLength = Math.min(masks.length, otherMasks.length);
-      for (int i = 0; i < commonLength; i++) {
-        if ((masks[i] & otherMasks[i]) != 0) {
-          return true;
-        }
+      if (computeCommonBits(masksByBlock[block], other.masksByBlock[block]) != 0) {
+        return true;
       }
     }
     return false;
+  }
+
+  private static int computeCommonBits(int[] masks, int[] otherMasks) {
+    int commonLength = Math.min(masks.length, otherMasks.length);
+    int commonBits = 0;
+    for (int i = 0; i < commonLength; i++) {
+      commonBits |= masks[i] & otherMasks[i];
+    }
+    return commonBits;
   }
 
   /**

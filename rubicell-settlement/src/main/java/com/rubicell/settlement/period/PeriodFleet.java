@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param regionIds by region index
  * @param regionCreationMillis by region index, the time of the entry that first named the region
- * @param batteryIds by battery index, like the next four components
+ * @param batteryIds by battery index, like the next five components
  * @param partitionKeys equal for batteries with the same region and the same shard
+ * @param keyRunEnds the next battery index with another partition key, or the battery count
  * @param expectedReadingCounts the seconds of the period in which each battery was enrolled
  * @param indexesSortedById the battery indexes in ascending order of id
  */
@@ -19,6 +20,7 @@ public record PeriodFleet(
     int[] regionIndexes,
     int[] shards,
     int[] partitionKeys,
+    int[] keyRunEnds,
     int[] expectedReadingCounts,
     int[] indexesSortedById) {
 

@@ -1,11 +1,13 @@
 package com.rubicell.settlement.period;
 
+import com.rubicell.model.column.Varints;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.statement.Statement.Energy;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Everything that a statement needs from a period's readings. The first reading added for a
@@ -21,6 +23,9 @@ public final class ReadingTotals {
   /** The most seconds for which a vectorized pass each beats one scalar pass. */
   private static final int MAX_PASS_COUNT = 8;
 
+  /** The arrays by battery come first in {@link #listSums}. */
+  private static final int BATTERY_SUM_COUNT = 3;
+
   private final PeriodFleet fleet;
   private final Attribution attribution;
   private final int periodSeconds;
@@ -32,7 +37,11 @@ public final class ReadingTotals {
   private final long[] deliveredJoulesByLine;
   private long duplicateCount;
 
-  private record Snapshot(List<byte[]> countedReadings, List<long[]> sums, long duplicateCount) {}
+  private record Snapshot(
+      List<byte[]> countedReadings,
+      List<byte[]> batterySums,
+      List<long[]> otherSums,
+      long duplicateCount) {}
 
   public ReadingTotals(PeriodInputs inputs) {
     fleet = inputs.fleet();
@@ -54,13 +63,26 @@ public final class ReadingTotals {
     Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(bytes);
     var totals = new ReadingTotals(inputs);
     totals.countedReadings.decodeBlocks(snapshot.countedReadings());
-    totals.addSums(snapshot.sums(), snapshot.duplicateCount());
+    totals.addSums(
+        Stream.concat(
+                snapshot.batterySums().stream().map(Varints::decodeSignedValues),
+                snapshot.otherSums().stream())
+            .toList(),
+        snapshot.duplicateCount());
     return totals;
   }
 
   public byte[] encode() {
+    List<long[]> sums = listSums();
     return RecordCodec.of(Snapshot.class)
-        .encode(new Snapshot(countedReadings.encodeBlocks(), listSums(), duplicateCount));
+        .encode(
+            new Snapshot(
+                countedReadings.encodeBlocks(),
+                sums.subList(0, BATTERY_SUM_COUNT).stream()
+                    .map(Varints::encodeSignedValues)
+                    .toList(),
+                sums.subList(BATTERY_SUM_COUNT, sums.size()),
+                duplicateCount));
   }
 
   /**
@@ -79,7 +101,7 @@ public final class ReadingTotals {
   }
 
   /**
-   * Adds the totals of later entries, unless both instances counted the same reading. Then nothing
+   * Adds the totals of other entries, unless both instances counted the same reading. Then nothing
    * changes, and the caller adds those entries with {@link #addBatch} so that the first one counts.
    *
    * @param later has the same inputs, and must not be used afterwards
@@ -114,7 +136,7 @@ public final class ReadingTotals {
     return totals;
   }
 
-  long getDuplicateCount() {
+  public long getDuplicateCount() {
     return duplicateCount;
   }
 
@@ -158,7 +180,7 @@ public final class ReadingTotals {
         instructionIndex == ReadingBatch.NO_INSTRUCTION
             ? uninstructedJoulesByBattery
             : invalidJoulesByBattery;
-    int runEnd = findRunEnd(fleet.partitionKeys(), batteries, start, limit);
+    int runEnd = findRunEnd(batch, start, limit);
 
     int firstSecond = seconds[start];
     int minSecond = Math.max(0, firstSecond - boundDistance(seconds, start, runEnd, -1));
@@ -177,11 +199,15 @@ public final class ReadingTotals {
     while (offset < runEnd) {
       int end =
           countedReadings.addWhileAbsent(batteries, seconds, offset, runEnd, minSecond, maxSecond);
-      addEnergiesAndCounts(batteries, energies, offset, end, joulesAndCountByBattery);
+      long remainingJoules =
+          addEnergiesAndCounts(batteries, energies, offset, end, joulesAndCountByBattery);
       if (isAttributed) {
-        for (int second = minSecond; second <= maxSecond; second++) {
-          addAttributed(region, line, second, sumSecond(seconds, energies, offset, end, second));
+        for (int second = minSecond; second < maxSecond; second++) {
+          long joules = sumSecond(seconds, energies, offset, end, second);
+          addAttributed(region, line, second, joules);
+          remainingJoules -= joules;
         }
+        addAttributed(region, line, maxSecond, remainingJoules);
       } else {
         addEnergies(batteries, energies, offset, end, unattributedJoules);
       }
@@ -215,13 +241,31 @@ public final class ReadingTotals {
     deliveredJoulesByLine[line] = Math.addExact(deliveredJoulesByLine[line], joules);
   }
 
-  private static int findRunEnd(int[] keys, int[] batteries, int start, int limit) {
+  private int findRunEnd(ReadingBatch batch, int start, int limit) {
+    int[] keys = fleet.partitionKeys();
+    int[] batteries = batch.getBatteryIndexes();
     int key = keys[batteries[start]];
     int offset = start + 1;
     while (offset < limit && batteries[offset] < keys.length && keys[batteries[offset]] == key) {
-      offset++;
+      offset =
+          batch.hasAscendingBatteries()
+              ? findFirstAtLeast(batteries, offset, limit, fleet.keyRunEnds()[batteries[offset]])
+              : offset + 1;
     }
     return offset;
+  }
+
+  /** Searches ascending {@code batteries}, of which the first is below {@code minimum}. */
+  private static int findFirstAtLeast(int[] batteries, int start, int limit, int minimum) {
+    if (batteries[limit - 1] < minimum) {
+      return limit;
+    }
+    int low = start;
+    for (int length = limit - start; length > 1; length -= length >>> 1) {
+      int middle = low + (length >>> 1);
+      low = batteries[middle] < minimum ? middle : low;
+    }
+    return low + 1;
   }
 
   /**
@@ -238,11 +282,16 @@ public final class ReadingTotals {
     return distanceBits;
   }
 
-  private static void addEnergiesAndCounts(
+  /** Returns the sum of the energies. */
+  private static long addEnergiesAndCounts(
       int[] batteries, int[] energies, int start, int end, long[] totals) {
+    long sum = 0;
     for (int offset = start; offset < end; offset++) {
-      totals[batteries[offset]] += ((long) energies[offset] << COUNT_BITS) + 1;
+      long joules = energies[offset];
+      totals[batteries[offset]] += (joules << COUNT_BITS) + 1;
+      sum += joules;
     }
+    return sum;
   }
 
   private static long sumSecond(int[] seconds, int[] energies, int start, int end, int second) {

@@ -17,6 +17,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.Ruleset;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -50,6 +51,13 @@ public final class CanonicalJson {
   private static final String EMPTY_REGIONS = "\"regions\":[]";
 
   private CanonicalJson() {}
+
+  /** Builds the serializers of a statement and a ruleset ahead of their first use. */
+  public static void preloadSerializers() {
+    var _ = Ruleset.parse(Ruleset.createDefault(1).toCanonicalJson());
+    var _ = MAPPER.writerFor(Statement.class);
+    var _ = MAPPER.writerFor(Statement.Region.class);
+  }
 
   public static byte[] encodeValue(Object value) {
     try {

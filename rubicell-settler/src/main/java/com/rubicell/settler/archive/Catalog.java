@@ -114,9 +114,7 @@ public final class Catalog {
     synchronized (completionLock) {
       if (sealNumber == lastCompleteSeal + 1) {
         SealManifest manifest = getManifest(sealNumber);
-        for (StoredFile file : manifest.listAllFiles()) {
-          store.syncFile(file.path());
-        }
+        store.syncFiles(manifest.listAllFiles().stream().map(StoredFile::path).toList());
         writeManifest(manifest);
       }
     }

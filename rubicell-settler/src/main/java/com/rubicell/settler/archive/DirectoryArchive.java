@@ -9,6 +9,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -50,23 +52,36 @@ public record DirectoryArchive(Path rootDirectory) implements Archive {
         channel.force(true);
       }
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      syncFile(path);
+      syncDirectories(List.of(path));
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
   }
 
-  /** Makes {@code path} and the directory entries that lead to it durable. */
-  void syncFile(String path) throws IOException {
-    Path current = resolvePath(path);
-    while (true) {
-      try (FileChannel channel = FileChannel.open(current, StandardOpenOption.READ)) {
-        channel.force(true);
+  /** Makes {@code paths} and the directory entries that lead to them durable. */
+  void syncFiles(List<String> paths) throws IOException {
+    for (String path : paths) {
+      syncPath(resolvePath(path));
+    }
+    syncDirectories(paths);
+  }
+
+  private void syncDirectories(List<String> paths) throws IOException {
+    var syncedDirectories = new HashSet<Path>();
+    for (String path : paths) {
+      Path current = resolvePath(path);
+      while (!current.equals(rootDirectory)) {
+        current = Objects.requireNonNull(current.getParent());
+        if (syncedDirectories.add(current)) {
+          syncPath(current);
+        }
       }
-      if (current.equals(rootDirectory)) {
-        return;
-      }
-      current = Objects.requireNonNull(current.getParent());
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
     }
   }
 

@@ -3,27 +3,63 @@ package com.rubicell.settler.query;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.LongFunction;
 
 /**
- * Reads a published file chunk by chunk. The file is immutable, so any settler may serve a chunk.
+ * Reads a published file in chunks, of which the next few are already requested. The file is
+ * immutable, so any settler may serve a chunk.
  */
 public final class RemoteFileStream extends InputStream {
-  private final SettlerClient client;
+  /** Keeps the settler, the link and the reader busy at the same time. */
+  static final int READ_AHEAD_CHUNK_COUNT = 2;
+
+  /** A chunk that has been requested. */
+  @FunctionalInterface
+  interface PendingChunk {
+    /** Returns empty if the file is not published. */
+    Optional<SettlerAnswer.Chunk> awaitChunk() throws IOException;
+  }
+
+  private final LongFunction<PendingChunk> chunkRequester;
+  private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
   private final String path;
   private final long fileSizeBytes;
+  private final long endOffset;
   private long offset;
+  private long nextRequestOffset;
   private ByteBuffer chunk;
 
-  RemoteFileStream(SettlerClient client, String path, long offset, SettlerAnswer.Chunk firstChunk) {
-    this.client = client;
+  private RemoteFileStream(
+      String path,
+      long offset,
+      long maxLength,
+      LongFunction<PendingChunk> chunkRequester,
+      SettlerAnswer.Chunk firstChunk) {
+    this.chunkRequester = chunkRequester;
     this.path = path;
-    this.offset = offset;
     this.fileSizeBytes = firstChunk.fileSizeBytes();
+    this.offset = Math.min(offset, fileSizeBytes);
+    this.endOffset = this.offset + Math.min(maxLength, fileSizeBytes - this.offset);
+    this.nextRequestOffset = this.offset + firstChunk.bytes().length;
     this.chunk = ByteBuffer.wrap(firstChunk.bytes());
+    requestChunks();
+  }
+
+  /** {@code chunkRequester} receives the offset of a chunk. */
+  static Optional<RemoteFileStream> openStream(
+      String path, long offset, long maxLength, LongFunction<PendingChunk> chunkRequester)
+      throws IOException {
+    return chunkRequester
+        .apply(offset)
+        .awaitChunk()
+        .map(first -> new RemoteFileStream(path, offset, maxLength, chunkRequester, first));
   }
 
   public long getRemainingBytes() {
-    return Math.max(0, fileSizeBytes - offset);
+    return endOffset - offset;
   }
 
   @Override
@@ -38,18 +74,32 @@ public final class RemoteFileStream extends InputStream {
       return length == 0 ? 0 : -1;
     }
     if (!chunk.hasRemaining()) {
+      long expectedLength = Math.min(SettlerQuery.MAX_CHUNK_BYTES, fileSizeBytes - offset);
       chunk =
           ByteBuffer.wrap(
-              client
-                  .readChunk(path, offset)
-                  .filter(next -> next.fileSizeBytes() == fileSizeBytes)
+              pendingChunks
+                  .element()
+                  .awaitChunk()
+                  .filter(
+                      next ->
+                          next.fileSizeBytes() == fileSizeBytes
+                              && next.bytes().length == expectedLength)
                   .orElseThrow(
                       () -> new IOException(path + " became unavailable at offset " + offset))
                   .bytes());
+      pendingChunks.remove();
+      requestChunks();
     }
-    int byteCount = Math.min(length, chunk.remaining());
+    int byteCount = Math.clamp(getRemainingBytes(), 0, Math.min(length, chunk.remaining()));
     chunk.get(destination, destinationOffset, byteCount);
     offset += byteCount;
     return byteCount;
+  }
+
+  private void requestChunks() {
+    while (pendingChunks.size() < READ_AHEAD_CHUNK_COUNT && nextRequestOffset < endOffset) {
+      pendingChunks.add(chunkRequester.apply(nextRequestOffset));
+      nextRequestOffset += SettlerQuery.MAX_CHUNK_BYTES;
+    }
   }
 }

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 
 /**
  * Reads published statements and files from the settlers. Construct it on the node thread. Every
@@ -81,30 +82,43 @@ public final class SettlerClient implements FileSource {
 
   @Override
   public Optional<InputStream> openFile(String path) throws IOException {
-    return openFile(path, 0).map(InputStream.class::cast);
+    return openFile(path, 0, Long.MAX_VALUE).map(InputStream.class::cast);
   }
 
-  public Optional<RemoteFileStream> openFile(String path, long offset) throws IOException {
-    return readChunk(path, offset).map(chunk -> new RemoteFileStream(this, path, offset, chunk));
-  }
-
-  Optional<SettlerAnswer.Chunk> readChunk(String path, long offset) throws IOException {
-    return executeQuery(new SettlerQuery.ReadChunk(path, offset), SettlerAnswer.Chunk.class)
-        .stream()
-        .findFirst();
+  /** Opens at most {@code maxLength} bytes of a file, from {@code offset}. */
+  public Optional<RemoteFileStream> openFile(String path, long offset, long maxLength)
+      throws IOException {
+    return RemoteFileStream.openStream(
+        path,
+        offset,
+        maxLength,
+        chunkOffset -> {
+          var result = submitQuery(new SettlerQuery.ReadChunk(path, chunkOffset));
+          return () -> awaitAnswers(result, SettlerAnswer.Chunk.class).stream().findFirst();
+        });
   }
 
   private <T extends SettlerAnswer.Body> List<T> executeQuery(
       SettlerQuery.Body query, Class<T> answerType) throws IOException {
+    return awaitAnswers(submitQuery(query), answerType);
+  }
+
+  private Future<Map<NodeId, SettlerAnswer.Body>> submitQuery(SettlerQuery.Body query) {
     var result = new CompletableFuture<Map<NodeId, SettlerAnswer.Body>>();
     environment.execute(() -> startQuery(query, result));
+    return result;
+  }
+
+  private static <T extends SettlerAnswer.Body> List<T> awaitAnswers(
+      Future<Map<NodeId, SettlerAnswer.Body>> result, Class<T> answerType) throws IOException {
     try {
       return result.get().values().stream().map(answerType::cast).toList();
     } catch (ExecutionException e) {
       throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted during " + query);
+      throw new InterruptedIOException(
+          "interrupted while waiting for a settler's " + answerType.getSimpleName());
     }
   }
 

@@ -1,7 +1,9 @@
 package com.rubicell.verifier.command;
 
+import com.rubicell.verifier.Preloader;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.BundleReplay;
+import com.rubicell.verifier.replay.RegistryCache;
 import com.rubicell.verifier.replay.ReplayedBundle;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -10,39 +12,62 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The console's child process, which replays a bundle once and then explains it repeatedly.
+ * The console's child process, which keeps the replay of the last bundle that it explained.
  *
- * <p>Each input line is {@code region,instruction,battery}, of which any may be empty. The answer
- * is the line {@link #SUCCESS} after the CSV is written, or else an error message. The process ends
- * with its input.
+ * <p>Each input line is {@code bundle,region,instruction,battery}, of which any id may be empty. A
+ * bundle name always has the same content. The answer is the line {@link #SUCCESS} after the CSV is
+ * written, or else an error message. The process ends with its input.
  */
 public final class ExplanationWorker {
   private static final String SUCCESS = "OK";
   private static final String UNKNOWN_ID_PREFIX = "UNKNOWN ";
 
-  private ExplanationWorker() {}
+  private final Path bundlesDirectory;
+  private final RegistryCache registryCache = new RegistryCache();
+  private @Nullable OpenBundle openBundle;
 
-  /** The arguments are the bundle directory and the CSV file. */
+  private record OpenBundle(String name, BundleReplay replay, ReplayedBundle result) {}
+
+  private ExplanationWorker(Path bundlesDirectory) {
+    this.bundlesDirectory = bundlesDirectory;
+  }
+
+  /** The arguments are the parent directory of the bundles, and the CSV file. */
   public static void main(String[] arguments) throws IOException {
-    var replay = new BundleReplay(Path.of(arguments[0]), Verification.getDefaultThreadCount());
+    Preloader.startPreloading();
+    var worker = new ExplanationWorker(Path.of(arguments[0]));
     try {
-      ReplayedBundle bundle = replay.replayStatement();
       for (String query = IO.readln(); query != null; query = IO.readln()) {
-        IO.println(answerQuery(replay, bundle, query.split(",", -1), Path.of(arguments[1])));
+        String[] fields = query.split(",", -1);
+        IO.println(answerQuery(worker.loadBundle(fields[0]), fields, Path.of(arguments[1])));
       }
     } catch (VerificationException e) {
       IO.println("FAILED: " + e.getMessage());
     }
   }
 
-  private static String answerQuery(
-      BundleReplay replay, ReplayedBundle bundle, String[] ids, Path outputFile)
+  private OpenBundle loadBundle(String name) {
+    if (openBundle == null || !openBundle.name().equals(name)) {
+      openBundle = null; // The heap need not hold two replays.
+      var replay =
+          new BundleReplay(
+              bundlesDirectory.resolve(name), Verification.getDefaultThreadCount(), registryCache);
+      openBundle = new OpenBundle(name, replay, replay.replayStatement());
+    }
+    return openBundle;
+  }
+
+  private static String answerQuery(OpenBundle bundle, String[] fields, Path outputFile)
       throws IOException {
     StatementExplanation explanation;
     try {
       explanation =
           new StatementExplanation(
-              replay, bundle, parseId(ids[0]), parseId(ids[1]), parseId(ids[2]));
+              bundle.replay(),
+              bundle.result(),
+              parseId(fields[1]),
+              parseId(fields[2]),
+              parseId(fields[3]));
     } catch (IllegalArgumentException e) {
       return UNKNOWN_ID_PREFIX + e.getMessage();
     }

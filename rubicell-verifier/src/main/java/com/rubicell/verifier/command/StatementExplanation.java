@@ -242,6 +242,7 @@ final class StatementExplanation {
     var counted = new CountedReadings(bundle.statement().periodSeconds(), fleet.getBatteryCount());
     replay.selectReadings(
         bundle,
+        shard -> selectedBattery == ANY || fleet.shards()[selectedBattery] == shard,
         this::selectCandidates,
         reading -> {
           boolean isDuplicate = !counted.add(reading.battery(), reading.secondOffset());
@@ -260,10 +261,11 @@ final class StatementExplanation {
       long instructionIndex = batch.getInstructionIndex(group);
       if (hasDuplicates || isSelected(selectedInstruction, instructionIndex)) {
         int end = batch.getGroupEnd(group);
-        for (int offset = batch.getGroupStart(group); offset < end; offset++) {
+        for (int offset = findCandidate(batch, batch.getGroupStart(group), end);
+            offset < end;
+            offset = findCandidate(batch, offset + 1, end)) {
           int battery = batteries[offset];
-          if (isSelected(selectedBattery, battery)
-              && isSelected(selectedRegion, fleet.regionIndexes()[battery])) {
+          if (isSelected(selectedRegion, fleet.regionIndexes()[battery])) {
             readings.add(
                 new Reading(
                     entry,
@@ -277,6 +279,10 @@ final class StatementExplanation {
       }
     }
     return readings;
+  }
+
+  private int findCandidate(ReadingBatch batch, int start, int end) {
+    return selectedBattery == ANY ? start : batch.findBattery(selectedBattery, start, end);
   }
 
   private boolean isAttributed(Reading reading) {

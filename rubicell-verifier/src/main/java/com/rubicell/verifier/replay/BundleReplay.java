@@ -1,6 +1,5 @@
 package com.rubicell.verifier.replay;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
@@ -11,15 +10,12 @@ import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.period.Revision;
-import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.settlement.statement.Statement.SealReference;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -30,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,40 +40,6 @@ public final class BundleReplay {
   private final SealedFileReader reader;
   private final JournalSource source;
   private final RegistryCache registryCache;
-
-  @JsonIgnoreProperties(ignoreUnknown = true)
-  private record StatementIdentity(String format, long period, SealReference seal) {
-    static StatementIdentity parse(byte[] json) {
-      StatementIdentity identity =
-          CanonicalJson.decodeValue(removeRegions(json), StatementIdentity.class);
-      if (identity == null || !Statement.FORMAT.equals(identity.format)) {
-        throw new IllegalArgumentException(
-            "format must be "
-                + Statement.FORMAT
-                + ", but was "
-                + (identity == null ? null : identity.format));
-      }
-      if (identity.seal == null || identity.seal.number() < 1) {
-        throw new IllegalArgumentException(
-            "seal must have a positive number, but was " + identity.seal);
-      }
-      return identity;
-    }
-
-    /** Skips most of a canonical statement. The comparison with the replay covers those bytes. */
-    private static byte[] removeRegions(byte[] json) {
-      int windowBytes = Math.min(json.length / 2, 1 << 16);
-      String head = new String(json, 0, windowBytes, StandardCharsets.ISO_8859_1);
-      String tail =
-          new String(json, json.length - windowBytes, windowBytes, StandardCharsets.ISO_8859_1);
-      int start = head.indexOf(",\"ranges\":[");
-      int end = tail.lastIndexOf("],\"revision\":");
-      return start < 0 || end < 0
-          ? json
-          : (head.substring(0, start) + tail.substring(end + 1))
-              .getBytes(StandardCharsets.ISO_8859_1);
-    }
-  }
 
   public BundleReplay(Path directory, int threadCount) {
     this(directory, threadCount, new RegistryCache());
@@ -123,23 +86,29 @@ public final class BundleReplay {
             .startTask(() -> DispatchReplay.startAfter(source, closingSeal.previousSeal()));
     List<EntryHeader> dispatchHeaders = source.readHeaders(lastSeal).get(JournalIds.DISPATCH);
     headersListener.accept(dispatchHeaders);
+
     DispatchReplay.Result dispatch =
         DispatchReplay.finishRange(source, closingSeal, dispatchReplay, 0);
-    for (long earlySeal : dispatch.closingInputs().listEarlySeals(period)) {
-      while (seals.getFirst().seal().number() > Math.max(1, earlySeal)) {
-        prependSeal(seals);
-      }
-    }
-
+    Supplier<Digest> carriedStateCheck =
+        source
+            .getWorkers()
+            .startTask(() -> DispatchReplay.checkCarriedState(closingSeal, dispatch));
     var claims = new ArrayList<StatementClaim>();
-    PeriodReplay.Result result =
-        replayRevisions(
-            period,
-            seals,
-            dispatch.closingInputs(),
-            registryEntries.get(),
-            lastCarriedInputs.get().registryDigest(),
-            claims);
+    PeriodReplay.Result result;
+    try {
+      prependEarlySeals(seals, dispatch.closingInputs().listEarlySeals(period));
+      result =
+          replayRevisions(
+              period,
+              seals,
+              dispatch.closingInputs(),
+              registryEntries.get(),
+              lastCarriedInputs.get().registryDigest(),
+              claims);
+    } finally {
+      // A false carried state replaces the errors that follow from it.
+      var _ = carriedStateCheck.get();
+    }
     Revision revision = result.revision();
     StatementComparison.compareBatteryTotals(
         reader.readBytes(BatteryTotalsCsv.FILE_NAME), revision.batteriesCsv());
@@ -170,21 +139,25 @@ public final class BundleReplay {
   }
 
   /**
-   * Applies {@code selector} to the period's reading batches in parallel, duplicates included, and
-   * passes what it selects to {@code consumer} on the calling thread, each journal's in order.
+   * Applies {@code selector} to the period's reading batches of the selected shards in parallel,
+   * duplicates included, and passes what it selects to {@code consumer} on the calling thread, each
+   * journal's in order.
    */
   public <T> void selectReadings(
       ReplayedBundle bundle,
+      IntPredicate shardFilter,
       BiFunction<EntryHeader, ReadingBatch, List<T>> selector,
       Consumer<T> consumer) {
     Statement statement = bundle.statement();
     var chunks = new ArrayList<PayloadChunk>();
     for (SealedRanges sealedRanges : bundle.seals()) {
       if (sealedRanges.listsPeriod(statement.period())) {
-        for (int journal = JournalIds.forShard(0);
-            journal < sealedRanges.ranges().size();
-            journal++) {
-          chunks.addAll(source.splitPayloads(sealedRanges, journal, statement.period(), 0));
+        for (int shard = 0; JournalIds.forShard(shard) < sealedRanges.ranges().size(); shard++) {
+          if (shardFilter.test(shard)) {
+            chunks.addAll(
+                source.splitPayloads(
+                    sealedRanges, JournalIds.forShard(shard), statement.period(), 0));
+          }
         }
       }
     }
@@ -204,6 +177,14 @@ public final class BundleReplay {
           return selected;
         },
         selected -> selected.forEach(consumer));
+  }
+
+  private void prependEarlySeals(Deque<SealedRanges> seals, List<Long> earlySeals) {
+    for (long earlySeal : earlySeals) {
+      while (seals.getFirst().seal().number() > Math.max(1, earlySeal)) {
+        prependSeal(seals);
+      }
+    }
   }
 
   private void prependSeal(Deque<SealedRanges> seals) {

@@ -71,7 +71,10 @@ final class DispatchReplay {
         previousSeal, previousSeal.map(source::readCarriedInputs).orElse(CarriedInputs.EMPTY));
   }
 
-  /** Applies the entries above {@code afterIndex} to {@code replay}, and checks the seal. */
+  /**
+   * Applies the entries above {@code afterIndex} to {@code replay}, and checks the seal. The caller
+   * must also call {@link #checkCarriedState}.
+   */
   static Result finishRange(
       JournalSource source,
       SealedRanges sealedRanges,
@@ -208,7 +211,7 @@ final class DispatchReplay {
       previousSeal.ifPresent(seal -> Registry.requireOpenPeriod(payload, seal.lastClosedPeriod()));
       registryEntries.add(entry);
     }
-    inputs.addAll(state.applyPayload(header, payload));
+    inputs.addAll(state.deriveInputs(header, payload));
   }
 
   private void checkSeal(SealedRanges sealedRanges) {
@@ -231,7 +234,14 @@ final class DispatchReplay {
       throw sealedRanges.createError(
           "it closes period " + seal.lastClosedPeriod() + " before its end");
     }
-    Digest digest = state.computeDigest(seal.lastClosedPeriod());
+  }
+
+  /** Checks the digest that the seal claims for what {@code result} carries forward. */
+  static Digest checkCarriedState(SealedRanges sealedRanges, Result result) {
+    Seal seal = sealedRanges.seal();
+    Digest digest =
+        new CarriedState(result.closingInputs().removeExpiredInputs(seal.lastClosedPeriod()))
+            .computeDigest(seal.lastClosedPeriod());
     if (!digest.equals(seal.carriedStateDigest())) {
       throw sealedRanges.createError(
           String.format(
@@ -240,5 +250,6 @@ final class DispatchReplay {
               seal.carriedStateDigest(),
               digest));
     }
+    return digest;
   }
 }

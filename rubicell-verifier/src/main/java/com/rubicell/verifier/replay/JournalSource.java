@@ -65,27 +65,14 @@ final class JournalSource {
         afterIndex);
   }
 
-  /** Divides the readings above each journal's index into about one chunk for each thread. */
+  /** Divides the readings above each journal's index into small chunks. */
   List<PayloadChunk> splitReadingPayloads(
       SealedRanges sealedRanges, long period, Map<Integer, Long> afterIndexByJournal) {
-    List<List<EntryHeader>> headers = readHeaders(sealedRanges);
-    long totalBytes = 0;
-    for (int journal = JournalIds.forShard(0); journal < headers.size(); journal++) {
-      long afterIndex = afterIndexByJournal.getOrDefault(journal, 0L);
-      for (EntryHeader header : headers.get(journal)) {
-        totalBytes +=
-            header.period() == period && header.index() > afterIndex ? header.payloadLength() : 0;
-      }
-    }
     var chunks = new ArrayList<PayloadChunk>();
-    for (int journal = JournalIds.forShard(0); journal < headers.size(); journal++) {
+    for (int journal = JournalIds.forShard(0); journal < sealedRanges.ranges().size(); journal++) {
       chunks.addAll(
-          reader.splitPayloads(
-              sealedRanges.ranges().get(journal),
-              headers.get(journal),
-              period,
-              workers.computeChunkBytes(totalBytes),
-              afterIndexByJournal.getOrDefault(journal, 0L)));
+          splitPayloads(
+              sealedRanges, journal, period, afterIndexByJournal.getOrDefault(journal, 0L)));
     }
     return chunks;
   }

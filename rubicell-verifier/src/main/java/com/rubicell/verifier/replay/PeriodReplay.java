@@ -14,6 +14,7 @@ import com.rubicell.settlement.period.StatementBuilder;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement.SealReference;
 import com.rubicell.verifier.bundle.PayloadChunk;
+import com.rubicell.verifier.bundle.VerificationException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,12 +22,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Computes the revisions of one period. Settlers continue from a saved state, and the verifier
  * starts from revision 0, so both run the same steps.
  */
 record PeriodReplay(JournalSource source, long period, CarriedInputs closingInputs) {
+  /** With fewer, a worker's own totals cost more to allocate and merge than it saves. */
+  private static final int MIN_CHUNKS_PER_WORKER = 2;
 
   /** All that the next revision needs from the earlier ranges. */
   record SavedState(Revision.Summary summary, List<Entry> marketEntries, byte[] readingTotals) {}
@@ -66,8 +70,10 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               .map(state -> ReadingTotals.decode(state.readingTotals(), inputs))
               .or(() -> partial.map(summed -> summed.totals().transferTo(inputs)))
               .orElseGet(() -> new ReadingTotals(inputs));
+      WorkerPool lineWorkers =
+          source.getWorkers().selectPool(inputs.schedules().stream().mapToLong(List::size).sum());
       Supplier<StatementBuilder.Preparation> preparation =
-          source.getWorkers().startTask(() -> StatementBuilder.Preparation.create(inputs));
+          lineWorkers.startTask(() -> StatementBuilder.Preparation.create(inputs));
       var payloadPaths = new ArrayList<String>();
       for (SealedRanges sealedRanges : inputSeals) {
         addMarketEntries(
@@ -92,11 +98,12 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               totals,
               source
                   .getWorkers()
+                  .selectPool(inputs.fleet().getBatteryCount())
                   .startTask(() -> BatteryTotalsCsv.encodeTotals(inputs.fleet(), totals)),
               new SealReference(yieldingSeal.seal().number(), yieldingSeal.header().computeHash()),
               inputSeals.stream().flatMap(sealedRanges -> sealedRanges.ranges().stream()).toList(),
               previous.map(SavedState::summary),
-              source.getWorkers());
+              lineWorkers);
       return new Result(revision, inputs, marketEntries, totals, payloadPaths);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw yieldingSeal.createError("period " + period + " cannot be settled: " + e.getMessage());
@@ -116,39 +123,60 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
     }
   }
 
-  /**
-   * Sums the chunks independently and merges them in order. A chunk that repeats a reading of an
-   * earlier one is replayed again on the merged totals, so the result never depends on the chunks.
-   */
   private void addReadings(List<PayloadChunk> chunks, PeriodInputs inputs, ReadingTotals totals) {
-    record SummedChunk(PayloadChunk chunk, ReadingTotals totals) {}
-    if (chunks.size() == 1) {
-      addChunk(chunks.getFirst(), inputs, totals);
-      return;
+    int workerCount =
+        Math.min(source.getWorkers().threadCount(), chunks.size() / MIN_CHUNKS_PER_WORKER);
+    if (workerCount < 2 || !addInAnyOrder(chunks, inputs, totals, workerCount)) {
+      var batch = new ReadingBatch();
+      chunks.forEach(chunk -> addChunk(chunk, batch, totals));
     }
-    source
-        .getWorkers()
-        .streamInParallel(
-            chunks,
-            chunks.size(),
-            chunk -> new SummedChunk(chunk, addChunk(chunk, inputs, new ReadingTotals(inputs))),
-            summed -> {
-              if (!totals.merge(summed.totals())) {
-                addChunk(summed.chunk(), inputs, totals);
-              }
-            });
   }
 
-  private ReadingTotals addChunk(PayloadChunk chunk, PeriodInputs inputs, ReadingTotals totals) {
-    var batch = new ReadingBatch();
+  /**
+   * Sums the chunks in parallel. Only a duplicate or an invalid entry makes their order matter, and
+   * a metering leader journals neither. If there is one, this returns false and leaves {@code
+   * totals} unchanged.
+   */
+  private boolean addInAnyOrder(
+      List<PayloadChunk> chunks, PeriodInputs inputs, ReadingTotals totals, int workerCount) {
+    var ranges = new WorkStealingRanges(chunks.size(), workerCount);
+    List<ReadingTotals> parts;
+    try {
+      parts =
+          source
+              .getWorkers()
+              .mapInParallel(
+                  IntStream.range(0, workerCount).boxed().toList(),
+                  worker -> {
+                    var part = new ReadingTotals(inputs);
+                    var batch = new ReadingBatch();
+                    for (int index = ranges.claimIndex(worker);
+                        index != WorkStealingRanges.NO_INDEX;
+                        index = ranges.claimIndex(worker)) {
+                      addChunk(chunks.get(index), batch, part);
+                    }
+                    return part;
+                  });
+    } catch (VerificationException _) {
+      return false;
+    }
+    ReadingTotals merged = parts.getFirst();
+    for (ReadingTotals part : parts.subList(1, parts.size())) {
+      if (!merged.merge(part)) {
+        return false;
+      }
+    }
+    return merged.getDuplicateCount() == 0 && totals.merge(merged);
+  }
+
+  private void addChunk(PayloadChunk chunk, ReadingBatch batch, ReadingTotals totals) {
     source
         .getReader()
         .readPayloads(
             chunk,
             (header, buffer) -> {
-              batch.decode(buffer, 0, header.payloadLength(), inputs.interval().seconds());
+              batch.decode(buffer, 0, header.payloadLength(), closingInputs.periodSeconds());
               totals.addBatch(header.journalId() - JournalIds.forShard(0), batch);
             });
-    return totals;
   }
 }

@@ -125,6 +125,7 @@ public final class StoreSettlement {
                     .startTask(
                         () -> DispatchReplay.startAfter(source, sealedRanges.previousSeal())),
                 0);
+    DispatchReplay.checkCarriedState(sealedRanges, dispatch);
     replay
         .flatMap(UnsealedReplay::findTotals)
         .ifPresent(

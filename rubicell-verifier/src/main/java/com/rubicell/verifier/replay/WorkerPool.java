@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 
 /** Runs independent tasks in parallel. It keeps no idle threads. */
 public record WorkerPool(int threadCount) implements ParallelMapper {
-  /** Below this size, a chunk's own totals cost more to allocate and merge than it saves. */
-  private static final long MIN_CHUNK_BYTES = 1 << 20;
+  /** Fewer rows take less time than a new thread waits for a CPU on a busy machine. */
+  private static final long MIN_PARALLEL_ROW_COUNT = 10_000;
 
   public WorkerPool {
     if (threadCount < 1) {
@@ -23,8 +23,9 @@ public record WorkerPool(int threadCount) implements ParallelMapper {
     }
   }
 
-  long computeChunkBytes(long totalBytes) {
-    return Math.max(MIN_CHUNK_BYTES, Math.ceilDiv(totalBytes, threadCount));
+  /** Returns the pool for a task over {@code rowCount} batteries or lines. */
+  WorkerPool selectPool(long rowCount) {
+    return rowCount < MIN_PARALLEL_ROW_COUNT ? new WorkerPool(1) : this;
   }
 
   @Override
@@ -65,7 +66,10 @@ public record WorkerPool(int threadCount) implements ParallelMapper {
 
     CompletableFuture<R> future =
         CompletableFuture.supplyAsync(
-            task, Thread.ofPlatform().daemon().name("replay-task")::start);
+            task,
+            threadCount == 1
+                ? Runnable::run
+                : Thread.ofPlatform().daemon().name("replay-task")::start);
     return () -> joinTask(future);
   }
 

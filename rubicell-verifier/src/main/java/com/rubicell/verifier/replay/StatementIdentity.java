@@ -1,0 +1,55 @@
+package com.rubicell.verifier.replay;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.statement.CanonicalJson;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.settlement.statement.Statement.SealReference;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What a replay takes from the published statement. The final comparison covers all its bytes. */
+@JsonIgnoreProperties(ignoreUnknown = true)
+record StatementIdentity(String format, long period, SealReference seal) {
+  private static final int WINDOW_BYTES = 1 << 16;
+  private static final String PERIOD_PREFIX = "\"format\":\"" + Statement.FORMAT + "\",";
+  private static final Pattern PERIOD =
+      Pattern.compile("\"net_pence\":\"-?[0-9]+\",\"period\":\"([0-9]{1,18})\"");
+  private static final String SEAL_PREFIX = "\"seal\":{";
+  private static final Pattern SEAL =
+      Pattern.compile("\"hash\":\"([0-9a-f]{64})\",\"number\":\"([1-9][0-9]{0,17})\"}");
+
+  /** Matches the two ends of a canonical statement, and parses any other as a whole. */
+  static StatementIdentity parse(byte[] json) {
+    Matcher period = createMatcher(json, 0, PERIOD_PREFIX, PERIOD);
+    Matcher seal = createMatcher(json, Math.max(0, json.length - WINDOW_BYTES), SEAL_PREFIX, SEAL);
+    if (period.lookingAt() && seal.lookingAt()) {
+      return new StatementIdentity(
+          Statement.FORMAT,
+          Long.parseLong(period.group(1)),
+          new SealReference(Long.parseLong(seal.group(2)), Digest.parseHex(seal.group(1))));
+    }
+    StatementIdentity identity = CanonicalJson.decodeValue(json, StatementIdentity.class);
+    if (identity == null || !Statement.FORMAT.equals(identity.format)) {
+      throw new IllegalArgumentException(
+          "format must be "
+              + Statement.FORMAT
+              + ", but was "
+              + (identity == null ? null : identity.format));
+    }
+    if (identity.seal == null || identity.seal.number() < 1) {
+      throw new IllegalArgumentException(
+          "seal must have a positive number, but was " + identity.seal);
+    }
+    return identity;
+  }
+
+  /** Returns a matcher of the text after {@code prefix} in the window at {@code offset}. */
+  private static Matcher createMatcher(byte[] json, int offset, String prefix, Pattern pattern) {
+    String window =
+        new String(json, offset, Math.min(WINDOW_BYTES, json.length), StandardCharsets.ISO_8859_1);
+    int index = window.indexOf(prefix);
+    return pattern.matcher(index < 0 ? "" : window.substring(index + prefix.length()));
+  }
+}

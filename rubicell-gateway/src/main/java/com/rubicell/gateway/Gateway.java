@@ -33,6 +33,8 @@ public final class Gateway {
   /** Confirmations arrive for about this long after the last setpoint. */
   private static final int RECOVERY_HOLD_MILLIS = 100;
 
+  private static final int MIN_BURST_ENTRIES_PER_TICK = 5;
+
   final GatewayCounters counters = new GatewayCounters();
 
   /** {@link MqttListener} counts a connection from before its handshake. */
@@ -54,6 +56,7 @@ public final class Gateway {
   private final ArrayDeque<DeviceConnection> sweepQueue = new ArrayDeque<>();
   private int nextConnectionId;
   private long tickMillis;
+  private long tickAppliedIndex;
   private boolean hasNewRevocation;
 
   public Gateway(Environment environment, ClusterSettings settings, Revocations revocations) {
@@ -128,6 +131,15 @@ public final class Gateway {
     credits.cancelCredit(connection);
   }
 
+  private RecoveryGate.Activity classifyActivity() {
+    long entryCount = delivery.getAppliedIndex() - tickAppliedIndex;
+    tickAppliedIndex += entryCount;
+    if (entryCount >= MIN_BURST_ENTRIES_PER_TICK) {
+      return RecoveryGate.Activity.BURST;
+    }
+    return writes.isBusy() ? RecoveryGate.Activity.FAN_OUT : RecoveryGate.Activity.IDLE;
+  }
+
   private void handleTick() {
     tickMillis = TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - originNanos);
     if (hasNewRevocation) {
@@ -141,7 +153,7 @@ public final class Gateway {
         sweepQueue.addLast(connection);
       }
     }
-    recoveryGate.updateState(writes.isBusy(), tickMillis);
+    recoveryGate.updateState(classifyActivity(), tickMillis);
     if (recoveryGate.isOpen()) {
       credits.grantCredit(uploader.getBacklogCredit(), tickMillis);
     }

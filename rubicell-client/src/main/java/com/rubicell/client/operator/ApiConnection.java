@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -70,20 +71,34 @@ final class ApiConnection {
       return CompletableFuture.failedFuture(new ConnectException("the client is closed"));
     }
     var response = new CompletableFuture<ApiResponse>();
+    // The loop reads its sockets only once its task queue is empty, which a burst of requests can
+    // prevent. Scheduled tasks run after the next read; see journal/reconnect-storm.md.
     eventLoop.execute(
         () ->
-            session =
-                getSession()
-                    .whenComplete(
-                        (open, failure) -> {
-                          if (failure == null) {
-                            open.sendRequest(headers, body, response);
-                            scheduleTimeout(response, timeout);
-                          } else {
-                            response.completeExceptionally(failure);
-                          }
-                        }));
+            eventLoop
+                .schedule(() -> sendRequest(body, timeout, response), 0, TimeUnit.NANOSECONDS)
+                .addListener(
+                    sending -> {
+                      if (!sending.isSuccess()) {
+                        response.completeExceptionally(
+                            new IOException("cannot send the request", sending.cause()));
+                      }
+                    }));
     return response;
+  }
+
+  private void sendRequest(byte[] body, Duration timeout, CompletableFuture<ApiResponse> response) {
+    session =
+        getSession()
+            .whenComplete(
+                (open, failure) -> {
+                  if (failure == null) {
+                    open.sendRequest(headers, body, response);
+                    scheduleTimeout(response, timeout);
+                  } else {
+                    response.completeExceptionally(failure);
+                  }
+                });
   }
 
   private void scheduleTimeout(CompletableFuture<ApiResponse> response, Duration timeout) {

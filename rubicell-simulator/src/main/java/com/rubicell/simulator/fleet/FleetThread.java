@@ -42,7 +42,8 @@ final class FleetThread {
         eventLoop.scheduleWithFixedDelay(
             () ->
                 handshakeGate.updateState(
-                    false, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos)),
+                    RecoveryGate.Activity.IDLE,
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos)),
             0,
             GATE_TICK_MILLIS,
             TimeUnit.MILLISECONDS);

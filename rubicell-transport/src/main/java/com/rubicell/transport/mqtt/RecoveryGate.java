@@ -22,10 +22,24 @@ public final class RecoveryGate {
   /** Once its budget is used up, the gate stays open until it has regained this much. */
   private static final int MIN_BUDGET_MILLIS = 60;
 
+  /** A burst may exceed the budget by this much. */
+  private static final int BURST_RESERVE_MILLIS = 300;
+
+  private static final int BURST_HOLD_MILLIS = 50;
+
+  /** What the protected event loop is doing. */
+  public enum Activity {
+    IDLE,
+    FAN_OUT,
+    /** Instructions are arriving in quick succession, so that a barrier waits for this loop. */
+    BURST
+  }
+
   private final int holdMillis;
   private volatile CountDownLatch opening = new CountDownLatch(0);
   private long budgetMillis = MAX_CLOSED_MILLIS;
   private long busyUntilMillis;
+  private long burstUntilMillis;
   private long updateMillis;
 
   /** Creates a gate that stays closed for {@code holdMillis} after its event loop was last busy. */
@@ -37,20 +51,24 @@ public final class RecoveryGate {
    * Call it at short intervals on the event loop that the gate protects. That loop is also busy
    * while it is behind with its input.
    */
-  public void updateState(boolean isOutputBusy, long nowMillis) {
+  public void updateState(Activity activity, long nowMillis) {
     long elapsedMillis = nowMillis - updateMillis;
     updateMillis = nowMillis;
     budgetMillis =
         Math.clamp(
             budgetMillis + (isOpen() ? CLOSED_MILLIS_PER_OPEN_MILLI : -1) * elapsedMillis,
-            0,
+            -BURST_RESERVE_MILLIS,
             MAX_CLOSED_MILLIS);
-    if (isOutputBusy || StreamPoller.isCurrentLoopBehind()) {
+    if (activity != Activity.IDLE || StreamPoller.isCurrentLoopBehind()) {
       busyUntilMillis = nowMillis + holdMillis;
     }
-    if (nowMillis >= busyUntilMillis || budgetMillis == 0) {
+    if (activity == Activity.BURST) {
+      burstUntilMillis = nowMillis + BURST_HOLD_MILLIS;
+    }
+    long availableMillis = budgetMillis + (nowMillis < burstUntilMillis ? BURST_RESERVE_MILLIS : 0);
+    if (nowMillis >= busyUntilMillis || availableMillis <= 0) {
       opening.countDown();
-    } else if (isOpen() && budgetMillis >= MIN_BUDGET_MILLIS) {
+    } else if (isOpen() && availableMillis >= MIN_BUDGET_MILLIS) {
       opening = new CountDownLatch(1);
     }
   }

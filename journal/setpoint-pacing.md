@@ -63,7 +63,8 @@ and the 50 ms margin, but also unrelated changes, such as earlier compilation on
 | Regional delivery p99 | 468, 439, 552 | 723, 562, 648 |
 | Received but not applied | 2.3%, 2.9%, 2.9% | 0.5%, 0.1%, 0.2% |
 
-The acknowledgement gains and delivery loses. The 25 ms target is missed.
+The acknowledgement gained and delivery lost. The 25 ms target was still missed; [short windows](#short-windows-on-short-links)
+and [thread scheduling](thread-scheduling.md) continue from there.
 
 **One setpoint in flight, or one for each 20 ms of round trip?** With 3,600 batteries on field links, on a
 shared machine, the difference was within the noise: delivery 51 / 96 / 152 against 54 / 102 / 206, and the
@@ -167,3 +168,63 @@ delivery p99 in ms:
 Adaptive margins add nothing to each battery's own estimate. The fixed one helps, but a battery that does
 not answer then holds the barrier for the whole window, and a run with 30,000 real connections on field
 links had under 0.1% expiries anyway. Acknowledgement comes first, so the margin stays.
+
+## Short windows on short links
+
+Once fences and thread classes had shortened the other hops, the tail was the wait for confirmations from a stalled or
+slow receiver. So the tight window, which had failed above, was tried again with three differences: it is based on the
+least round trip, it applies only while instructions arrive, and the pacer keeps the number of setpoints at risk small.
+
+Each run is `stress --no-link-delay` at full scale with a hop trace, beside builds at idle priority. Variants alternate
+every one or two bursts and have 480 to 670 instructions each. Compare only within a run. "Margins" are during a burst
+and after it; "tolerance" is the pacer's after a burst.
+
+| Run | Margins | Tolerance | Other change | Acknowledgement p50 / p99 / max | Over 25 ms | Confirmation hop p99 | Regional delivery p99 | Expired |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 50, 50 | 15 | | 15 / 45 / 65 | 67 | 32 | 549 | 0.3% |
+| 1 | 12, 50 | 15 | | 13 / 30 / 40 | 16 | 16 | 598 | 1.0% |
+| 1 | 12, 12 | 4 | | 17 / 45 / 58 | 87 | 22 | 789 | 13.7% |
+| 1 | 50, 50 | 40 | | 17 / 77 / 134 | 127 | 60 | 626 | 1.6% |
+| 2 | 50, 50 | 15 | | 7.9 / 34 / 77 | 26 | 21 | 488 | 0.9% |
+| 2 | 12, 50 | 15 | | 8.2 / 29 / 37 | 14 | 16 | 570 | 0.8% |
+| 2 | 12, 50 | 15 | Loops yield | 7.7 / 25 / 43 | 8 | 13 | 524 | 0.4% |
+| 2 | 12, 50 | 10 | Loops yield | 7.4 / 26 / 40 | 9 | 15 | 427 | 0.6% |
+| 2 | 12, 32 | 10 | Loops yield | 6.9 / 21 / 37 | 5 | 12 | 522 | 1.2% |
+| 2 | 12, 22 | 8 | Loops yield | 7.7 / 27 / 51 | 9 | 16 | 649 | 2.0% |
+| 3 | 50, 50 | 10 | No yield, equal weights | 8.1 / 33 / 52 | 18 | 23 | 520 | 0.0% |
+| 3 | 12, 32 | 10 | Yield and weights | 6.7 / 21 / 41 | 4 | 13 | 525 | 1.5% |
+| 3 | 12, 32 | 10 | **Chosen:** also markers count for 50 ms, and a resend's margin is 45 | 6.6 / 19 / 23 | 0 | 12 | 442 | 0.8% |
+| 3 | 12, 32 | 10 | That, and two overdue slices in a burst instead of three | 6.5 / 21 / 28 | 2 | 12 | 642 | 0.8% |
+
+- **Less pacing does not speed up delivery.** A tolerance of 40 ms made everything worse, because the machine has no
+  spare CPU in a burst: the gateways' pauses are what lets the simulators catch up.
+- **The pacer had a blind spot.** Between runs 2 and 3, a run on a busier machine had confirmation waits of 116 and
+  127 ms, one of them without any long stall. A simulator thread gets a tenth of a gateway's slices, so one every 7 ms,
+  and a marker counted for 20 ms. One slow receiver thus rarely had three markers, however long its queue was. The
+  longer time now applies once a later marker is answered, so that it does not slow a fan-out to links that all stall.
+- **The price.** A short link whose round trip jumps to 60 ms gets its setpoint one round trip later than before.
+  `fanOutWaitsForNearbyBatteriesThatFallBehindButStillCompletes` allows for exactly that.
+
+## Pacing long links
+
+On separate hosts, 12% to 26% of the setpoints had expired, and delivery took over a second. A trace of four 8-core hosts,
+each with three gateways and three simulators of 15,000 connections on field links, showed why. A simulator with one
+thread is 85% to 97% busy in a fan-out, as busy as its gateway, so its queue outgrows the window. Long links were not
+paced, and the resends then took a third of both ends' time. With two threads, each was 58% busy and 1% expired.
+
+That is a fault of the set-up, but any slow hub or tunnel does the same. Three variants rotated every 32 s on each host,
+with single-threaded simulators. Cells are one gateway of each host.
+
+| A long link's marker is due after | Expired | Time for each setpoint in a fan-out, µs | Gateway thread, cores |
+|---|---|---|---|
+| Never | 35%, 30%, 23%, 16% | 62, 45, 43, 39 | 0.89, 0.82, 0.70, 0.72 |
+| The smoothed round trip and twice its deviation | 31%, 9%, 2%, 8% | 62, 43, 38, 36 | 0.84, 0.69, 0.71, 0.62 |
+| **The least round trip and a fixed tolerance** (chosen) | 1.7%, 0.3%, 0.6%, 1.1% | 45, 35, 34, 33 | 0.74, 0.68, 0.67, 0.69 |
+
+The smoothed variant was meant to tolerate mobile jitter. It fails as the smoothed window did: the estimate learns the
+queue. The chosen one would take jitter for a queue, so it is on only for ten minutes after one in 16 answers of an
+interval were expiries. The first burst into a bottleneck therefore still loses its tail. The simulated links have no
+jitter, so the cost of a false alarm was not measured; the doubling of the limit bounds it.
+
+A setpoint costs 32 to 39 µs on those hosts even without expiries, against 23 µs on the single machine, so one pass over
+15,000 connections takes 480 to 590 ms there.

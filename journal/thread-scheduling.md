@@ -32,7 +32,7 @@ and the script ran during bursts, so the p99 says little.
 | Classes, and one CPU for each of those processes | 9.6/15/28, 8.2/13/21, 8.4/13/19 | 6.3/11/26, 6.3/11/25, 6.7/11/18 |
 | The same, and one CPU for each gateway loop | 6.4/11/23, 6.1/18/26, 6.1/13/27 | 5.1/16/24, 4.7/7.9/20, 4.6/13/36 |
 
-`ThreadScheduler` applies the classes on every node. `CpuLayout` is the last row with five CPUs instead of
+`ThreadScheduler` applies the classes on every node. `CpuLayout`, which is in `8a7525d`, was the last row with five CPUs instead of
 eight for api, dispatch and client, because the simulators need the others.
 
 ## Whole runs
@@ -46,7 +46,7 @@ run was lost to an error in the sampling script. Cells are p50 / p99 / maximum i
 | Seed 7102 | 8.7 / 22 / 31 | |
 | Seed 7103 | 7.9 / 22 / 43 | 5.9 / 23 / 76 |
 
-Pinning gains 2 ms at the median and nothing at p99, so it is off by default. Most of the slowest instructions wait for
+Pinning gains 2 ms at the median and nothing at p99, so it was off by default, and was later [removed](#yielding-and-weights). Most of the slowest instructions wait for
 confirmations: that hop has a p99 of 12 to 19 ms. In another traced run, most such waits coincided with a
 stall of a simulator's thread, which got a CPU for only a quarter of that time.
 
@@ -72,7 +72,36 @@ Within one run on a busy machine, the barrier's p99 was 23 ms with that and 45 m
 A fan-out that was 500 ms late used to be unpaced, which flooded slow receivers. Its limit now doubles every
 250 ms. That change was not timed alone.
 
-## Not covered
+## Yielding and weights
 
-A thread that a pinned thread starts, such as a worker of a parallel split, shares its CPU for up to a
-second, until the next scan.
+Each gateway and simulator loop then recorded its gaps between two polls, with its running and waiting time from
+`schedstat`. In 60 s there were 25,000 gaps over 4 ms, and the waits clustered at multiples of 4 ms, the kernel's tick.
+A busy loop never blocks, so a thread that the kernel queues behind it waits for a tick, whatever its slice. And a short
+slice preempts only while a thread has used less than its share, which the leader exceeds in a burst.
+
+The roofline explains why threads share CPUs at all. During a fan-out, twelve gateways and simulators worth fifteen
+cores are busy, and about three cores serve the rest: 30 of 32.
+
+One full-scale run, with [short windows](setpoint-pacing.md#short-windows-on-short-links), changed the variant with each
+burst. Cells are p50 / p90 / p99 in ms of 480 instructions.
+
+| Variant | Acknowledgement | Commit hop | The last gateway reads the fence, after the commit |
+|---|---|---|---|
+| Classes only | 6.9 / 14 / 21 | 2.4 / 4.9 / 8.7 | 0 / 2.5 / 7.2 |
+| Loops have a 0.5 ms slice and call `sched_yield` after each batch | 6.6 / 11 / 18 | 2.3 / 4.1 / 6.8 | 0 / 1.1 / 3.2 |
+| They read their CPU clock instead, which makes the kernel check the slice | 8.2 / 17 / 29 | 2.7 / 5.5 / 13 | 0 / 1.8 / 4.3 |
+| Loops at nice 5, other bulk threads at 10 | 7.2 / 12 / 28 | 2.2 / 3.5 / 5.1 | 0.4 / 3.3 / 6.4 |
+| That, and the CPU clock | 7.0 / 13 / 27 | 2.3 / 4.2 / 6.6 | 0.3 / 2.7 / 5.5 |
+| That, and gateways may preempt | 6.7 / 12 / 32 | 2.2 / 3.8 / 5.7 | 0.1 / 1.5 / 3.4 |
+| Server loops pinned, 20 simulator loops on 15 CPUs | 4.6 / 12 / 43 | 1.7 / 2.9 / 4.9 | 0 / 1.7 / 4.2 |
+| That, and the CPU clock | 4.3 / 11 / 82 | 1.5 / 2.6 / 4.6 | 0 / 1.7 / 3.7 |
+
+Yielding shortens the wait for gateways, and weights shorten the commit, so both are used. A later run, at nice 9, took
+each away from the combination, whose acknowledgement was 6.7 / 12.3 / 21. Without yielding it was 7.5 / 13.7 / 24, and
+without weights 7.8 / 14.3 / 22. Pinning has the best median and the worst tail, because the simulators cannot borrow
+a CPU. It was removed.
+
+- Weights change only in processes without a critical thread. A thread or child process inherits its creator's nice
+  value and cannot lower it again.
+- The earlier wrong guess about priorities still holds beside foreign load: a busy process at nice 0 in the same
+  control group takes most of a gateway's CPU.

@@ -16,6 +16,11 @@ final class BatteryLink {
   private static final int MAX_BACKOFF_EXPONENT = 8;
   private static final int ESTABLISHED_SAMPLE_COUNT = 5;
 
+  /**
+   * The least round trip covers one to two times this many samples, so it follows a longer route.
+   */
+  private static final int MINIMUM_INTERVAL_SAMPLE_COUNT = 16;
+
   /** Smoothed values are kept in units of 1/16 ms. */
   private static final int SCALE = 16;
 
@@ -26,6 +31,8 @@ final class BatteryLink {
   private int scaledDeviation;
   private int minRoundTripMillis = Integer.MAX_VALUE;
   private int sampleCount;
+  private int intervalMinMillis = Integer.MAX_VALUE;
+  private int intervalSampleCount;
   private int failureCount;
   private int slowSampleCount;
   private long slowSinceMillis;
@@ -74,7 +81,7 @@ final class BatteryLink {
   void recordRoundTrip(
       long roundTripMillis, long receiveDelayMillis, long nowMillis, int windowMillis) {
     int sample = SCALE * (int) Math.min(roundTripMillis, windowMillis);
-    minRoundTripMillis = Math.min(minRoundTripMillis, sample / SCALE);
+    updateMinimum(sample / SCALE);
     sampleCount = Math.min(sampleCount + 1, ESTABLISHED_SAMPLE_COUNT);
     if (scaledRoundTrip < 0) {
       scaledRoundTrip = sample;
@@ -151,5 +158,15 @@ final class BatteryLink {
 
   boolean needsProbe() {
     return scaledRoundTrip < 0 || slowSampleCount > 0;
+  }
+
+  private void updateMinimum(int sampleMillis) {
+    minRoundTripMillis = Math.min(minRoundTripMillis, sampleMillis);
+    intervalMinMillis = Math.min(intervalMinMillis, sampleMillis);
+    if (++intervalSampleCount == MINIMUM_INTERVAL_SAMPLE_COUNT) {
+      minRoundTripMillis = intervalMinMillis;
+      intervalMinMillis = Integer.MAX_VALUE;
+      intervalSampleCount = 0;
+    }
   }
 }

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.model.battery.SetpointView;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -27,9 +28,16 @@ final class FanOutPacer {
   private static final int BURST_MARGIN_MILLIS = 12;
 
   private static final int QUIET_MARGIN_MILLIS = 32;
+  private static final int QUIET_RESEND_MARGIN_MILLIS = 45;
 
   /** A marker counts for at most this long, so that unreachable batteries cannot stop a fan-out. */
   private static final int MARKER_TIMEOUT_MILLIS = 20;
+
+  /**
+   * It counts longer once a later one is answered, because one slow receiver among many gets few
+   * markers.
+   */
+  private static final int OVERTAKEN_MARKER_TIMEOUT_MILLIS = 50;
 
   /** This long after the last instruction, a marker may be {@link #QUIET_TOLERANCE_MILLIS} late. */
   private static final int QUIET_INTERVAL_MILLIS = 30;
@@ -58,6 +66,7 @@ final class FanOutPacer {
 
   private final List<Marker> markers = new ArrayList<>();
   private long instructionMillis;
+  private long answeredDueMillis;
 
   /** Rises with each setpoint on an established short link, and falls with each on a long one. */
   private int shortLinkScore;
@@ -76,10 +85,12 @@ final class FanOutPacer {
           Math.clamp(
               shortLinkScore + (isShort(link) ? 1 : -LONG_LINK_PENALTY), 0, MAX_SHORT_LINK_SCORE);
     }
-    if (!isShort(link) || (isQuiet(nowMillis) && link.getFailureCount() > 0)) {
+    if (!isShort(link)) {
       return Long.MAX_VALUE;
     }
-    long marginMillis = isQuiet(nowMillis) ? QUIET_MARGIN_MILLIS : BURST_MARGIN_MILLIS;
+    long quietMarginMillis =
+        link.getFailureCount() > 0 ? QUIET_RESEND_MARGIN_MILLIS : QUIET_MARGIN_MILLIS;
+    long marginMillis = isQuiet(nowMillis) ? quietMarginMillis : BURST_MARGIN_MILLIS;
     // One expiry indicates a stall, and only a second one a slower link.
     return Math.max(
             estimateMinRoundTripMillis(link) + marginMillis,
@@ -107,12 +118,26 @@ final class FanOutPacer {
         MAX_OVERDUE_COUNT
             << Math.clamp(lateMillis / DOUBLING_INTERVAL_MILLIS - 1, 0, MAX_DOUBLING_COUNT);
     long overdueMillis = isQuiet(nowMillis) ? nowMillis - QUIET_TOLERANCE_MILLIS : nowMillis;
-    markers.removeIf(
-        marker ->
-            marker.isAnswered() || overdueMillis - marker.dueMillis() >= MARKER_TIMEOUT_MILLIS);
+    removeFinishedMarkers(overdueMillis);
     return markers.size() >= maxOverdueCount
         && markers.stream().filter(marker -> marker.dueMillis() <= overdueMillis).count()
             >= maxOverdueCount;
+  }
+
+  private void removeFinishedMarkers(long overdueMillis) {
+    for (Iterator<Marker> iterator = markers.iterator(); iterator.hasNext(); ) {
+      Marker marker = iterator.next();
+      int timeoutMillis =
+          marker.dueMillis() < answeredDueMillis
+              ? OVERTAKEN_MARKER_TIMEOUT_MILLIS
+              : MARKER_TIMEOUT_MILLIS;
+      if (marker.isAnswered()) {
+        answeredDueMillis = Math.max(answeredDueMillis, marker.dueMillis());
+        iterator.remove();
+      } else if (overdueMillis - marker.dueMillis() >= timeoutMillis) {
+        iterator.remove();
+      }
+    }
   }
 
   private boolean isQuiet(long nowMillis) {

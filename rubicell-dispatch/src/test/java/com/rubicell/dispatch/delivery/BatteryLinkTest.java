@@ -30,6 +30,17 @@ final class BatteryLinkTest {
   }
 
   @Test
+  void leastRoundTripIgnoresBriefDelayButFollowsLongerRoute() {
+    var rerouted = new BatteryLink();
+    rerouted.recordRoundTrip(2, 0, 250);
+    for (int count = 1; count < 32; count++) {
+      assertEquals(2, rerouted.getMinRoundTripMillis());
+      rerouted.recordRoundTrip(60, count, 250);
+    }
+    assertEquals(60, rerouted.getMinRoundTripMillis());
+  }
+
+  @Test
   void delayedStatusDoesNotShortenDeadlinesButRebootResetsThem() {
     BatteryLink link = new BatteryLink();
     link.recordUptime(1, 50_000, 0);

@@ -140,7 +140,8 @@ final class FanOutPacer {
     }
   }
 
-  private boolean isQuiet(long nowMillis) {
+  /** Returns whether instructions have stopped arriving. */
+  boolean isQuiet(long nowMillis) {
     return nowMillis - instructionMillis >= QUIET_INTERVAL_MILLIS;
   }
 

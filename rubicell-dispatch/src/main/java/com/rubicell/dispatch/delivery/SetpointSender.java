@@ -48,6 +48,7 @@ final class SetpointSender {
   private final MutableSetpoint setpoint = new MutableSetpoint();
   private final ArrayDeque<BatterySession> queuedSessions = new ArrayDeque<>();
   private final FanOutPacer pacer = new FanOutPacer();
+  private final RoundTripSelector selector;
   private final ReceiveDelay receiveDelay = new ReceiveDelay();
   private final CongestionControl congestion = new CongestionControl();
   private final long holdTimeoutMillis;
@@ -71,6 +72,7 @@ final class SetpointSender {
     this.clock = clock;
     this.sink = sink;
     this.regions = regions;
+    this.selector = new RoundTripSelector(regions);
     this.barrierReporter = barrierReporter;
     this.holdTimeoutMillis = TimeUnit.SECONDS.toMillis(settings.holdTimeoutSeconds());
   }
@@ -288,14 +290,33 @@ final class SetpointSender {
       session.isQueued = false;
       sendCurrent(session, nowMillis);
     }
+    selector.startSlice(pacer.isQuiet(nowMillis));
+    rowBudget -= sendSelected(rowBudget, nowMillis);
     for (GatewayRegion region = findDueRegion();
         region != null && rowBudget > 0 && !isSliceFull;
         region = findDueRegion()) {
       rowBudget -= sendRows(region, rowBudget, nowMillis);
     }
-    if (lastRecipient != null && (isSliceFull || rowBudget <= 0)) {
+    if (!isSliceFull && rowBudget > 0) {
+      selector.restoreCredit();
+    } else if (lastRecipient != null) {
       pacer.addMarker(lastRecipient, setpoint, nowMillis, congestion.suspectsBottleneck(nowMillis));
     }
+  }
+
+  /** Returns the number of sessions visited. */
+  private int sendSelected(int maxRowCount, long nowMillis) {
+    int rowCount = 0;
+    for (; rowCount < maxRowCount && !isSliceFull; rowCount++) {
+      BatterySession session = selector.selectSession();
+      if (session == null) {
+        break;
+      }
+      if (sendCurrent(session, nowMillis) && isAnotherRegionDue(session.region)) {
+        rowCount += sendCompanions(session, nowMillis);
+      }
+    }
+    return rowCount;
   }
 
   /**
@@ -313,25 +334,23 @@ final class SetpointSender {
     return companions.size();
   }
 
-  private void sendCurrent(BatterySession session, long nowMillis) {
+  /** Returns whether a setpoint was sent. */
+  private boolean sendCurrent(BatterySession session, long nowMillis) {
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch != null
         && session.isAttached
         && !session.region.fence.isPaused()
         && session.sentIndex != batch.key.setpointIndex()) {
       int row = batch.findRow(session);
-      if (row >= 0) {
-        sendSetpoint(session, batch, row, nowMillis);
-      }
+      return row >= 0 && sendSetpoint(session, batch, row, nowMillis);
     }
+    return false;
   }
 
   private @Nullable GatewayRegion findDueRegion() {
     GatewayRegion due = null;
     for (GatewayRegion region : regions) {
-      if (region.remainingRowCount > 0
-          && !region.fence.isPaused()
-          && (due == null || region.dueMillis < due.dueMillis)) {
+      if (region.isDue() && (due == null || region.dueMillis < due.dueMillis)) {
         due = region;
       }
     }

@@ -44,6 +44,12 @@ final class CommandProcessor {
   /** Leaves most of the node thread to instructions while an import is completed. */
   private static final long IMPORT_STEP_DELAY_NANOS = 2_000_000;
 
+  /** An instruction this recent is probably part of a burst, which an import step would delay. */
+  private static final long BURST_GAP_MILLIS = 8;
+
+  /** An import takes a step at least every 100 ms, however dense the instructions are. */
+  private static final int MAX_IMPORT_POSTPONEMENT_COUNT = 50;
+
   private final LeaderLog log;
   private final DispatchState state;
   private final ClusterSettings settings;
@@ -54,6 +60,7 @@ final class CommandProcessor {
 
   private @Nullable StagedImport stagedImport;
   private boolean isBusy;
+  private int importPostponementCount;
 
   private record Item(
       NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {}
@@ -87,7 +94,7 @@ final class CommandProcessor {
         runCommand(item, log.getTimeMillis());
       }
     }
-    if (!isBusy && state.getImports().isFullyStaged() && log.isOpen()) {
+    if (!isBusy && state.getImports().isFullyStaged() && log.isOpen() && !postponeImportStep()) {
       continueImport();
     }
   }
@@ -227,12 +234,26 @@ final class CommandProcessor {
       item.responder().accept(describeCommit(log.getAppliedIndex(), part));
     } else if (part.partIndex() > stagedCount) {
       reject(item, "another import started before this one was complete; nothing was imported");
-    } else {
-      // Once the part is applied, running the command again finds the answer.
+    } else if (postponeImportStep()) {
+      queue.addFirst(item);
+    } else { // Once the part is applied, running the command again finds the answer.
       EntryValidator.findImportError(state, part)
           .ifPresentOrElse(
               item.responder(), () -> appendEntry(part, timeMillis, _ -> queue.addFirst(item)));
     }
+  }
+
+  /** Pauses the queue during a burst of instructions, and returns whether it did. */
+  private boolean postponeImportStep() {
+    if (log.getTimeMillis() - log.getLastInstructionMillis() >= BURST_GAP_MILLIS
+        || importPostponementCount == MAX_IMPORT_POSTPONEMENT_COUNT) {
+      importPostponementCount = 0;
+      return false;
+    }
+    importPostponementCount++;
+    isBusy = true;
+    log.schedule(IMPORT_STEP_DELAY_NANOS, this::resumeQueue);
+    return true;
   }
 
   private void continueImport() {

@@ -21,6 +21,7 @@ final class LeaderLog {
   private final TreeMap<Long, List<Runnable>> tasksByIndex = new TreeMap<>();
   private final Map<Integer, Long> lastSplitIndexByRegion = new TreeMap<>();
   private long appliedIndex;
+  private long lastInstructionMillis;
   private boolean isStopped;
 
   LeaderLog(Environment environment, ReplicatedJournal journal) {
@@ -37,6 +38,11 @@ final class LeaderLog {
     return appliedIndex;
   }
 
+  /** Returns the journal time of this leadership's last instruction, or 0. */
+  long getLastInstructionMillis() {
+    return lastInstructionMillis;
+  }
+
   boolean isOpen() {
     return journal.getAdmission() == Admission.OPEN;
   }
@@ -50,6 +56,7 @@ final class LeaderLog {
             .append(entry.getType(), entry.getHeaderPeriod(), timeMillis, entry.encode())
             .index();
     if (entry instanceof Instruction instruction) {
+      lastInstructionMillis = timeMillis;
       instruction
           .regions()
           .forEach(split -> lastSplitIndexByRegion.put(split.regionIndex(), index));

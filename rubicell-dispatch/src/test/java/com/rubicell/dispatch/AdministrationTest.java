@@ -89,6 +89,29 @@ class AdministrationTest {
   }
 
   @Test
+  void slowsAnImportDuringABurstOfInstructionsWithoutStoppingIt() {
+    for (int i = 0; i < 9; i++) {
+      fixture.appendEntry(createPart(1, i, 10, DispatchFixture.createRows("r" + i, 100)));
+    }
+    var result =
+        fixture.startCommand(
+            fixture.client,
+            new DispatchRequest.Append(
+                createPart(1, 9, 10, DispatchFixture.createRows("r9", 100))));
+    DispatchFixture.Replica leader = fixture.awaitLeader();
+    int initialCount = leader.stateMachine().getBatteryCount();
+    for (int i = 0; i < 200; i++) {
+      var _ =
+          fixture.startSubmission(
+              fixture.createRequest("burst-" + i, 0, "north"), Optional.empty());
+      fixture.simulation.runFor(Duration.ofMillis(2));
+    }
+    int stepCount = (leader.stateMachine().getBatteryCount() - initialCount) / 100;
+    assertTrue(stepCount >= 2 && stepCount <= 5, "steps in 400 ms: " + stepCount);
+    assertEquals(Optional.of(new Imported(1000, 1000, 0, 0)), fixture.awaitResult(result));
+  }
+
+  @Test
   void answersNoCommandFromDeposedLeader() {
     DispatchClient otherClient = fixture.startClient(NodeId.of(NodeRole.API, 1));
     DispatchFixture.Replica deposed = fixture.awaitLeader();

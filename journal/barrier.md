@@ -57,9 +57,26 @@ without fences and 0.43 to 0.46 with them.
 
 The wait is the rest of the round trip of the slowest battery with an older setpoint in flight, and
 batteries are dispatched up to a round trip of `W` - 50 ms. A shorter deadline cannot help: the gateway
-does not know which direction holds the delay, so the battery would discard the setpoint. The only other
-way is to send nothing until a burst ends. It was not built: it would delay every delivery to shorten a
-wait that delays none, and would not help a burst that arrives during the previous fan-out.
+does not know which direction holds the delay, so the battery would discard the setpoint. Sending nothing
+until a burst ends would delay every delivery, and was not built.
+
+But the order is free. A gateway sends only about a quarter of a burst's setpoints while the burst lasts, and can
+choose which. Two full-scale runs of `stress` alternated the variants, with 720 to 1,600 instructions each:
+
+| Run | Order during a burst | Acknowledgement p50 / p90 / p99 | Over 25 ms | Regional delivery p99 |
+|---|---|---|---|---|
+| 1 | Region by region | 7.4 / 173 / 216 | 20% | 613 |
+| 1 | Shortest links of all regions first, and the longest directly after the burst (`4fd15c6`) | 27 / 106 / 165 | 50% | 711 |
+| 2 | Region by region | 6.7 / 177 / 212 | 24% | 587 |
+| 2 | **Region by region, but links over 100 ms last** (chosen) | 6.9 / 119 / 159 | 23% | 548 |
+| 2 | Those two without pacing of long links | 6.9 / 186 / 215 and 6.9 / 141 / 175 | 24%, 27% | 509, 535 |
+| 2 | The chosen one, with 25 ms of pacing tolerance instead of 10 | 7.5 / 116 / 161 | 25% | 492 |
+
+Delivery here includes the link. The tolerance was set between the two, at 18 ms.
+
+**Wrong guess:** that sorting would bring the p99 to about 90 ms. It puts setpoints of every region in flight, so half
+of the instructions wait, where the plain order touches only a few regions during a burst. And the p99 belongs to the
+one burst in ten that arrives during the previous fan-out, whose long links are in flight in any order.
 
 ## The model
 

@@ -220,6 +220,20 @@ With 2,000,000 batteries and 6,000 instructions a minute, two runs of `0107899`,
 changes, gave 4.75 and 4.76 gateway cores instead of 8.1. Delivery p99 was 146 and 148 ms regional, and
 202 and 199 ms fleet-wide.
 
+### Turn length behind hubs
+
+At 2,000,000 batteries, a fence waited for the gateway's current turn. Three things made a turn long: the availability
+scan of about 20,000 sessions every 100 ms, slices of up to 3,000 setpoints, and a batch of 48 sockets with 1,000 records
+each. The scan now runs in slices of 2,048 sessions, a slice ends after 1,000 setpoints, and reading ends after 0.7 ms.
+One run each, as p50 / p90 / p99 in ms:
+
+| | The last gateway reads the fence, after the commit | Gaps over 10 ms between two polls |
+|---|---|---|
+| Before | 1.9 / 8.3 / 16 | 35 in 25 s |
+| After, with slices of 2,048 | 0.3 / 2.2 / 9.6 | None in 45 s |
+| In the same run, slices of 1,000 (kept) | 0 / 1.3 / 3.5 | |
+| Slices of 400 | 0 / 1.4 / 8.6 | |
+
 ## Returning to a gateway
 
 After a restart, a gateway stayed empty. It could have been filled by disconnecting batteries from the

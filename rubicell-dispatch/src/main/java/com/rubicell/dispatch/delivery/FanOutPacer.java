@@ -20,7 +20,7 @@ import java.util.List;
 final class FanOutPacer {
   private static final int MAX_OVERDUE_COUNT = 3;
   private static final int MAX_SHORT_ROUND_TRIP_MILLIS = 5;
-  private static final int LONG_LINK_TOLERANCE_MILLIS = 10;
+  private static final int LONG_LINK_TOLERANCE_MILLIS = 18;
 
   /**
    * What a short link's window adds to its round trip while instructions arrive, and afterwards.

@@ -29,11 +29,6 @@ final class GatewayRegion {
   /** Never read. Storing it keeps the compiler from removing the loads of a prefetch. */
   long prefetchSum;
 
-  /** The order of the current fan-out, and the latest one, which the next fan-out uses. */
-  RoundTripOrder order = new RoundTripOrder();
-
-  RoundTripOrder latestOrder = order;
-
   boolean hasRosterChanged;
   boolean hasNewBattery;
 
@@ -56,11 +51,6 @@ final class GatewayRegion {
 
   @Nullable BatterySession findSession(int offset) {
     return offset < sessionsByOffset.length ? sessionsByOffset[offset] : null;
-  }
-
-  /** Returns whether the region has a fan-out that may continue now. */
-  boolean isDue() {
-    return remainingRowCount > 0 && !fence.isPaused();
   }
 
   void addSession(BatterySession session) {
@@ -130,8 +120,6 @@ final class GatewayRegion {
     if (current != null) {
       current.setColumns(feed);
       remainingRowCount = current.getBatteryCount();
-      order = latestOrder;
-      order.startFanOut();
     }
   }
 

@@ -29,7 +29,6 @@ final class RegionScan {
   private int nextOffset;
   private long partialWatts;
   private int partialBatteryCount;
-  private RoundTripOrder partialOrder = new RoundTripOrder();
 
   RegionScan(GatewayRegion region, GatewayClock clock, int windowMillis) {
     this.region = region;
@@ -49,8 +48,6 @@ final class RegionScan {
       if (offset < 0) {
         meteredWatts = partialWatts;
         reportingBatteryCount = partialBatteryCount;
-        region.latestOrder = partialOrder;
-        partialOrder = new RoundTripOrder();
         partialWatts = 0;
         partialBatteryCount = 0;
         return count;
@@ -59,9 +56,6 @@ final class RegionScan {
       if (session.isReporting(nowMillis)) {
         partialWatts += session.meteredWatts;
         partialBatteryCount++;
-        if (!session.link.needsProbe()) {
-          partialOrder.addBattery(offset, session.link.getMinRoundTripMillis());
-        }
       }
     }
     return maxCount;

@@ -5,7 +5,6 @@ import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +45,8 @@ final class SetpointSender {
   private final List<GatewayRegion> regions;
   private final BarrierReporter barrierReporter;
   private final MutableSetpoint setpoint = new MutableSetpoint();
-  private final ArrayDeque<BatterySession> queuedSessions = new ArrayDeque<>();
+  private final SessionQueue queuedSessions = new SessionQueue();
   private final FanOutPacer pacer = new FanOutPacer();
-  private final RoundTripSelector selector;
   private final ReceiveDelay receiveDelay = new ReceiveDelay();
   private final CongestionControl congestion = new CongestionControl();
   private final long holdTimeoutMillis;
@@ -72,7 +70,6 @@ final class SetpointSender {
     this.clock = clock;
     this.sink = sink;
     this.regions = regions;
-    this.selector = new RoundTripSelector(regions);
     this.barrierReporter = barrierReporter;
     this.holdTimeoutMillis = TimeUnit.SECONDS.toMillis(settings.holdTimeoutSeconds());
   }
@@ -250,8 +247,7 @@ final class SetpointSender {
     batch.sentRows.clear(row);
     if (Math.floorMod(row - session.region.cursorRow, batch.getBatteryCount())
         >= session.region.remainingRowCount) {
-      session.isQueued = true;
-      queuedSessions.addLast(session);
+      queuedSessions.addSession(session);
       scheduleSlice(0);
     }
   }
@@ -283,40 +279,25 @@ final class SetpointSender {
     isSliceFull = false;
     lastRecipient = null;
     int rowBudget = MAX_SLICE_ROW_COUNT;
+    queuedSessions.releasePostponed(
+        !pacer.isQuiet(nowMillis) && findDueRegion() != null, nowMillis);
     // Otherwise resends that keep expiring would hold up regions that have had no turn.
     isQueueTurn = !isQueueTurn || findDueRegion() == null;
-    for (; isQueueTurn && rowBudget > 0 && !isSliceFull && !queuedSessions.isEmpty(); rowBudget--) {
-      BatterySession session = queuedSessions.removeFirst();
-      session.isQueued = false;
+    for (; isQueueTurn && rowBudget > 0 && !isSliceFull; rowBudget--) {
+      BatterySession session = queuedSessions.pollDueSession();
+      if (session == null) {
+        break;
+      }
       sendCurrent(session, nowMillis);
     }
-    selector.startSlice(pacer.isQuiet(nowMillis));
-    rowBudget -= sendSelected(rowBudget, nowMillis);
     for (GatewayRegion region = findDueRegion();
         region != null && rowBudget > 0 && !isSliceFull;
         region = findDueRegion()) {
       rowBudget -= sendRows(region, rowBudget, nowMillis);
     }
-    if (!isSliceFull && rowBudget > 0) {
-      selector.restoreCredit();
-    } else if (lastRecipient != null) {
+    if (lastRecipient != null && (isSliceFull || rowBudget <= 0)) {
       pacer.addMarker(lastRecipient, setpoint, nowMillis, congestion.suspectsBottleneck(nowMillis));
     }
-  }
-
-  /** Returns the number of sessions visited. */
-  private int sendSelected(int maxRowCount, long nowMillis) {
-    int rowCount = 0;
-    for (; rowCount < maxRowCount && !isSliceFull; rowCount++) {
-      BatterySession session = selector.selectSession();
-      if (session == null) {
-        break;
-      }
-      if (sendCurrent(session, nowMillis) && isAnotherRegionDue(session.region)) {
-        rowCount += sendCompanions(session, nowMillis);
-      }
-    }
-    return rowCount;
   }
 
   /**
@@ -334,23 +315,25 @@ final class SetpointSender {
     return companions.size();
   }
 
-  /** Returns whether a setpoint was sent. */
-  private boolean sendCurrent(BatterySession session, long nowMillis) {
+  private void sendCurrent(BatterySession session, long nowMillis) {
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch != null
         && session.isAttached
         && !session.region.fence.isPaused()
         && session.sentIndex != batch.key.setpointIndex()) {
       int row = batch.findRow(session);
-      return row >= 0 && sendSetpoint(session, batch, row, nowMillis);
+      if (row >= 0) {
+        sendSetpoint(session, batch, row, nowMillis);
+      }
     }
-    return false;
   }
 
   private @Nullable GatewayRegion findDueRegion() {
     GatewayRegion due = null;
     for (GatewayRegion region : regions) {
-      if (region.isDue() && (due == null || region.dueMillis < due.dueMillis)) {
+      if (region.remainingRowCount > 0
+          && !region.fence.isPaused()
+          && (due == null || region.dueMillis < due.dueMillis)) {
         due = region;
       }
     }
@@ -383,11 +366,22 @@ final class SetpointSender {
         prefetchSessions(region, batch, row);
       }
       BatterySession session = region.findSession(batch.getOffset(row));
-      if (session != null && sendSetpoint(session, batch, row, nowMillis) && hasCompanions) {
+      if (session != null && mustPostpone(session, nowMillis)) {
+        queuedSessions.postponeSession(session, nowMillis);
+      } else if (session != null && sendSetpoint(session, batch, row, nowMillis) && hasCompanions) {
         rowCount += sendCompanions(session, nowMillis);
       }
     }
     return rowCount;
+  }
+
+  /**
+   * The barrier waits for the longest link with an older setpoint in flight, so during a burst such
+   * links go after all others. See journal/barrier.md.
+   */
+  private boolean mustPostpone(BatterySession session, long nowMillis) {
+    return session.link.getMinRoundTripMillis() > settings.deliveryWindowMillis() * 2 / 5
+        && !pacer.isQuiet(nowMillis);
   }
 
   private boolean isAnotherRegionDue(GatewayRegion region) {

@@ -73,7 +73,7 @@ final class FanOutPacerTest {
     var pacer = new FanOutPacer();
     int sliceCount = 0;
     for (;
-        sliceCount < 1000 && !pacer.isCongested(121 + roundTripMillis, lateMillis);
+        sliceCount < 1000 && !pacer.isCongested(129 + roundTripMillis, lateMillis);
         sliceCount++) {
       pacer.addMarker(session, setpoint, 100, congestion.suspectsBottleneck(100));
     }

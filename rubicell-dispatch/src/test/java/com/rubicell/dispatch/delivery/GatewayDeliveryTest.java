@@ -70,6 +70,28 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void longLinkGetsItsSetpointAfterTheOthersDuringBurst() {
+    DeliveryCluster mixed = new DeliveryCluster(1, 100, 10);
+    TestGateway gateway = mixed.gateways.getFirst();
+    TestBattery distant = mixed.batteries.getFirst();
+    distant.delayMillis = 60;
+    distant.connectTo(gateway);
+    mixed.runForMillis(2000);
+    gateway.bottleneckNanos = 500_000;
+
+    mixed.submitInstruction(0, 1000);
+    mixed.runForMillis(80);
+
+    assertEquals(
+        List.of(distant),
+        mixed.batteries.subList(0, 100).stream()
+            .filter(each -> each.getPowerWatts() == 0)
+            .toList());
+    mixed.runForMillis(15);
+    mixed.assertRegionFollows(0, 1000);
+  }
+
+  @Test
   void resendsDoNotHoldUpAnotherRegion() {
     DeliveryCluster large = new DeliveryCluster(1, 800, 5);
     TestGateway gateway = large.gateways.get(0);

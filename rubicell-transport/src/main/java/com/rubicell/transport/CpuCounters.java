@@ -4,7 +4,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 
 /**
  * The kernel's counters that tell why a thread did not run. An unavailable counter is 0.
@@ -21,7 +20,8 @@ record CpuCounters(long timeNanos, long runQueueMillis, long processMillis, long
     return new CpuCounters(
         timeNanos,
         readField("/proc/thread-self/schedstat", 1) / 1_000_000,
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
+        (readField("/proc/self/stat", 13) + readField("/proc/self/stat", 14))
+            * MILLIS_PER_CLOCK_TICK,
         readField("/proc/stat", 8) * MILLIS_PER_CLOCK_TICK);
   }
 

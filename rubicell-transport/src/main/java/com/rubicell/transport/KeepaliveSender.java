@@ -21,6 +21,8 @@ final class KeepaliveSender {
    */
   private static final long IDLE_INTERVAL_NANOS = 250_000_000;
 
+  private static final long COUNTER_INTERVAL_NANOS = 1_000_000_000;
+
   /** Bounds the outage that an endless loop on the node thread causes. */
   private static final int BUSY_DURATION_FACTOR = 8;
 
@@ -97,7 +99,7 @@ final class KeepaliveSender {
           (nowNanos - lastRunNanos) / 1_000_000,
           CpuCounters.readCounters(nowNanos).describeChangeSince(cpuCounters));
     }
-    if (cpuCounters == null || nowNanos - cpuCounters.timeNanos() > IDLE_INTERVAL_NANOS) {
+    if (cpuCounters == null || nowNanos - cpuCounters.timeNanos() > COUNTER_INTERVAL_NANOS) {
       cpuCounters = CpuCounters.readCounters(nowNanos);
     }
     lastRunNanos = nowNanos;

@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -45,6 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeContext implements AutoCloseable {
   public static final String DATA_DIRECTORY = "data";
+  private static final int WARM_UP_CONNECTION_COUNT = 40;
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeContext.class);
 
   /**
@@ -105,17 +108,20 @@ public final class NodeContext implements AutoCloseable {
             nodeGroup.next(),
             keepaliveGroup.next(),
             linkGroup,
-            (eventLoop, frameConsumer) ->
-                new PeerLinks(
-                    nodeId,
-                    this::getConfiguration,
-                    tlsProvider,
-                    revocations,
-                    eventLoop,
-                    backgroundExecutor,
-                    meterRegistry,
-                    frameConsumer),
+            this::createLinks,
             failureHandler);
+  }
+
+  private PeerLinks createLinks(EventLoop eventLoop, BiConsumer<NodeId, ByteBuf> frameConsumer) {
+    return new PeerLinks(
+        nodeId,
+        this::getConfiguration,
+        tlsProvider,
+        revocations,
+        eventLoop,
+        backgroundExecutor,
+        meterRegistry,
+        frameConsumer);
   }
 
   /** Starts the role, then listens for other nodes and for monitoring. */
@@ -139,6 +145,11 @@ public final class NodeContext implements AutoCloseable {
           new ServerBootstrap().group(adminGroup, linkGroup),
           getListenAddress(topology.getLinkThreadAddress(nodeId)),
           environment::acceptChannel);
+    }
+    if (nodeId.role() == NodeRole.DISPATCH || nodeId.role() == NodeRole.API) {
+      EventLoop adminLoop = adminGroup.next();
+      adminLoop.execute(
+          () -> createLinks(adminLoop, (_, _) -> {}).warmUpDisconnection(WARM_UP_CONNECTION_COUNT));
     }
     registerProcessMetrics();
     var adminServer =

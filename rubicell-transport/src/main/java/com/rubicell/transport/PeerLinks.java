@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -51,6 +52,7 @@ final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
   private static final long MIN_RECONNECT_DELAY_MILLIS = 50;
   private static final long MAX_RECONNECT_DELAY_MILLIS = 500;
+  private static final long WARM_UP_INTERVAL_MILLIS = 500;
   private static final int MAX_FRAMES_WHILE_CONNECTING = 64;
   private static final WriteBufferWaterMark QUEUE_LIMIT =
       new WriteBufferWaterMark(16 << 20, 32 << 20);
@@ -138,6 +140,28 @@ final class PeerLinks {
       // An idle BULK link is reopened too, so that the first payload after a failover waits for no
       // handshake.
       findOrConnectLink(new LinkKey(destination, Lane.BULK));
+    }
+  }
+
+  /**
+   * Connects to this node's own listener and drops the connection as a killed process would, {@code
+   * roundCount} times. The code that handles this would otherwise first be loaded, and invalidate
+   * the compiled I/O path, during the election that follows a kill. See journal/failover.md.
+   */
+  void warmUpDisconnection(int roundCount) {
+    for (Link link : List.copyOf(openLinks)) {
+      Channel channel = Objects.requireNonNull(link.readyChannel);
+      if (channel.isOpen()) {
+        channel.config().setOption(ChannelOption.SO_LINGER, roundCount % 2 == 0 ? 0 : -1);
+        channel.pipeline().firstContext().close(); // Sends no TLS close_notify.
+      }
+    }
+    if (roundCount > 0 && !eventLoop.isShuttingDown()) {
+      connectLink(new LinkKey(localNode, Lane.CONTROL));
+      eventLoop.schedule(
+          () -> warmUpDisconnection(roundCount - 1),
+          WARM_UP_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
     }
   }
 

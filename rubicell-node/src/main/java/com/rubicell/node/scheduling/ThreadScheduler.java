@@ -78,6 +78,7 @@ public final class ThreadScheduler {
     // Every other thread waits for the VM thread during a safepoint.
     classesByPrefix.put("VM Thread", CRITICAL);
     classesByPrefix.put("keepalive-", CRITICAL);
+    classesByPrefix.put("C1 Compiler", BULK);
     classesByPrefix.put("C2 Compiler", BACKGROUND);
     classesByPrefix.put("handshake-", BACKGROUND);
     startScanning(

@@ -1,6 +1,7 @@
 package com.rubicell.settler.archive;
 
 import com.rubicell.model.statement.RelativePaths;
+import com.rubicell.verifier.store.SyncingOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;

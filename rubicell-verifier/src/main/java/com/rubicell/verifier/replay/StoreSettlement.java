@@ -1,5 +1,9 @@
 package com.rubicell.verifier.replay;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -17,8 +21,10 @@ import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.replay.RevisionSchedule.PlannedRevision;
 import com.rubicell.verifier.store.RangeSpool;
+import com.rubicell.verifier.store.SyncingOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -290,7 +296,11 @@ public final class StoreSettlement {
     Path file = storeDirectory.resolve(path);
     Path temporaryFile = storeDirectory.resolve(path + ".tmp");
     Files.createDirectories(file.getParent());
-    Files.write(temporaryFile, bytes);
+    try (var output =
+        new SyncingOutputStream(
+            FileChannel.open(temporaryFile, CREATE, TRUNCATE_EXISTING, WRITE))) {
+      output.write(bytes);
+    }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     return path;
   }

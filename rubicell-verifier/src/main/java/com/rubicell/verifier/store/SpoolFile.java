@@ -1,5 +1,6 @@
 package com.rubicell.verifier.store;
 
+import static com.rubicell.verifier.store.SyncingOutputStream.MAX_UNSYNCED_BYTES;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
@@ -33,6 +34,12 @@ final class SpoolFile {
 
   void appendBytes(byte[] bytes) throws IOException {
     Files.write(file, bytes, CREATE, APPEND);
+    // Syncs as SyncingOutputStream does, which would need an open file.
+    if (endOffset % MAX_UNSYNCED_BYTES + bytes.length >= MAX_UNSYNCED_BYTES) {
+      try (FileChannel channel = FileChannel.open(file, WRITE)) {
+        channel.force(false);
+      }
+    }
     endOffset += bytes.length;
   }
 

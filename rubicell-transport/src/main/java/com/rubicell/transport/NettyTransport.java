@@ -2,6 +2,7 @@ package com.rubicell.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -17,6 +18,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,7 +26,25 @@ import java.util.function.Consumer;
 
 /** Selects Netty's transport: epoll on Linux, NIO elsewhere. */
 public final class NettyTransport {
+  private static final ChannelOption<Integer> IP_LOCAL_PORT_RANGE =
+      new IntegerUnixChannelOption("IP_LOCAL_PORT_RANGE", /* level= */ 0, /* optname= */ 51);
+
+  /** Ports 1 to 65,535, which the kernel narrows to its ephemeral range. */
+  private static final int ALL_PORTS = 0xFFFF_0001;
+
   private NettyTransport() {}
+
+  /**
+   * Lets an unconnected channel take an odd or an even port. Linux otherwise tries every even one
+   * first, which is slow beyond 14,000 connections to one address.
+   */
+  public static void allowAllLocalPorts(Channel channel) {
+    try {
+      channel.config().setOption(IP_LOCAL_PORT_RANGE, ALL_PORTS);
+    } catch (ChannelException expected) {
+      // The option exists from Linux 6.3.
+    }
+  }
 
   public static IoHandlerFactory createIoHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();

@@ -49,7 +49,7 @@ public interface GatewayConnector {
               .group(handshakeGroup)
               .channel(NettyTransport.getSocketChannelClass())
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MILLIS)
-              .handler(NettyTransport.createInitializer(_ -> {}))
+              .handler(NettyTransport.createInitializer(NettyTransport::allowAllLocalPorts))
               .connect(gateway);
       connection.addListener(
           _ -> {

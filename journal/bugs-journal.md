@@ -10,3 +10,5 @@
 | A follower's idle payload connection to another follower was reopened only together with the control connection. After a partition it could stay closed until a failover needed it. | Reading the transport for causes of slow failovers; not reproduced | Each control message reopens it. |
 | After a long pause, the leader took queued clock samples as current. Journal time lagged by the pause, and gateways refused valid readings as being from the future. We had assumed that an early sample is harmless. | The whole-system simulation, seed 86979. The journal's own simulation checks only that time is not ahead. | A sample over 100 ms earlier than the last counts only when another confirms it a second later. |
 | Saving a snapshot of 150 MB stopped the leader's whole process for 120 ms, which caused an election. | A task trace of `LeaderBenchmark` with 2,000,000 batteries | Snapshots are written from shared parts, at different entries on each replica; see leader-thread.md. Test: `encodesInPartsThatShareLargeArrays`. |
+| After a split vote, an api node that had resent its instructions to the loser waited 100 ms before it sent them to the winner. | Reading `DispatchClient` for causes of slow failovers | A call records its destination as well as its term. Test: `resendsAtOnceToTheWinnerOfASplitVote`. |
+| The limit on outcomes ignored their 64 bytes of columns, so a day of over 10,000 refusals a minute would have brought a snapshot near the 2 GiB limit of an array. | Computing the bound on disk use; not reproduced | The limit counts all bytes. |

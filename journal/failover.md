@@ -120,6 +120,49 @@ slowest in 302 ms after a gateway was killed, with no violation and no unplanned
 | Lower compile thresholds and a pre-touched heap, on two of five replicas | No difference to the other three. |
 | A shorter timeout | Not tried: on a saturated machine, live processes already stand still for 40 to 66 ms. |
 
+## Many faults in one run
+
+Single failovers still took up to 283 ms. A temporary build recorded each task, message and disk call of every dispatch
+and api node, with wall and CPU time. The workload was `stress --scale 0.15` on 8 cores of a shared machine, with a
+leader paused, cut off, killed or wiped in mid-burst every 3 to 7 s, so a restarted JVM was usually compiling. The earlier slow
+runs left no trace, so these are the causes of equally slow failovers in new runs.
+
+| Finding | Cost, ms | Change |
+|---|---|---|
+| The new leader had a CPU for a third of the time, and nearly always lost it inside a socket send, to the thread that it woke or to a fan-out | 1 to 10 for a send | Dispatch and api nodes flush each link once for each input |
+| It notified every watching node before it pushed its first instructions | 10 to 25 | Entries go first. Settlers and metering nodes wait for their next watch. |
+| Each commit woke all four followers, and vote requests were repeated within a millisecond | up to 5 for a commit | Only the first rank hears of a commit at once |
+| A voter synced the new term, then its vote | 1 to 3 | One write |
+| An instruction that reached an api node during the election waited for the leader's notice, or for a probe's answer | 1 or 2 messages | It goes to the candidate |
+| **The first kill that a process sees.** The sockets closed 60 to 90 ms after the last heartbeat, in mid-election. Every peer loaded Netty's closing code and discarded about ten compiled I/O methods. | 18 to 33 on the voters | `PeerLinks.warmUpDisconnection` resets 40 links to the node itself after each start |
+| The warm-up encoded into heap buffers, and real links use direct ones | 35 deoptimizations and class loads in a first leadership | It uses both: 14 |
+| All fsyncs took 70 to 145 ms while other programs shared the disk. A candidate timed out during its own sync, and needed a second term. | 209 to 273 in all | No timeout while the own vote is being synced. The stall remains, and a candidate whose voters alone are slow still starts a second term. |
+
+Two more changes came from reading the code. The leader pushes to the first rank first, and a replica that refuses a
+pre-vote for a shorter log sends the missing entries. A first rank that missed a push used to cost 15 to 30 ms.
+
+| Worst commit of each fault, ms; one run each | Faults | Median | Slowest three | The run's first kill |
+|---|---:|---:|---|---:|
+| Before | 35 | 119 | 173, 212, 312 | 172 |
+| The first five rows above, not timed separately | 35 | 98 | 178, 189, 209 (disk) | 189 |
+| And the open segment ([commit-latency.md](commit-latency.md)) | 16 | 95 | 119, 122, 136 | 119 |
+| And direct buffers, and gateways and simulators that yield at nice 5; two runs | 16, 16 | 99, 96 | 112, 135, 265 (disk); 104, 111, 155 | 135, 155 |
+| And C1 threads at their priority | 16 | 96 | 107, 108, 136 | 136 |
+| And the link resets, with nice 9 | 6 | 99 | 99, 103, 105 | 105 |
+
+**The remainder.** The floor is the timeout of 60 ms, a pre-vote and three rounds with an fsync: about 70 ms. In the 40 ms
+around nine elections, `perf sched` found a waiting critical thread's CPU held by another critical thread in about two fifths of the
+samples, by a gateway, simulator or metering node in a quarter, and by a compiler in a quarter.
+
+**Fleet size hardly matters.** A new leader does nothing for each battery except to split the burst, which took 10 to 20 ms of
+CPU in all at 1,000,000 batteries behind hubs and 6,000 instructions a minute. On 16 cores, nine faults took 77 to 112 ms
+before these changes, and at most 98 and 114 in two runs after them. A run in between met a disk stall, and took 273.
+
+| Not built | Why |
+|---|---|
+| Commit the old term's tail from the votes, without a first entry | It saves one round of 3 to 8 ms, and changes the commit rule |
+| Pre-vote during the last 10 ms of the timeout | The pre-vote takes 1 to 3 ms |
+
 ## Elections without a fault
 
 A candidate now logs its reason, and the keepalive thread logs when it has not run for four intervals.
@@ -132,6 +175,10 @@ A candidate now logs its reason, and the keepalive thread logs when it has not r
 | A log write on a stalled disk could block the node thread | Reading the code | The log thread |
 | All Java threads stood still for 140 ms from the start of a ZGC relocation, while an import grew the heap | One election, in the collector's log; no safepoint was long | None. It was seen once, and not under dispatch load. |
 | No core for 40 to 66 ms, on 8 saturated cores of a busy host | Keepalive gaps without a safepoint | Thread scheduling shortens the wait. A longer one cannot be told from a pause. |
+
+The traced runs above had no election without a fault. But a safepoint took up to 45 ms to reach at 1,000,000 batteries
+on 16 shared cores, and it stops keepalives too, so the Java threads of a dispatch node must not get a lower priority. The
+keepalive thread's message now has the kernel's run-queue, CPU and steal counters.
 
 ## Restart
 

@@ -52,6 +52,10 @@ hours, with deletion of archived segments: their heap histograms had 5.59, 5.60,
 code, only `PeriodIndex` grows with time, by about 50 bytes a period or 1 MB a year. It is not pruned, because a seal's list of
 periods must never lack one.
 
+An outcome takes 177 bytes of a dispatch snapshot, so 120,000 of them on five replicas are 106 MB an hour, and that row
+rose by 98 MB in 50 minutes. We gave `EventStore` three days of acceptances at 2,000 a minute: its snapshot had 509, 532
+and 532 MB at the end of each day.
+
 An hour of `random-faults --scale 0.03` beside it also accepted all 120,000 without a violation, the slowest in 307 ms.
 
 ## One period of 1,800 s, live

@@ -126,6 +126,11 @@ final class DispatchLeader {
         });
   }
 
+  /** Splits in turns, so that the oldest instructions commit while later ones are being split. */
+  void handleEarlyCalls(EarlyCallBuffer earlyCalls, long term) {
+    submissions.runBatch(() -> earlyCalls.drainCalls(term, this::handleCall));
+  }
+
   void handleApplied(long index) {
     log.handleApplied(index);
   }

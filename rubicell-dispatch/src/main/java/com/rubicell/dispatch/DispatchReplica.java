@@ -151,7 +151,7 @@ public final class DispatchReplica implements StateMachine {
         new DispatchLeader(environment, settings, journal, state, delivery, seals, parallelLoop);
     delivery.onLeadershipGained();
     seals.handleLeadershipGained(term);
-    earlyCalls.drainCalls(term, leader::handleCall);
+    leader.handleEarlyCalls(earlyCalls, term);
   }
 
   @Override

@@ -29,6 +29,7 @@ final class SubmissionQueue {
   private final Map<String, List<Item>> heldByAfterId = new TreeMap<>();
   private final Map<String, Item> heldById = new TreeMap<>();
   private boolean isTurnScheduled;
+  private boolean isBatchOpen;
 
   private static final class Item {
     private final Submit submission;
@@ -52,6 +53,14 @@ final class SubmissionQueue {
   SubmissionQueue(LeaderLog log, InstructionProcessor processor) {
     this.log = log;
     this.processor = processor;
+  }
+
+  /** Queues all that {@code submitter} adds before it processes any. */
+  void runBatch(Runnable submitter) {
+    isBatchOpen = true;
+    submitter.run();
+    isBatchOpen = false;
+    processItems();
   }
 
   void addSubmission(Submit submission, Consumer<DispatchReply> responder) {
@@ -109,7 +118,7 @@ final class SubmissionQueue {
   }
 
   private void processItems() {
-    if (isTurnScheduled) {
+    if (isTurnScheduled || isBatchOpen) {
       return;
     }
     long setpointCount = 0;

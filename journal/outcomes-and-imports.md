@@ -49,3 +49,46 @@ generation. `SoftHeapLimit` now keeps the limit at twice the live data, and that
 profile (22% of a core in total before, 8% after). The first attempt never finished, so the gain in import
 time from the heap change alone is not known. The profile of an import is flat: CSV parsing, string
 encoding and id lookups.
+
+## Where an import's time goes
+
+Between hosts, 180,000 rows took 10 to 15 s. The guess was round trips: three for each of 90 parts. At 4 ms they
+add up to only 1.1 s, and a new cluster on 8 cores of **one** machine took 9 to 11 s too. `perf` of all cores and the
+entries' journal times show why.
+
+| | 180,000 rows | 2,000,000 rows |
+|---|---|---|
+| Command, upload and parsing; staging; enrolment | 4.8; 2.4; 2.7 s | 12.6; 15.1; 15.9 s |
+| C2 threads, mostly four that were busy from the start, during the api nodes' warm-up | 38 of 70 busy core-s | 75 core-s |
+| Snapshots, which encoded every staged row again | | 29 core-s |
+| ZGC, which traced and moved those rows on five replicas | | 74 core-s |
+
+| Change | Before | After |
+|---|---|---|
+| Replicas keep staged parts encoded, and the HTTP/2 window is 1 MiB instead of 64 KiB: 2,000,000 rows | 44.3 s | 27.3 s; snapshots 2 core-s, ZGC about 17 |
+| The same, 180,000 rows | 11.3, 9.2, 9.2 s | 7.2, 8.2, 9.2 s |
+| Rejected: C1 only for the command; 180,000 rows; 2,000,000 | 8.2, 9.2 s; 27.3 s | 9.2, 8.2 s; 34.3 s |
+
+Another 180,000 rows, 12 s later on the same cluster, took 3.5 and 3.6 s, of which the command's start is 0.9 s.
+
+The window should save over 100 round trips for 180,000 rows. No delayed link was available, so that is not measured.
+Pipelining the parts would save one of the three round trips, 0.4 s at 4 ms, and would put two steps in one turn of the
+leader's thread. It was not built. A warm step takes 7 to 9 ms, so 2,000 sequential steps set a floor of 16 s for
+2,000,000 rows.
+
+### Instructions during an import
+
+A step occupies the leader's thread for milliseconds. The leader now postpones steps while its last instruction is under
+8 ms old, for at most 100 ms each. In `stress --scale 0.2` behind hubs at 6,000 instructions a minute on 8 cores, with
+720,000 rows imported in the middle, one run each at the same time:
+
+| | Import, s | Acknowledgements in each 1.2 s of it: medians; maxima, ms | Whole run p99, ms |
+|---|---|---|---|
+| Before | 10.8 | 10 to 20; 27 to 63 | 39 |
+| After | 11.6 | 6 to 15; 18 to 40 | 29 |
+
+Outside the import the medians were 4 to 10 ms and the maxima 11 to 42, so an import still costs about 3 ms. Followers
+and gateways also apply each enrolment, on the same cores.
+
+A first attempt imported new regions, and `bench` reported two fleet-wide instructions as `P1_WRONG_SPLIT`. Their
+setpoints summed exactly; the checker knows only the workload's regions. The runs above use those regions.

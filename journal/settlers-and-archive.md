@@ -65,3 +65,32 @@ hubs and 100 s periods, all on 8 cores, `seal_to_statement_ms.max` was 719.
 Archiving follows publication, but shares the disk. A script wrote 300 MB beside a loop of 10 KiB synced writes, twice
 each way. With one sync at the end the loop's worst write took 107 and 96 ms; with a sync every 2 MiB, 35 and 24 ms,
 and the copy took 1.7 s against 0.2 to 1.5. Archive copies now sync every 2 MiB.
+
+## Backdated periods and many corrections
+
+Some runs with 10 s periods reported 5 to 9 s from seal to statement. The trace is each seal's journal time, the times of its files
+and the publication log, in `reconnect-storm --period-s 10` with all processes on 8 cores. Every delay over 5 s belonged
+to the first four seals: a cluster that is backdated by 20 minutes closes 121 periods while its JVMs start. Later seals
+took at most 3.1 s, because a new seal waits for only one correction.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Completing a seal synced each file and all its parent directories, on the replay thread | Seal 3 was opened 3.6 s after the last statement of seal 2 | Another thread syncs, and each directory once |
+| The settler had the lowest priority beside 17 starting JVMs | The replay thread ran for 0.7 s and was runnable for 9.6 s (`schedstat`) | It has the gateways' priority for its first 30 s |
+| Each revision started up to ten threads | | Under 10,000 rows it starts none |
+| A revision of 180,000 batteries wrote 4.3 MB of totals, and built its CSV as a string | 122 corrections took 32 s | Totals are varints, and the CSV is written as bytes |
+
+| Version | Last of the 121 start-up statements, s | Later revisions 0, at most, s |
+|---|---|---|
+| Before; 180,000 batteries behind hubs | 18.7 | 3.1 |
+| First and last change | 7.3 | 2.5 |
+| Also the third, but settlers now at nice 19 instead of 10; 36,000 batteries | 14.1 | 10.0 for the fourth seal, then 2.0 |
+| All four; two runs that were stopped after six seals | 5.3, 4.9 | 0.6, 3.0 |
+
+**The start-up burst is still at the target of 5 s on 8 cores.** It needs 0.6 s of the replay thread, which waits 3.4 to
+4.2 s for a CPU. The default priority would shorten that, but a settler that restarts at peak would then take CPUs from
+gateways, so it was not tried.
+
+With the first and last change, a seal's 123 corrections took about 11 s instead of 17 to 32, and the first seal's took
+24 s. In a profile of that phase, formatting the CSV is a quarter of the settler's time, at 180,000 rows in id order,
+and hashing a tenth. The format requires one CSV for each revision, so 650 corrections still write 4 GB on each settler.

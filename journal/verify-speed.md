@@ -3,8 +3,9 @@
 ## Problem
 
 A period of 324 million readings should verify in 2 s on 8 cores and 1 GiB, in a quarter of the time that DuckDB
-needs to sum it and look for duplicates, and take no more bytes than Parquet with zstd. It takes 1.8 to 2.0 s in
-580 MB. **The ratio is missed in wall time** (0.31), and met in CPU time (0.22) for readings in the same order.
+needs to sum it and look for duplicates, and take no more bytes than Parquet with zstd. It takes 1.6 to 1.9 s in
+540 MB, the first run included. **The ratio is missed in wall time** (0.28 to 0.32), and met in CPU time (0.20 to 0.22)
+for readings in the same order. The [third round](#third-round-no-cache) describes the present code.
 
 The input is `replay-day --periods 1`: 550 MB of readings (634 MB before the last format change), 250 MB of setpoints in 60,000 instructions, and a 14 MB
 statement. All figures come from a shared 32-core AMD EPYC virtual machine at a load of 20 to 35, where CPU
@@ -12,7 +13,7 @@ time varied by up to a quarter between equal runs. Wall times are worse still.
 
 ## Design
 
-Threads sum contiguous chunks of entries into private totals, which are merged in order. If a chunk repeats a
+This held until the third round. Threads sum contiguous chunks of entries into private totals, which are merged in order. If a chunk repeats a
 reading of an earlier one, it is replayed on the merged totals, so the first value counts whatever the thread
 count. A metering leader never journals a duplicate, so that path costs nothing in practice. A shared bitmap with
 atomic updates was not built: it cannot tell which duplicate came first.
@@ -91,7 +92,7 @@ batteries behind hubs (12.8 million readings) takes 1.0 s. The 127 bundles of a 
 | AOT, trained on a full period | 3.1, 2.8 |
 
 Training needs a large input, and a cache fits only one JDK, so a reproducible archive cannot hold one. The launcher
-records the first large verification instead. That run took 6.6 s.
+of this round recorded the first large verification instead. That run took 6.6 s.
 
 A trap: an AOT cache checks its classes' verification constraints before `main`. One `catch` of a Bouncy Castle
 exception therefore opened and checked that signed jar for 0.4 s while nothing else ran. picocli's classes are not
@@ -140,9 +141,9 @@ its cache, and peaks at 580 MB. [reading-format.md](reading-format.md) covers th
 | Sorted by second (V2) | 1.82 | 4.46, 4.71, 4.10, 4.88 | 32 to 38 | 0.43; 0.30 |
 | Sorted by battery (V1) | 2.31 | 1.27, 1.35, 1.26, 1.35 | 9.5 to 10.4 | 1.5; 1.1 |
 
-## Roofline and what remains
+## Profile of the second round
 
-A profile of the last version, 1.9 s and 11.1 core-s:
+With the cache, 1.9 s and 11.1 core-s:
 
 | Part | Core-s |
 |---|---:|
@@ -160,6 +161,76 @@ alone are 0.6 s, so a quarter of the time on readings sorted by battery (0.33 s)
 The next steps would be a native executable, which removes 4 core-s and the start, and SIMD unpacking, for which Java
 has only an incubator module. Neither was tried.
 
+## Third round: no cache
+
+An auditor's first run took 7 to 8 s to train the cache, and a read-only installation never had one. The aim was a cold
+JVM that is as fast as the cached one. Runs had 8 pinned cores of a busy machine, with builds at idle priority on the same
+cores, so only figures within one row can be compared. Rows with two lists alternated, except the first.
+
+`perf` samples by thread and 100 ms showed the cold run, 3.0 s and 15 core-s, as: 0.85 s of one thread that loads Jackson and
+then the codec generator, 0.25 s of headers, 0.6 s of instructions, 0.2 s of one thread, 0.75 s of readings and 0.35 s
+of statement. C2 took 3.1 core-s, mostly for code that had finished before its compilation did.
+
+| Change | Before, s | After, s | Core-s |
+|---|---|---|---|
+| Together: Jackson, codecs and SHA-256 start on their own threads; period and seal are matched without Jackson; no `invokedynamic` for concatenation or `Digest.equals`; setpoints are summed while packed | 3.17, 3.30, 3.11 | 2.20, 2.42, 2.27 | 14.1 to 12.4 |
+| Together: the CSV is written as bytes; a run's end is found by binary search; one hasher for each thread; early on-stack replacement | Not alternated | 2.03, 1.86, 1.99, 2.08 | 11.9 |
+| Eight unary values from one load; no separate band check; the last second's sum by subtraction | 2.19, 1.88, 2.04, 1.80 | 2.07, 2.01, 2.03, 1.94 | No change |
+| `-XX:+OptimizeFill` | 2.07, 2.01, 2.03, 1.94 | 1.94, 2.08, 1.87, 1.80 | 11.6 to 11.1 |
+| C2 only for the loops, **and** lower thresholds | 1.94, 2.08, 1.87, 1.80 | 1.81, 1.73, 1.70, 1.59 | 11.1 to 9.0 |
+| Lower thresholds for C1 too | 1.81, 1.73, 1.70, 1.59 | 1.93, 1.59, 1.70, 1.53 | 9.0 to 8.7 |
+| Work stealing, and preloading without lambdas | 1.75, 1.72, 1.55, 1.61, 1.91 | 1.90, 1.61, 1.57, 1.60, 1.91 | 8.4 to 8.8 |
+| A young generation of 128 MB | 1.90, 1.61, 1.57, 1.60, 1.91 | 1.70, 1.60, 1.51, 1.55, 1.62 | 8.8 to 8.5 |
+| **The old version with its cache, against all of this without one** | 7.06 (first), 1.83, 1.72, 1.78 | 1.91, 1.82, 1.68, 1.66 | 10.3 to 9.4 |
+| The same with batches of 130 ms, which give groups a third as large | 2.33, 2.07, 1.90 | 1.77, 1.65, 1.92 | 11.2 to 9.8 |
+
+The last input stands in for a live bundle, on which the old version took 2.1 to 2.2 s; none was at hand. The last two
+rows also hash only the carried inputs that outlive the seal, beside the readings. That was not timed alone.
+
+The directives had failed in the second round, and alone they failed again (2.27, 2.53, 2.36 s). A method that is
+excluded from C2 stays in profiling code until it reaches C2's threshold, and eight threads contend for its counters.
+
+Workers now take 1 MB chunks in any order. A duplicate or an invalid entry, which no metering leader journals, sends
+the whole range to one thread. Work stealing made all workers end within 10 ms of each other, where they had been
+0.1 to 0.35 s apart, but gained no measurable time, as in the second round. It stays because small corrections need no
+private totals any more.
+
+| No gain | Result |
+|---|---|
+| An AOT cache on top, in four comparisons | 0 to 0.2 s. Training at build time would delay the demo, and training in the background leaves a process behind. Removed. |
+| No speculation (`PerMethodTrapLimit=0`); transparent huge pages; nine compiler threads | About 0.2 s slower each |
+| A 600 MB young generation; 256-bit vectors; less unrolling; compact headers; four collector threads; C2 for the codecs too | Within the noise |
+| Warming up the decoder on one thread | Removed 0.4 core-s of interpreter from one profile, and no wall time |
+| Decoding the registry before its ruleset waits for Jackson, and building the fleet ahead | 1.69, 1.76, 1.64, 1.69, 1.88 against 1.68, 1.59, 1.56, 1.76, 1.82 |
+| Reusing the histogram of a region's setpoint codes | Not built. Synthetic codes always repeat, but in a live range 0.1% did. |
+
+### Roofline
+
+`VerifyBenchmark`, alternating: `verify` 1.79, 1.72, 1.64 s; DuckDB in journal order 6.43, 6.20, 5.50 s (V1) and 5.68,
+5.78, 5.38 s (V2). A quarter of the latter is 1.4 s. One profile, 1.73 s and 9.3 core-s:
+
+| Phase | Wall, s | Cores busy |
+|---|---:|---:|
+| Launcher, JVM, classes, seal and headers | 0.47 | 4.2 |
+| 60,000 instructions with their setpoints | 0.29 | 7.3 |
+| The end of the registry, and the schedules | 0.24 | 1.7 |
+| Readings | 0.53 | 7.7 |
+| Merge, CSV, statement and comparison | 0.20 | 3.8 |
+
+| Part | Core-s |
+|---|---:|
+| SHA-256 at 1.1 GB/s | 0.7 |
+| Decoding readings (4.6 ns each); summing them (3.1 ns); setpoints | 1.5; 1.0; 0.4 |
+| Other compiled code | 1.3 |
+| Interpreter, class loading and both compilers | 3.3 |
+| Garbage collector and kernel | 1.2 |
+
+Hashing and the loops alone are 0.45 s on 8 cores. Warm-up is a third of the CPU time and most of the three serial
+phases, so 1.4 s needs 83% of the cores busy from the first millisecond, against 67% now. The remaining local changes
+(no copy of setpoint columns, statement lines as bytes, one update for mask and total) were estimated at 0.2 to 0.4
+core-s each and not built. A native executable would remove the warm-up. It was not tried, because the reproducible
+release would then need a second toolchain and one build for each platform.
+
 ## The other tools
 
 | Tool and input | Before | After | Change |
@@ -172,6 +243,26 @@ has only an incubator module. Neither was tried.
 | Downloading a full period's 885 MB of payloads with `export`'s client: new api node; warm one | 12.7 and 9.4 s; 6.5 s | | None |
 | `export` of one small bundle; of about 20 with 87 MB | 1.3 s; 5.5 and 4.0 s | | None |
 
-Half of a new api node's CPU time during an export is compilation. One warm stream carries 170 MB/s, more than a
-gigabit link, so export was left alone. The Python verifier stays a plain loop over readings without packages, which
-would take over ten minutes for a full period.
+After the third round, old and new in the same job on 8 cores:
+
+| Tool and input | Before | After | Change |
+|---|---|---|---|
+| `explain` of a full period: regions | 2.07, 2.08, 1.98 s, cached | 1.75, 1.83, 1.61 s | |
+| The same for a battery | 2.39, 2.58, 2.28 s | 2.15, 1.97, 2.08 s | The second pass reads one shard |
+| The console's child process, a battery of a full period: first; later | 5.1; 1.0, 0.88 s | 2.7; 0.29, 0.29 s | That, and half of the CPUs instead of two |
+| Python, 10.8 million readings, side by side | 27.5, 23.2 s in 151 MB | 20.7, 22.2 s in 118 MB | Arrays instead of an object for each battery |
+| `export` of 802 MB: new api node; later | 7.0; 5.2, 5.2 s | 6.7; 4.7, 4.7 s | The api node requests two chunks ahead |
+| `rubicell --version` | 1.19 s, 2.3 core-s | 1.07 s, 1.4 core-s | C1 only for short commands |
+
+In Chromium, during `stress` behind hubs with 10 s periods (`console_benchmark.py` with shorter windows), a region's
+batteries took 188, 148 and 134 ms, against 300 to 600 in an earlier measurement: the page no longer splits other
+regions' lines. A battery's readings took 1,618 ms at first, then 392 and 266 ms for other statements, against 1.6 to
+2.0 s each. The child process and the files that two bundles share now outlive a statement.
+
+- **Export** was guessed to be bound by its sequential chunks. In fact the client is: the JDK's one selector thread is busy
+  for 2.6 s, against 0.9 s for the api node's HTTP thread. More connections would move that limit to the thread that also
+  serves instructions, and 170 MB/s is above a gigabit link, so export stays at one.
+- **A short command** reaches its first connection after 0.65 s. A class-load log gives 0.27 s to picocli, whose old
+  class files no archive holds, and 0.2 s to logging and TLS.
+- **Python** was expected to gain a factor of two. Its profile is flat: 31% counts, 42% decodes, and nearly all of both is
+  the interpreter's cost for each reading. A full period would still take about ten minutes.

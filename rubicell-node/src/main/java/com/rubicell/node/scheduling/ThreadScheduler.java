@@ -32,6 +32,12 @@ public final class ThreadScheduler {
   /** A new thread briefly has its creator's name, so it is classified in this many scans. */
   private static final int SCANS_PER_THREAD = 2;
 
+  /**
+   * For this long a settler catches up beside other starting JVMs, which would starve a {@link
+   * ThreadClass#DEFERRABLE} thread; see journal/settlers-and-archive.md.
+   */
+  private static final int SETTLER_START_UP_MILLIS = 30_000;
+
   private final LinuxScheduler kernel;
   private final Function<String, ThreadClass> classifier;
   private Map<String, Integer> scanCountsByThread = Map.of();
@@ -58,9 +64,15 @@ public final class ThreadScheduler {
                   CRITICAL));
       case GATEWAY -> startScanning(BULK, Map.of("node-", YIELDING_BULK));
       case METERING -> startScanning(BULK, Map.of());
-      // A replay may use every CPU, but must not starve on a machine that is always busy.
-      case SETTLER -> startScanning(_ -> JvmOptions.isSmallMachine() ? BULK : DEFERRABLE);
+      case SETTLER -> startForSettler();
     }
+  }
+
+  private static void startForSettler() {
+    LinuxScheduler.findScheduler()
+        .ifPresent(kernel -> new ThreadScheduler(kernel, _ -> BULK).scanThreads());
+    // A replay may use every CPU, but must not starve on a machine that is always busy.
+    startScanning(_ -> JvmOptions.isSmallMachine() ? BULK : DEFERRABLE, SETTLER_START_UP_MILLIS);
   }
 
   /** Starts scheduling the threads of a process that submits instructions. */
@@ -87,11 +99,12 @@ public final class ThreadScheduler {
                 .filter(entry -> name.startsWith(entry.getKey()))
                 .map(Map.Entry::getValue)
                 .findAny()
-                .orElse(defaultClass));
+                .orElse(defaultClass),
+        0);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task runs until the process ends.
-  private static void startScanning(Function<String, ThreadClass> classifier) {
+  private static void startScanning(Function<String, ThreadClass> classifier, int delayMillis) {
     LinuxScheduler.findScheduler()
         .ifPresent(
             kernel ->
@@ -99,7 +112,7 @@ public final class ThreadScheduler {
                         Thread.ofPlatform().name("scheduler").daemon().factory())
                     .scheduleWithFixedDelay(
                         new ThreadScheduler(kernel, classifier)::scanThreads,
-                        0,
+                        delayMillis,
                         SCAN_INTERVAL_MILLIS,
                         TimeUnit.MILLISECONDS));
   }

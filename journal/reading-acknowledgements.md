@@ -47,5 +47,9 @@ These two were not timed alone.
 - After a shard's election, resent readings waited for a second full batch. For its first 500 ms a leader now appends
   after 40 ms.
 
+With 180,000 connections, 2% of them on links of over 1 s, eight faults and an outage, p99 is now 1,956 ms (one run at `08e709d`).
+Of the readings later than 1.9 s, 55% were at a gateway's kill and the reconnections after it, 20% at a gateway's pause and 16% at the
+outage's start. Under 1% were at the two faults of a shard's leader, and 11% were on links of over 700 ms.
+
 A reading that is sent to a paused gateway waits for the pause. With one of twelve gateways paused for 2 s, that alone is
 over 1% of the readings only in a run shorter than about 20 s; with one of two gateways, in a run of up to 2 minutes.

@@ -128,7 +128,7 @@ low-priority builds. It also contains the changes to gateway I/O, pacing and thr
 - The slowest commit of each burst was 11 to 28 ms during the drain, and 7 to 22 ms in all but two other bursts. Those
   two make the p99. One (61 ms) came before the outage. In the other, just after the disconnection, four answers took 111
   to 134 ms although their entries were appended on time. A second run showed the same at the same point: the late answers
-  arrived in one millisecond, while the leader kept appending and no JVM was at a safepoint. The cause was not found.
+  arrived in one millisecond, while the leader kept appending and no JVM was at a safepoint. The probable cause is [in the client](#late-answers).
 - 87% of the late readings took 2.0 to 2.2 s, and they occur without the storm too: the PUBACK deadline of 1.65 s, a
   fan-out's 200 ms, the queue after it, and the link. The deadline has since been lowered to 1.55 s.
 - 10% of received setpoints were not applied before the outage, and 20% during the drain. So dispatch still
@@ -161,5 +161,120 @@ one run each, on two 8-core virtual machines, without a violation:
 | 2,000 | 225 s | 229 ms | 62 / 530 ms | 7.8 s | 2 of 1,200 |
 | 32,000 | 29.5 s | 231 ms | 72 / 793 ms | 7.5 s | 1 of 1,200 |
 
-The last two columns were not traced. In a run this short, the readings that were unacknowledged when the 6 s outage
-began are about 1% of all. The outage takes whole hubs, which can leave a small region without its capacity.
+**The late readings were the simulator's.** In a profiled repeat, 96% of the late readings were of batteries that had
+stayed connected. The simulator built each hub's 2.6 million readings in the task that attached it, 4.9 core-seconds in all,
+and the other hubs of that thread sent nothing meanwhile. After 5 s of that a battery counts as offline, which would explain
+the refusal; it did not recur. Each battery's backlog is now a task of its own. **Wrong guess:** that the late readings were
+those unacknowledged at the outage. The measure excludes them.
+
+**Sixteen readings a battery was also wrong.** It means 83 round trips for every hub of 125 or more batteries, so hubs of 100
+were still draining 93 s after a workload's end. And 32,000 readings are 5 s of a 1 Mbit/s link, which the benchmark does
+not simulate. `CreditWindow` now sizes a hub's credits from the time that they take.
+
+One run each on 8 cores, stopped before the audit, without a refusal:
+
+| Fleet and outages | Drain | Live readings p99, ms |
+|---|---|---|
+| F2 behind hubs of 2,000, before both changes (audited; the host withheld CPU time) | 25.9 s | 3,693 |
+| The same with both | 19.4 s | 1,460 |
+| Hubs of 100 | 17.6 s | 1,440 |
+| Hubs of 1,000 on two gateways, and a second outage of 60,000 during the drain | 25.6 s | 1,300 |
+| 36,000 batteries in hubs of 4; three overlapping outages of a third or more | 20.2 s from the first | 1,460 |
+| 100 single batteries with three days of readings each | 91 s | 1,830 |
+
+A single battery still gets 2,000 readings for each round trip, so the slowest link sets the last row. Larger credits would
+need a larger burst in its input limit.
+
+## Dispatch during the storm
+
+A temporary trace timed every hop of every instruction, every disk call and each thread's wait for a CPU. All runs here are
+`reconnect-storm --duration-s 45` on 32 cores. At `8a7525d`, `commit_ms` was 13 / 59 / 75 (p50 / p99 / maximum).
+
+| Hop, p50 / p99 in ms | `8a7525d` | With the fourth row below |
+|---|---|---|
+| The client's timer | 0.1 / 6.1 | 0.1 / 1.9 |
+| To the api node | 1.0 / 7.9 | 0.7 / 2.9 |
+| To the leader | 2.0 / 19.7 | 0.6 / 3.8 |
+| Split and append | 0.1 / 1.9 | 0.1 / 1.0 |
+| Commit | 6.3 / 38.5 | 2.2 / 6.1 |
+| Of that, one write and fsync | 0.9 / 5.6 | 0.6 / 2.4 |
+| Back to the api node | 0.4 / 3.4 | 0.2 / 1.0 |
+| To the client | 0.7 / 5.7 | 0.4 / 2.1 |
+
+The slow instructions waited for CPUs: the dispatch node threads ran for 0.6 cores and waited for 0.6. In a burst the leader
+needs more than a fair share of its CPU, and then a short time slice no longer lets it preempt. **Wrong guesses:** the shared
+disk, collections, and re-splits. All 161 re-splits fell in the two seconds of the disconnection, and the 60 slowest instructions
+came later. The medians of the right column add up to 4.4 ms, which is about the floor with a free CPU for each hop.
+
+A script changed the priority of all gateway, metering, settler and simulator threads between the bursts of one run, with 90,000
+batteries on 16 cores, no link delay and three storms. Each row has 480 instructions.
+
+| Those threads | Commit p50 / p90 / p99 | Acknowledgement p50 / p90 |
+|---|---|---|
+| Unchanged | 14.4 / 24 / 31 | 26 / 98 |
+| Nice 10 more | 6.3 / 11 / 18 | 15 / 36 |
+| `SCHED_IDLE` | 4.2 / 7.3 / 10 | 22 / 123 |
+| Off three CPUs, to which the api and dispatch loops are confined | 10.7 / 19 / 38 | 20 / 188 |
+| Off three CPUs, and nice 10 more | 6.1 / 11 / 22 | 18 / 138 |
+
+`SCHED_IDLE` has one weight, so handshakes then compete equally with the loops that the barrier waits for. The trace also showed
+those loops entering a burst hundreds of milliseconds behind with their input. So the gate now closes too while input has waited
+for 10 ms, and the simulator has one for its own handshakes. One full run each, with [yielding loops](thread-scheduling.md),
+stopped before the audit:
+
+| Nice of loops, of handshakes | Links | New gates | Cores that the host withheld | Commit p50 / p99 | Acknowledgement p50 / p90 / p99 | Readings p99 | Drain, s |
+|---|---|---|---|---|---|---|---|
+| 5, 8 | Field | No | 2.3 | 10.9 / 44 | 185 / 224 / 242 | 2,330 | 38.6 |
+| 12, 19 | Field | No | 2.4 | 9.4 / 31 | 153 / 221 / 232 | 2,080 | 33.5 |
+| `SCHED_IDLE` | Field | No | 0.1 | 4.8 / 14.5 | 153 / 216 / 227 | 2,230 | 28.0 |
+| 12, 19 | Field | Yes | 0 | 5.1 / 11.3 | 22 / 201 / 220 | 1,760 | 21.7 |
+| 12, 19 | No delay | No | 0 | 5.7 / 22 | 9 / 68 / 215 | 1,750 | 16.7 |
+| 12, 19 | No delay | Yes | 0 | 5.7 / 14.9 | 9 / 27 / 158 | 1,720 | 19.2 |
+
+The values are now 9 and 16, because at 12 a gateway gets 6% of a CPU that it shares with any other program. Two later changes
+were not timed alone:
+
+- A burst may exceed the gate's budget. Fan-outs used that up, and the gate then opened in the middle of bursts.
+- Among short links, a new link counts as short for five round trips. A storm inflates the first, and the barrier then waited for up
+  to 212 ms.
+
+With everything in this file, at `981a12d`, one traced and audited run (seed 503) had a commit of 5.5 / 13.8 / 15.4 ms, readings at a
+p99 of 1,706 ms and a drain of 22.3 s, without a violation or refusal. **The commit's p99 still misses 13 ms.** Of its 25 slower
+instructions, 21 were in two bursts and all spent most time at the leader or its followers, whose threads still waited 0.2 cores
+for a CPU. The fsync's p99 was 2.2 ms.
+
+**Acknowledgements without link delay still notice the storm.** They wait for the slowest of about 30 gateway and simulator
+loops, and those spent 6.5 cores waiting for a CPU in the last row. Only servers and batteries on separate machines can remove that.
+
+**The drain has little slack on a contended host.** Five runs at `08e709d`, from which the host withheld 4 to 8 cores, drained in
+36 to 62 s. Their commit p99 was 43 to 137 ms and their readings' p99 2.2 to 5.3 s. The gates were open for 28% to 33% of the time,
+near their minimum. No instruction was refused, and the one audited run had no violation.
+
+### Late answers
+
+In several traced bursts on 8 cores, answers lay unread in the client's socket for 31 to 79 ms and then arrived in one millisecond,
+while its later requests kept reaching the api nodes. Netty reads sockets only once its task queue is empty, and a client that is
+short of CPU time takes a burst's whole length to empty it. That fits the earlier 111 to 134 ms, which did not recur. Requests
+are now scheduled tasks, which run after the next read. The benchmark also compiles its client earlier: the two hops through it took 0.9
+to 1.3 ms at the median in three contended runs, against 1.9 and 2.3 in two.
+
+### The search for a local port
+
+Linux gives `connect` even ports first, and the default range has 14,116. Beyond that many connections to one address, each call
+scans them all: 1.35 ms, against 0.02 ms with `IP_LOCAL_PORT_RANGE` set, which is more than the handshake. With 15,000 or more
+connections to each gateway, this slowed the simulator at the end of a storm and after each gateway failure.
+
+## Cores and memory
+
+| Server cores during the 47 s at `8a7525d` | |
+|---|---|
+| Gateway node threads; at half scale, 48% of that in system calls and 18% in TLS records | 7.6 |
+| Handshakes, of which 70% is native cryptography | 0.9 |
+| Metering node threads | 0.8 |
+| Dispatch node threads | 0.6 |
+| Optimizing compilers, in processes that are two minutes old | 1.0 |
+| Collectors | 0.6 |
+| All servers | 12.9 |
+
+Nothing large here is waste, so a storm still exceeds the 10 cores of `stress`. Memory was: a soft heap limit of 256 MB for api and
+metering nodes took those eight from 4.3 to 3.0 GB, and all servers now have 14.3 GB in a storm.

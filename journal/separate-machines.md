@@ -84,6 +84,37 @@ Each accepted all 2,000 instructions, without a violation.
   these hosts a gateway should have fewer than 14,500 connections.
 - **A failed attempt:** 18,000 connections for each gateway ran out of the hosts' ephemeral ports.
 
+## A trace at 1,000,000
+
+The set-up of the last row, with two threads for each simulator, `83ae438` and a timestamp at every hop. It accepted
+all 2,000 instructions, with an acknowledgement of 203 / 294 / 352 ms. Its histories were not checked.
+
+**Delivery.** 0.7% of the setpoints expired instead of 26%; [setpoint-pacing.md](setpoint-pacing.md#pacing-long-links)
+has the cause. Gateway threads were 85% to 94% busy during a fan-out, and a setpoint took 28 to 49 µs on 21 of the 23
+hosts, and 70 and 83 µs on the other two. One pass over 14,500 connections thus takes 0.4 to 0.7 s, and 1.0 to 1.2 s on
+the slow hosts. Those hold 9% of the fleet, so they set the p99: 935 ms regional and 1,157 fleet-wide.
+
+**The median acknowledgement** is the wait for confirmations, 159 ms. The slow hosts never finish one burst before the
+next, so some long link always has an older setpoint in flight. The last of the 69 gateways read the fence 0 / 7 / 28 ms
+(p50 / p90 / p99) after the commit, against 0 / 2 / 4 for twelve on one machine. The barrier takes the maximum over
+gateways, so it grows with their number.
+
+**Through a leader fault,** the new leader had the resent instruction after 103 to 104 ms and committed it 72 to 83 ms
+later. Its first task split every waiting instruction before it sent any, which took 48 to 78 ms in five of six
+failovers here and in the run below. `762a121` splits them in turns.
+
+**Two unplanned elections,** one during the import, followed stalls of the leader's whole process for 110 and 193 ms,
+with no run-queue wait and at most 10 ms stolen by the host. Trivial tasks also took 60 to 166 ms three times. A second
+run, behind hubs, logged the collector, and two replicas pre-touched 2 GB:
+
+- A stall of 217 ms matched the relocation phase of a young collection, at the heap's highest use so far. The
+  safepoints took under 0.2 ms, so the first guess was wrong.
+- The two pre-touching replicas started 10 and 14 s late. So the first use of memory costs 5 to 7 ms a megabyte on these
+  machines, and one of ZGC's 32 MB pages about 200 ms. Neither of them stalled after its start; two of the other three did.
+
+A start that slow is no option, and the final size is not known. `SoftHeapLimit` now makes a dispatch node's heap
+resident on a background thread, up to its soft limit plus two such pages, and the node never returns that memory.
+
 ## What would stop 20,000,000
 
 These are extrapolations from the runs at 2,000,000 in [leader-thread.md](leader-thread.md), in the order in which

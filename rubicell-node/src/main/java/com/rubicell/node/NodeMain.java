@@ -2,6 +2,7 @@ package com.rubicell.node;
 
 import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.node.scheduling.ThreadScheduler;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.ConfigurationException;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
@@ -29,9 +30,12 @@ public final class NodeMain {
     LoggingConfigurator.selectServerFormat();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltNode(failure));
     try {
-      SoftHeapLimit.startAdjusting();
+      SoftHeapLimit heapLimit = SoftHeapLimit.startAdjusting();
       NodeContext context = startNode(nodeDirectory);
       ThreadScheduler.startForNode(context.getNodeId().role());
+      if (context.getNodeId().role() == NodeRole.DISPATCH) {
+        heapLimit.enableHeapTouching();
+      }
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(context), "shutdown"));
       getLogger().info("{} started", context.getNodeId());
     } catch (ExecutionException e) {

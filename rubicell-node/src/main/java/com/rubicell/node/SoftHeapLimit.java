@@ -3,6 +3,9 @@ package com.rubicell.node;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
@@ -14,11 +17,20 @@ import java.util.concurrent.TimeUnit;
 public final class SoftHeapLimit {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
+  /** Relocation and an allocation can each need one of ZGC's 32 MiB pages beyond the limit. */
+  private static final long HEADROOM_BYTES = 64 << 20;
+
+  private static final int TOUCH_BLOCK_BYTES = 32 << 10;
+
+  private volatile boolean touchesHeap;
+  private long touchedBytes;
+
   private SoftHeapLimit() {}
 
   /** Starts adjusting the limit once a second. Does nothing under another collector. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task runs until the process ends.
-  public static void startAdjusting() {
+  public static SoftHeapLimit startAdjusting() {
+    var limit = new SoftHeapLimit();
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getName().equals("ZGC Old Generation")) {
         var hotSpot = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
@@ -27,17 +39,49 @@ public final class SoftHeapLimit {
                 Thread.ofPlatform().name("heap-limit").daemon().factory())
             .scheduleWithFixedDelay(
                 () ->
-                    hotSpot.setVMOption(
-                        OPTION_NAME,
-                        Long.toString(
-                            Math.clamp(
-                                2 * pool.getCollectionUsage().getUsed(),
-                                configuredBytes,
-                                Runtime.getRuntime().maxMemory()))),
+                    limit.setLimit(
+                        hotSpot,
+                        Math.max(2 * pool.getCollectionUsage().getUsed(), configuredBytes)),
                 1,
                 1,
                 TimeUnit.SECONDS);
       }
+    }
+    return limit;
+  }
+
+  /**
+   * Makes the heap resident up to each limit in advance. In a virtual machine, the first use of
+   * memory can take 6 ms for each megabyte, which then stalls the whole process. See
+   * journal/separate-machines.md.
+   */
+  void enableHeapTouching() {
+    touchesHeap = true;
+  }
+
+  private void setLimit(HotSpotDiagnosticMXBean hotSpot, long requestedBytes) {
+    long maxBytes = Runtime.getRuntime().maxMemory();
+    // Half of the maximum stays free, so that touching cannot exhaust the heap.
+    long targetBytes = Math.min(requestedBytes + HEADROOM_BYTES, maxBytes / 2);
+    if (touchesHeap && targetBytes > touchedBytes + HEADROOM_BYTES / 2) {
+      hotSpot.setVMOption(OPTION_NAME, Long.toString(maxBytes));
+      fillHeap(targetBytes);
+      touchedBytes = targetBytes;
+      System.gc(); // Otherwise the blocks would count as live data.
+    }
+    hotSpot.setVMOption(OPTION_NAME, Long.toString(Math.min(requestedBytes, maxBytes)));
+  }
+
+  /** {@code -XX:+AlwaysPreTouch} would delay the start, and needs the final size in advance. */
+  private static void fillHeap(long usedBytes) {
+    Runtime runtime = Runtime.getRuntime();
+    List<byte[]> blocks = new ArrayList<>();
+    try {
+      while (runtime.totalMemory() - runtime.freeMemory() < usedBytes) {
+        blocks.add(new byte[TOUCH_BLOCK_BYTES]);
+      }
+    } finally {
+      Reference.reachabilityFence(blocks);
     }
   }
 }

@@ -33,6 +33,7 @@ final class BatteryLink {
   private int sampleCount;
   private int intervalMinMillis = Integer.MAX_VALUE;
   private int intervalSampleCount;
+  private int lastRoundTripMillis;
   private int failureCount;
   private int slowSampleCount;
   private long slowSinceMillis;
@@ -81,7 +82,8 @@ final class BatteryLink {
   void recordRoundTrip(
       long roundTripMillis, long receiveDelayMillis, long nowMillis, int windowMillis) {
     int sample = SCALE * (int) Math.min(roundTripMillis, windowMillis);
-    updateMinimum(sample / SCALE);
+    lastRoundTripMillis = sample / SCALE;
+    updateMinimum(lastRoundTripMillis);
     sampleCount = Math.min(sampleCount + 1, ESTABLISHED_SAMPLE_COUNT);
     if (scaledRoundTrip < 0) {
       scaledRoundTrip = sample;
@@ -122,6 +124,10 @@ final class BatteryLink {
 
   int getRoundTripMillis() {
     return Math.max(0, scaledRoundTrip) / SCALE;
+  }
+
+  int getLastRoundTripMillis() {
+    return lastRoundTripMillis;
   }
 
   int getMinRoundTripMillis() {

@@ -22,6 +22,9 @@ final class FanOutPacer {
   private static final int MAX_SHORT_ROUND_TRIP_MILLIS = 5;
   private static final int LONG_LINK_TOLERANCE_MILLIS = 18;
 
+  /** After a longer round trip, a short link gets the ordinary window. */
+  private static final int MAX_STALL_MILLIS = 100;
+
   /**
    * What a short link's window adds to its round trip while instructions arrive, and afterwards.
    */
@@ -85,7 +88,8 @@ final class FanOutPacer {
           Math.clamp(
               shortLinkScore + (isShort(link) ? 1 : -LONG_LINK_PENALTY), 0, MAX_SHORT_LINK_SCORE);
     }
-    if (!isShort(link)) {
+    if (!isShort(link)
+        || (!isPresumedShort(link) && link.getLastRoundTripMillis() > MAX_STALL_MILLIS)) {
       return Long.MAX_VALUE;
     }
     long quietMarginMillis =

@@ -78,6 +78,10 @@ public final class JvmOptions {
       options.add("-XX:TrimNativeHeapInterval=10000");
       options.addAll(NO_SPECULATION_OPTIONS);
     }
+    if (role == NodeRole.DISPATCH && !sharesFewCores) {
+      // Taking memory back after an idle time would stall the next burst.
+      options.add("-XX:-ZUncommit");
+    }
     if (role == NodeRole.API && !sharesFewCores) {
       // At 33 requests a second the default thresholds take minutes to reach; see
       // journal/api-latency.md.

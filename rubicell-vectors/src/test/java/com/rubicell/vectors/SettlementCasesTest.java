@@ -4,6 +4,8 @@ import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.model.column.ReadingColumnWriter;
+import com.rubicell.model.column.Varints;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
@@ -19,9 +21,11 @@ import com.rubicell.settlement.statement.Statement.AppliedSystemPrice;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +62,27 @@ class SettlementCasesTest {
         new PayAsInstructedResult(lines, 4066, 8_900_089, 37),
         revisions.get(1).regions().getFirst().payAsInstructed());
     assertEquals(List.of(3478L, 4029L), revisions.stream().map(Statement::netPence).toList());
+  }
+
+  @Test
+  void attributesReadingsWhoseBatteryIndexesDoNotAscend() throws IOException {
+    SyntheticJournals journals =
+        WorkedExamples.startJournals(Ruleset.createDefault(60), settler::appendEntry);
+    journals.enrolBatteries("other", 0, 1, 0);
+    journals.advanceTime(journals.getPeriodStartMillis(PERIOD));
+    long instructionIndex = journals.appendConstantInstruction("first", 0, 1000, 60, 0);
+    ByteBuffer payload = ByteBuffer.allocate(256);
+    for (long value : new long[] {3, 1, instructionIndex, 3}) {
+      Varints.writeVarint(payload, value);
+    }
+    // Batteries 0, 1 and 0, of which 1 is outside the instruction's region.
+    for (int[] column : new int[][] {{0, 1, -1}, {0, 0, 1}, {1, 20, 300}}) {
+      new ReadingColumnWriter().writeColumn(payload, column);
+    }
+    journals.appendReadings(0, PERIOD, Arrays.copyOf(payload.array(), payload.position()));
+    journals.sealPeriods(PERIOD);
+
+    assertEquals(new Statement.Energy(321, 301, 0, 20), settleRevisions().getFirst().energy());
   }
 
   @Test

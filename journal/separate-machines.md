@@ -115,6 +115,13 @@ run, behind hubs, logged the collector, and two replicas pre-touched 2 GB:
 A start that slow is no option, and the final size is not known. `SoftHeapLimit` now makes a dispatch node's heap
 resident on a background thread, up to its soft limit plus two such pages, and the node never returns that memory.
 
+The first run was then repeated at `bf45227`. It had no unplanned election, no stall of a leader over 50 ms after
+start-up, 0.4% expiries, and an acknowledgement of 108 / 295 / 322 ms. **The worst commits through the faults did not
+improve: 268 and about 175 ms.** Detection takes 65 ms and the votes another 30. The new leader then has 40 instructions
+of 40,000 setpoints each, 69 rosters and their feeds, in code that the warm-up ran for only 2,000 batteries. Its first
+task still took 29 and 43 ms, and later ticks 14 to 21 ms. Without a fault, reaching the leader and committing already
+take 26 to 59 ms at p90 through these tunnels, so 95 ms plus that leaves no room under 135 ms at this size.
+
 ## What would stop 20,000,000
 
 These are extrapolations from the runs at 2,000,000 in [leader-thread.md](leader-thread.md), in the order in which

@@ -288,7 +288,9 @@ final class SetpointSender {
       if (session == null) {
         break;
       }
-      sendCurrent(session, nowMillis);
+      if (sendCurrent(session, nowMillis)) {
+        rowBudget -= sendCompanions(session, nowMillis);
+      }
     }
     for (GatewayRegion region = findDueRegion();
         region != null && rowBudget > 0 && !isSliceFull;
@@ -308,24 +310,24 @@ final class SetpointSender {
     List<@Nullable BatterySession> companions = sink.listCompanions(session);
     for (int index = 0; index < companions.size(); index++) {
       BatterySession companion = companions.get(index);
-      if (companion != null && companion.region.remainingRowCount > 0) {
+      if (companion != null && (companion.isQueued || companion.region.remainingRowCount > 0)) {
         sendCurrent(companion, nowMillis);
       }
     }
     return companions.size();
   }
 
-  private void sendCurrent(BatterySession session, long nowMillis) {
+  /** Returns whether a setpoint was sent. */
+  private boolean sendCurrent(BatterySession session, long nowMillis) {
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch != null
         && session.isAttached
         && !session.region.fence.isPaused()
         && session.sentIndex != batch.key.setpointIndex()) {
       int row = batch.findRow(session);
-      if (row >= 0) {
-        sendSetpoint(session, batch, row, nowMillis);
-      }
+      return row >= 0 && sendSetpoint(session, batch, row, nowMillis);
     }
+    return false;
   }
 
   private @Nullable GatewayRegion findDueRegion() {

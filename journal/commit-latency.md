@@ -1,7 +1,7 @@
 # Commit latency of the journal
 
 The target is half of SOFAJRaft's p99 at 33 appends a second of 10 KiB, both with fsync. **It is
-missed: the ratio of the median p99s is 0.54**, and was 0.73 before the changes under "Profile".
+borderline: the last three pairs had ratios of 0.65, 0.43 and 0.49** (see "The open segment"). The ratio was 0.73 at first.
 
 ## Measurement
 
@@ -33,7 +33,7 @@ to finish. Each cell is p50 / p99 in milliseconds of 300 samples; the variants w
 |---|---|---|---|
 | Growing file | 1.27 / 2.27 | 1.32 / 2.16 | Metering |
 | Pre-written file, opened for each call | 0.88 / 1.58 | 0.89 / 1.62 | Dispatch: gains 0.4 ms by itself |
-| Pre-written, descriptor kept open | 0.84 / 1.71 | 0.86 / 1.56 | No: 0.03 ms, for a cache shared by three threads |
+| Pre-written, descriptor kept open | 0.84 / 1.71 | 0.86 / 1.56 | 0.03 ms in C; adopted later, because Java gains more |
 | Pre-written, `O_DSYNC` | 0.83 / 1.29 | 0.85 / 2.18 | No: within the noise |
 | Pre-written, `O_DIRECT` and `O_DSYNC` | 0.78 / 1.20 | 0.83 / 1.87 | No: 0.08 ms, for aligned frames |
 | Pre-written in 4 KiB pieces | 0.81 / 1.66 | 0.85 / 1.63 | No |
@@ -69,3 +69,53 @@ of the total, which might just reach the target. We rejected it: a follower that
 heartbeat, so slow disks would delay grants and elections too. The other write methods gain 2%, within the spread
 of the unchanged one. Spinning would cost two cores for each replica, ten in all, which is the whole budget of the
 servers.
+
+## The open segment
+
+A second profile used an idle machine. Six variants alternated every 470 ms, with about 1,600 commits each. Times are in
+microseconds. The direct writes of its neighbours evict cached pages, which may penalize a buffered variant.
+
+| Variant | p50 | p99 | Write and sync, p50 | Kept |
+|---|---:|---:|---:|---|
+| Open the file for each call | 1,396 | 2,654 | 713 | |
+| Keep it open, with `O_DSYNC` | 1,178 | 1,833 | 536 | Yes, with `fdatasync`, which syncs a large batch once |
+| And `O_DIRECT` | 1,142 | 1,812 | 485 | No: 3%, for aligned frames and uncached reads |
+| Direct, and followers sync on their node thread | 1,049 | 1,745 | 490 | No: heartbeats would wait for the disk |
+| Direct, and the leader delays its write to share a flush | 1,184 | 1,839 | 503 | No |
+| Direct, and node threads poll for 1.5 ms after a write | 2,342 | 5,139 | 420 | No: the answer took 1.4 ms, probably behind a polling thread |
+
+Wrong guess: that opening a file costs microseconds. After 30 ms of idleness, Java's two opens cost about 0.2 ms.
+
+| Alternating runs of 40 to 50 s, p50 / p99 in ms | Rubicell | SOFAJRaft |
+|---|---|---|
+| The open segment | 1.07 / 1.80, 1.12 / 1.87, 1.25 / 2.24 | 1.67 / 3.14, 1.83 / 3.05, 1.89 / 3.03 |
+| And a dispatch node's thread classes, on another machine | 1.11 / 1.94, 0.90 / 1.51, 1.09 / 1.67 | 1.75 / 2.99, 1.74 / 3.52, 1.88 / 3.42 |
+
+The benchmark had left out the thread classes that every real node applies to itself. SOFAJRaft has none. The machines
+differ by as much as the two rows do, so their gain is not established. A traced run directly afterwards had 1.20 / 2.12.
+
+**The tail is the disk's.** Of that run's slowest 2%, a ninth waited for the previous commit and a ninth met a background
+sync. In 23 of the other 34, the follower's sync was the most delayed step: it took 0.53 ms at p50 and 1.02 at p99. The
+benchmark's timer adds 0.12 and 0.27 ms, and the other steps together 0.49 at the median. A C program that only does the three
+writes, the followers' 0.2 ms later, takes 0.66 and 0.94 ms.
+
+## Stalls from other roles on the same disk
+
+`perf` recorded every block request beside a trace of the replicas' disk calls, with 1,000,000 or 2,000,000 batteries behind hubs
+and periods of 10 s. A dispatch sync took 0.6 ms at p50 and about 4 at p99. A stall here is over 5 ms on three syncs at once.
+
+| Cause | Stall, ms | Change |
+|---|---|---|
+| After each seal, the settlers synced 17 to 83 MB at once, mostly totals for each battery | 12 to 41 | Spools and results are synced every 256 KiB as they are written |
+| Discards, on a file system mounted with `discard`: three settlers replace each other's copies in one archive directory, and replicas delete segments | 7 to 22 | None. Staggering the settlers' uploads was not tried. |
+| Pre-written segments and snapshots | None found | |
+
+Six processes that wrote and synced beside a small writer gave it a p99 of 9.1 ms with steps of 2 MiB, and 3.3 ms with 256 KiB,
+at 1.8 and 1.1 GB/s. The idle I/O class did not help there (10.9 ms), or at 2,000,000 batteries (a longest stall of 28 ms, against 27).
+
+At 1,000,000, one run of 45 s before the change had 16 stalls of up to 41 ms, and one after it had 5 of up to 13 ms. At
+2,000,000 the gain is not measured: the host withheld CPU time in the only later run, single device requests took up to 53 ms, and there
+were 47 stalls.
+
+**The disk is the smaller part of that tail.** In two earlier runs at 2,000,000, only 12 and 10 of the slowest 50 commits met a
+stall. They took 24 and 53 ms on average, of which the leader's node thread spent 15 and 43 ms in tasks, mostly splits.

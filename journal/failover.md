@@ -154,9 +154,19 @@ pre-vote for a shorter log sends the missing entries. A first rank that missed a
 around nine elections, `perf sched` found a waiting critical thread's CPU held by another critical thread in about two fifths of the
 samples, by a gateway, simulator or metering node in a quarter, and by a compiler in a quarter.
 
-**Fleet size hardly matters.** A new leader does nothing for each battery except to split the burst, which took 10 to 20 ms of
+**Fleet size.** A new leader does nothing for each battery except to split the burst, which took 10 to 20 ms of
 CPU in all at 1,000,000 batteries behind hubs and 6,000 instructions a minute. On 16 cores, nine faults took 77 to 112 ms
 before these changes, and at most 98 and 114 in two runs after them. A run in between met a disk stall, and took 273.
+
+On separate hosts, the task in which a leader started and split its buffered burst took 48 and 59 ms. It now splits in the usual turns of
+400,000 setpoints, so that the oldest instructions commit first. On one machine that gained nothing: at most 100 ms. At 2,000,000, on a
+host that withheld CPU time, four faults took up to 155 ms.
+
+| Other workloads, one run each | Worst commit, ms |
+|---|---|
+| 180,000 connections on 32 idle cores, nine leader faults, before the link resets | 81 to 110 |
+| 97 regions, 180,000 connections and eight faults, which had taken 253; from the operator's history, without the history checks | 101, 112 and 110 for the leader faults |
+| `--scale 0.03` on 8 cores, 22 faults on all roles | 103 |
 
 | Not built | Why |
 |---|---|

@@ -26,6 +26,10 @@ public final class BatterySession {
   final int capacityWattHours;
   boolean isAttached = true;
   boolean isQueued;
+
+  /** When a fan-out first postponed this session after its last setpoint was sent. */
+  long postponedMillis = NO_TIME;
+
   long statusMillis = NO_TIME;
   int stateOfChargeWattHours;
   int meteredWatts;

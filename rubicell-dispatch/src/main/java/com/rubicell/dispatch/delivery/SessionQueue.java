@@ -25,7 +25,19 @@ final class SessionQueue {
     }
   }
 
+  /**
+   * A session loses its turn if a fence has paused its region, so the limit covers all fan-outs
+   * since its last setpoint.
+   */
+  static boolean canPostpone(BatterySession session, long nowMillis) {
+    return session.postponedMillis == BatterySession.NO_TIME
+        || nowMillis - session.postponedMillis < MAX_POSTPONEMENT_MILLIS;
+  }
+
   void postponeSession(BatterySession session, long nowMillis) {
+    if (session.postponedMillis == BatterySession.NO_TIME) {
+      session.postponedMillis = nowMillis;
+    }
     if (postponedSessions.isEmpty()) {
       releaseMillis = nowMillis + MAX_POSTPONEMENT_MILLIS;
     }

@@ -383,7 +383,8 @@ final class SetpointSender {
    */
   private boolean mustPostpone(BatterySession session, long nowMillis) {
     return session.link.getMinRoundTripMillis() > settings.deliveryWindowMillis() * 2 / 5
-        && !pacer.isQuiet(nowMillis);
+        && !pacer.isQuiet(nowMillis)
+        && SessionQueue.canPostpone(session, nowMillis);
   }
 
   private boolean isAnotherRegionDue(GatewayRegion region) {
@@ -444,6 +445,7 @@ final class SetpointSender {
       session.monitor.includePower(DeliveryMonitor.computeGuaranteedWatts(setpoint, elapsedMillis));
     }
     session.sentIndex = setpointIndex;
+    session.postponedMillis = BatterySession.NO_TIME;
     session.addAttempt(setpointIndex, applyByUptimeMillis, deadlineMillis, nowMillis);
     batch.sentRows.set(row);
     batch.recordSent(deadlineMillis);

@@ -92,6 +92,27 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void longLinksGetSetpointsWhileEveryFanOutOfTheirRegionIsSuperseded() {
+    DeliveryCluster mixed = new DeliveryCluster(1, 400, 0);
+    TestGateway gateway = mixed.gateways.getFirst();
+    List<TestBattery> distantBatteries = mixed.batteries.subList(0, 20);
+    for (TestBattery distant : distantBatteries) {
+      distant.delayMillis = 60;
+      distant.connectTo(gateway);
+    }
+    mixed.runForMillis(2000);
+    gateway.bottleneckNanos = 500_000;
+
+    for (int watts = 1000; watts < 1500; watts++) {
+      mixed.submitInstruction(0, watts);
+      mixed.runForMillis(10);
+    }
+
+    List<Integer> powers = distantBatteries.stream().map(TestBattery::getPowerWatts).toList();
+    assertTrue(powers.stream().allMatch(watts -> watts >= 1450), "powers=" + powers);
+  }
+
+  @Test
   void resendsDoNotHoldUpAnotherRegion() {
     DeliveryCluster large = new DeliveryCluster(1, 800, 5);
     TestGateway gateway = large.gateways.get(0);

@@ -64,8 +64,8 @@ shared. For gateways alone the ratios are 0.6 and 0.9. **The p99 of 25 ms is mis
 | 10 | 8.1 / 21 / 27 | 4.8 / 14 / 16 | 19% |
 | 110, traced | 16 / 79 / 86 | 5.0 / 14 / 16 | 32% |
 
-The commit no longer depends on the number of gateways. The barrier does, and that was not traced; there it waits for
-the slowest of 110 threads that share one process and 32 cores.
+The commit no longer depends on the number of gateways. The barrier does: there it waits for the slowest of 110
+threads that share one process and 32 cores. It was later [traced with 69 real gateways](separate-machines.md#a-trace-at-1000000).
 
 ## What remains, and the roofline
 
@@ -81,7 +81,8 @@ In the traced full run the node thread was 32% busy, and its longest task took 1
 
 - **The disk.** All five replicas, twelve metering replicas and three settlers share one device. About nine times in
   25 s, the fsyncs of a majority of the replicas stalled together, for 9 to 43 ms. A burst has an instruction every
-  2.5 ms, so one stall of 40 ms delays 16, and 25 make the 99th percentile. Which writer causes them was not traced.
+  2.5 ms, so one stall of 40 ms delays 16, and 25 make the 99th percentile. A later trace
+  [found the settlers](commit-latency.md#stalls-from-other-roles-on-the-same-disk).
 - **The host.** Its hypervisor withheld 41 to 61 processor-seconds from each large run, and 3 from the small one.
 - **A fleet-wide instruction** is about 750 KB. By estimate it needs 2 ms to split, 0.5 ms to hash on each side, 3 ms to
   encrypt and send four times and 2 ms to sync, so 8 ms during which later instructions queue. Only 0.5% of the

@@ -39,8 +39,6 @@ enum KeyPemFormat {
     try (var reader = new PemReader(new StringReader(pem))) {
       block = reader.readPemObject();
     } catch (IOException | IllegalStateException e) {
-      // Naming the subclass DecoderException would make an AOT cache open its signed jar before
-      // main.
       throw new AttestationException("the " + label + " block is not valid PEM", e);
     }
     if (block == null || !block.getType().equals(label)) {

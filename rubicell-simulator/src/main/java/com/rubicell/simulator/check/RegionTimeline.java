@@ -49,6 +49,7 @@ final class RegionTimeline {
   }
 
   private final Long2ObjectMap<ColumnState> columns = new Long2ObjectOpenHashMap<>();
+  private long firstAcknowledgementNanos = Long.MAX_VALUE;
   private boolean isReachable;
   private boolean wasInstructed;
 
@@ -76,6 +77,14 @@ final class RegionTimeline {
 
   boolean hasFutureStart() {
     return columns.values().stream().anyMatch(ColumnState::hasFutureStart);
+  }
+
+  /**
+   * Returns when a battery that last applied {@code entryIndex}, or 0 for none, became outdated.
+   */
+  long getOutdatedNanos(long entryIndex) {
+    ColumnState state = findColumn(entryIndex);
+    return state == null ? firstAcknowledgementNanos : state.supersededNanos;
   }
 
   boolean wasInstructed() {
@@ -109,6 +118,7 @@ final class RegionTimeline {
       earliestNanos = Math.min(earliestNanos, entry.getValue());
       entry.setValue(earliestNanos + MILLISECONDS.toNanos(options.clockErrorMillis()));
     }
+    firstAcknowledgementNanos = earliestNanos;
     for (ColumnState state : columns.values()) {
       Map.Entry<Long, Long> newer = nanosByInstruction.higherEntry(state.column.instructionIndex());
       state.supersededNanos = newer == null ? Long.MAX_VALUE : newer.getValue();

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class SetpointCheck {
   private final RegionTimeline[] timelinesByRow;
   private final @Nullable ColumnState[] activeColumns;
   private final long[] lastAppliedIndexes;
+  private final long[] maxWaitNanos;
   private final boolean[] wasDispatched;
   private final boolean[] wasDisconnected;
 
@@ -51,6 +53,7 @@ final class SetpointCheck {
             .toArray(RegionTimeline[]::new);
     activeColumns = new ColumnState[fleet.size()];
     lastAppliedIndexes = new long[fleet.size()];
+    maxWaitNanos = new long[fleet.size()];
     wasDispatched = new boolean[fleet.size()];
     wasDisconnected = new boolean[fleet.size()];
   }
@@ -65,6 +68,7 @@ final class SetpointCheck {
         BatteryHistoryReader.replayHistories(historyDirectory, () -> new HistoryScan(endNanos));
     for (int row = 0; row < fleet.size(); row++) {
       scans.getFirst().recordIdle(row, endNanos);
+      recordWait(row, endNanos);
       if (wasDispatched[row] && !wasDisconnected[row]) {
         timelinesByRow[row].markReachable();
       }
@@ -84,6 +88,27 @@ final class SetpointCheck {
         "hold_overrun_ms",
         scans.stream().mapToLong(scan -> scan.maxOverrunNanos).max().orElse(0) / 1_000_000);
     report.put("slow_link_percent", computeUndispatchedPercent());
+    report.put("max_setpoint_wait_ms", computeMaxWaitNanos() / 1_000_000);
+  }
+
+  private void recordWait(int row, long timeNanos) {
+    long outdatedNanos = timelinesByRow[row].getOutdatedNanos(lastAppliedIndexes[row]);
+    maxWaitNanos[row] = Math.max(maxWaitNanos[row], timeNanos - outdatedNanos);
+  }
+
+  /** Delivery times cover only applied setpoints, so they cannot show a battery that gets none. */
+  private long computeMaxWaitNanos() {
+    int maxRoundTripMillis =
+        options.hasLinkDelay()
+            ? options.settings().deliveryWindowMillis() * 3 / 4
+            : Integer.MAX_VALUE;
+    return IntStream.range(0, fleet.size())
+        .filter(
+            row ->
+                !wasDisconnected[row] && fleet.get(row).linkRoundTripMillis() <= maxRoundTripMillis)
+        .mapToLong(row -> maxWaitNanos[row])
+        .max()
+        .orElse(0);
   }
 
   /**
@@ -179,6 +204,7 @@ final class SetpointCheck {
             "started entry " + entryIndex + " after entry " + lastAppliedIndexes[row]);
       }
       recordIdle(row, timeNanos);
+      recordWait(row, timeNanos);
       boolean hasPower = state.column.nonZero().get(offset);
       activeColumns[row] = hasPower ? state : null;
       lastAppliedIndexes[row] = entryIndex;

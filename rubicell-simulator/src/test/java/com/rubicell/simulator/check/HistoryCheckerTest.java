@@ -223,6 +223,7 @@ final class HistoryCheckerTest {
     JsonNode report = run.checkRun(directory);
     assertEquals(0, report.path("violations").asInt(-1), report.toPrettyString());
     assertEquals(99, report.path("hold_overrun_ms").asDouble(), 1);
+    assertEquals(999, report.path("max_setpoint_wait_ms").asDouble(), 1);
   }
 
   @Test

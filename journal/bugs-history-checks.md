@@ -136,3 +136,96 @@ inference.
 
 The check was at fault too: it passed histories with different time bases. A run now fails, with the size of the step, if
 the wall clock has moved by over 2 s against the monotonic clock.
+
+## A second independent check
+
+A model that had written none of the code read the changes to code and tests from `8a7525d` to `0e74465`, and ran
+workload directories aimed at them. It added one measure, a battery's **wait**: the longest time for which it was
+connected and started nothing, although a newer instruction was acknowledged. Waits below are for links of up to 180 ms.
+The review found no fsync that was removed or moved after an acknowledgement, no check that a verifier had lost, and no
+new unbounded queue.
+
+### Long links got no setpoints
+
+A fan-out postponed links over 100 ms, for at most 200 ms. But a fence left no region due, which released the postponed
+sessions while their region was paused, so they lost their turn. The next fan-out postponed them again. While a region's
+instructions arrived faster than its fan-out, its long links got nothing, and their leases expired.
+
+Reading the sender found it, and a simulated cluster confirmed it. Since `fa964c0` the limit is for each session, from its first
+postponement after its last setpoint. The real runs had 20,000 batteries in one region, a tenth of them on 105 to 150 ms, and an
+instruction every 15 ms for 25 s, on 8 cores.
+
+| Commit | Longest wait | Violations | `ack_ms.p50` | Regional `delivery_beyond_link_ms.p99` |
+|---|---:|---:|---:|---:|
+| `0e74465` | 25.1 s, the whole run | 0 | 25 | 113 |
+| `fa964c0` | 2.2 s | 0 | 156 | 77 |
+| `2667d22`, new seed | 0.8 s | 0 | 154 | 25 |
+
+**The benchmark could not see this, and the bug improved its main figure.** `P1_UNSENT` needs a whole region without a setpoint, and
+delivery times cover only applied ones. The report now has `max_setpoint_wait_ms`. It was 4.1 s in the last run: unlike the
+wait, it includes the warm-up. It is 0 if every battery has disconnected at some time, and it fails no run.
+
+### Open: restarts delay setpoints on a shared host
+
+With 20,000 batteries on mixed links and 26 faults on 8 cores, delivery is worse than at `8a7525d`, and the slowest commit is better.
+
+| Commit | Longest wait | Not applied | Regional delivery p99 | `ack_ms.p50` | `commit_ms.max` |
+|---|---:|---:|---:|---:|---:|
+| `8a7525d` | 1.3 s | 1.1% | 402 | 13 | 212 |
+| `2667d22`, same directory | 9.2 s | 4.2% | 835 | 23 | 119 |
+| `0e74465`, another seed | 7.2 s | 6.0% | 936 | 34 | 145 |
+
+One run of each variant of `2667d22` followed, with three restarts of api and dispatch nodes in 48 s.
+
+| Variant | Longest wait | Not applied | `reading_ack_ms.p99` | `commit_ms.p50` |
+|---|---:|---:|---:|---:|
+| Unchanged | 5.6 s | 6.5% | 2,638 | 8.5 |
+| Nice 0, 3 and 10 instead of 9, 16 and 19 | 1.9 s | 3.4% | 1,824 | 12.3 |
+| No yield after a poll | 3.1 s | 5.5% | 2,081 | 8.6 |
+| No short windows, and no pacing of long links | 7.0 s | 5.6% | 2,836 | 8.1 |
+
+So the nice values cause most of the wait. A restarting node warms up at nice 0, which probably starves the gateways; that was not
+traced. The handshake gate was a wrong guess: in two runs of each commit, 6,666 batteries returned from a killed gateway
+within 14 s at `8a7525d` and 12 s at `fa964c0`.
+
+Also open: four batteries in two runs reported a response timeout of 6 s, or disconnected, after only 3.5 to 4.5 s of silence, at the start of the
+warm-up. The client counts ticks instead of time, so a repeated tick is the likely cause. They reconnected and lost nothing.
+
+### Changed tests and measures
+
+| Change | Verdict |
+|---|---|
+| `fanOutWaitsForNearbyBatteriesThatFallBehindButStillCompletes` waits 60 ms longer | **A relaxed limit.** Its fan-out took 47 ms and now takes 118, of 120 allowed. That is the price of [short windows](setpoint-pacing.md), not an error of the old test. |
+| `olderSetpointsDrainDuringTheCommit` waits 5 ms instead of 1 before its second instruction | The old test was wrong: it failed for 6 of 40 seeds before the changes and 7 after. The new one fails for none, with the same assertion. |
+| `FanOutPacerTest` probes at a later time | The same limits, but now only after instructions have stopped. |
+| The tests of the AOT cache, of pinning and of credit by hub size | Removed or replaced with their features. |
+| Simulated batteries delay their handshakes while their loop is behind, build backlogs in turns, and run at nice 9 | This favours acknowledgement and live reading times in a storm, so not all of their gain is the servers'. `backlog_drain_s` still includes the delay. |
+| The simulated operator is compiled earlier | Any gain in `ack_ms` is the client's. |
+| Batteries on slow links report earlier in each second | A real gain, since a reading's time still starts at the end of its second, but only with this client library. |
+
+### Runs with faults
+
+All used TLS and 8 cores, except for 32 cores with 180,000 connections. A repeated directory has a new seed. Short links are 0
+to 5 ms, and long ones 100 to 200 ms. No run had a violation, and every acknowledged reading was counted.
+
+| Workload | Commit | `ack_ms.max` | `commit_ms.max` | `reading_ack_ms.p99` |
+|---|---|---:|---:|---:|
+| 180,000 connections on mixed links; 9 faults; 30,000 return during an instruction every 22 ms | `fa964c0` | 292 | 114 | 1,819 |
+| 20,000, 93% short; an instruction every 14 ms; an outage; 4 faults | `0e74465` | 274 | 156 | 1,910 |
+| | `2667d22` | 271 | 103 | 1,880 |
+| 20,000, half short and half long; 26 faults | `0e74465` | 317 | 145 | 2,008 |
+| | `2667d22` | 291 | 119 | 1,967 |
+| 100,000 behind hubs, mostly on long links; an outage during an instruction every 20 ms; 8 faults | `0e74465` | 295 | 147 | 1,696 |
+| 60,000 behind hubs in one region; an instruction every 15 ms; an outage; 2 leader faults | `2667d22` | 391 | 175 | 1,439 |
+| 6,000; a settler killed or wiped every 4.4 s, with periods of 10 s; ramps; two outages | `0e74465` | 199 | 33 | 1,564 |
+| | `2667d22` | 214 | 84 | 1,550 |
+| 9,000; 120 instructions a second for one region; 211 invalid ones; 5 faults | `fa964c0` | 390 | 256 | 2,392 |
+| 6,000; all nodes partitioned, paused and killed; three dispatch replicas down; one directory twice | `2667d22` | 13,206 | 12,955 | 6,889 |
+| | `2667d22` | 10,827 | 10,544 | 6,885 |
+
+Only the last workload had valid instructions refused: 443 and 339 of 1,457, and 339 at `8a7525d`. Of those, 178, 83 and 33
+were for capacity; the fleet needed 30 to 40 s to reconnect after all nodes had restarted.
+
+Both verifiers accepted all 258 bundles of seven runs, including the largest; the others were verified only in Java. Both
+rejected all 162 copies of a revision 0 and a correction with one file altered: two flipped bits, and a truncation, an appended
+byte or a deletion, for each file. `bin/simulate-faults --first-seed 19060000 --seeds 1500` passed at `2667d22`.

@@ -165,7 +165,7 @@ instruction every 15 ms for 25 s, on 8 cores.
 delivery times cover only applied ones. The report now has `max_setpoint_wait_ms`. It was 4.1 s in the last run: unlike the
 wait, it includes the warm-up. It is 0 if every battery has disconnected at some time, and it fails no run.
 
-### Open: restarts delay setpoints on a shared host
+### Restarts delay setpoints on a shared host
 
 With 20,000 batteries on mixed links and 26 faults on 8 cores, delivery is worse than at `8a7525d`, and the slowest commit is better.
 
@@ -187,6 +187,23 @@ One run of each variant of `2667d22` followed, with three restarts of api and di
 So the nice values cause most of the wait. A restarting node warms up at nice 0, which probably starves the gateways; that was not
 traced. The handshake gate was a wrong guess: in two runs of each commit, 6,666 batteries returned from a killed gateway
 within 14 s at `8a7525d` and 12 s at `fa964c0`.
+
+Three rounds then ran four variants at a time on that workload. The machine's speed changed between rounds, so compare
+within one. "Early" lowers the priority of compilers and warm-ups from a node's first moment. "Catch up" makes a loop that is
+100 ms behind stop yielding and shortening its turns. The wait is `max_setpoint_wait_ms`, which includes the warm-up.
+
+| Round | Variant | Wait, s | Regional delivery p99 | `reading_ack_ms.p99` | `commit_ms.p50` |
+|---|---|---|---|---|---|
+| 1 | Nice 9, early compilers; also early warm-ups | 4.1; 2.3 | 533; 552 | 1,686; 1,729 | 5.5; 5.6 |
+| 1 | The same at nice 5 | 3.6; 2.0 | 611; 481 | 2,146; 1,628 | 6.1; 6.0 |
+| 2 | Unchanged | 8.2, 6.4 | 1,017, 888 | 2,699, 2,124 | 6.5, 6.7 |
+| 2 | Early | 9.7, 6.0 | 827, 871 | 2,034, 2,150 | 6.9, 7.3 |
+| 3 | Early | 4.5 | 781 | 1,923 | 6.9 |
+| 3 | Early, catch up | 6.2, 4.5 | 880, 825 | 1,816, 1,929 | 7.1, 6.9 |
+| 3 | Early, catch up, nice 4 | 3.5 | 732 | 1,723 | 7.5 |
+
+"Catch up" gained nothing and was dropped. "Early" is kept, with nice 4 on machines with fewer than 16 CPUs. Both gains are
+small against the spread, so **this is reduced, not shown to be fixed.**
 
 Also open: four batteries in two runs reported a response timeout of 6 s, or disconnected, after only 3.5 to 4.5 s of silence, at the start of the
 warm-up. The client counts ticks instead of time, so a repeated tick is the likely cause. They reconnected and lost nothing.

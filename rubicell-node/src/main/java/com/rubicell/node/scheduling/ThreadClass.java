@@ -11,14 +11,14 @@ enum ThreadClass {
    */
   SUPPORT(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
 
-  /** Never preempts, and has an eighth of the default weight. */
-  BULK(LinuxScheduler.SCHED_BATCH, 9, 0),
+  /** Never preempts, and has a fraction of the default weight. */
+  BULK(LinuxScheduler.SCHED_BATCH, selectBulkNice(), 0),
 
   /** Like {@link #BULK}, for a loop that yields after each batch and so forfeits a time slice. */
-  YIELDING_BULK(LinuxScheduler.SCHED_BATCH, 9, 500_000),
+  YIELDING_BULK(LinuxScheduler.SCHED_BATCH, selectBulkNice(), 500_000),
 
   /** Has a fifth of the weight of {@link #BULK}. Less would delay safepoints. */
-  BACKGROUND(LinuxScheduler.SCHED_BATCH, 16, 0),
+  BACKGROUND(LinuxScheduler.SCHED_BATCH, selectBulkNice() + 7, 0),
 
   /** Has a ninth of the weight of {@link #BULK}, for a process that nothing urgent waits for. */
   DEFERRABLE(LinuxScheduler.SCHED_BATCH, 19, 0);
@@ -33,5 +33,12 @@ enum ThreadClass {
     this.policy = policy;
     this.minNice = minNice;
     this.sliceNanos = sliceNanos;
+  }
+
+  /**
+   * With few CPUs, one starting JVM at the default weight would take most of the gateways' time.
+   */
+  private static int selectBulkNice() {
+    return Runtime.getRuntime().availableProcessors() < 16 ? 4 : 9;
   }
 }

@@ -202,8 +202,10 @@ within one. "Early" lowers the priority of compilers and warm-ups from a node's 
 | 3 | Early, catch up | 6.2, 4.5 | 880, 825 | 1,816, 1,929 | 7.1, 6.9 |
 | 3 | Early, catch up, nice 4 | 3.5 | 732 | 1,723 | 7.5 |
 
-"Catch up" gained nothing and was dropped. "Early" is kept, with nice 4 on machines with fewer than 16 CPUs. Both gains are
-small against the spread, so **this is reduced, not shown to be fixed.**
+"Catch up" gained nothing and was dropped. `1effb75` has "early", and nice 4 on machines with fewer than 16 CPUs. An
+independent repeat of the check there found no violation in six runs. But metering nodes' keepalive threads now inherited a
+low priority, and one run at 180,000 connections had a wait of 22 s, which was not traced. "Early" was therefore reverted.
+Nice 4 stays. Its gain is small against the spread, so **this is not shown to be fixed.**
 
 Also open: four batteries in two runs reported a response timeout of 6 s, or disconnected, after only 3.5 to 4.5 s of silence, at the start of the
 warm-up. The client counts ticks instead of time, so a repeated tick is the likely cause. They reconnected and lost nothing.

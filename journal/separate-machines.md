@@ -122,6 +122,23 @@ of 40,000 setpoints each, 69 rosters and their feeds, in code that the warm-up r
 task still took 29 and 43 ms, and later ticks 14 to 21 ms. Without a fault, reaching the leader and committing already
 take 26 to 59 ms at p90 through these tunnels, so 95 ms plus that leaves no room under 135 ms at this size.
 
+## Failover between hosts
+
+At `1effb75`, checked runs had worst commits of 185 ms at 1,000,000 and 177 ms at 180,000. The latter was the first fault,
+on 4-core dispatch hosts; the second took about 125. A traced repeat had four faults, each with a leader that had never led:
+
+| Fault | Without a leader, ms | Worst commit | Of that, from append to commit | The leader's tasks over 3 ms until then |
+|---|---|---|---|---|
+| Pause | 90 | 144 | 82 | 22 |
+| Kill | 80 | 122 | 40 | 23 |
+| Pause | 86 | 117 | 29 | 18 |
+| Kill | 78 | 93 | 14 | 4 |
+
+These commits exclude 2 to 4 ms for the answer. The floor is the 60 ms timeout and three rounds of about 5 ms. The first
+failover of a cluster is the slowest in every run, and no long task of the leader explains it. Each later one is
+faster although its leader is just as new, which points to the followers, gateways and api nodes running their
+change-of-leader code for the first time. Their tasks were not examined. On one machine, nine failovers took 84 to 99 ms.
+
 ## What would stop 20,000,000
 
 These are extrapolations from the runs at 2,000,000 in [leader-thread.md](leader-thread.md), in the order in which

@@ -29,7 +29,7 @@ public final class StartupTraining {
     try (LocalCluster cluster =
         LocalCluster.create(directory.resolve("cluster"), settings, 1, 1, false)) {
       for (NodeId node : cluster.getNodes()) {
-        NodeMain.startNode(cluster.getDirectory().getNodeDirectory(node), _ -> {});
+        NodeMain.startNode(cluster.getDirectory().getNodeDirectory(node));
       }
       cluster.findLeader(JournalIds.DISPATCH);
       String clusterOption = "--cluster=" + cluster.getDirectory().root();

@@ -60,9 +60,6 @@ public final class DispatchNode {
         .getLogger(Logger.ROOT_LOGGER_NAME)
         .iteratorForAppenders()
         .forEachRemaining(appender -> appender.addFilter(new WarmUpLogFilter()));
-    // The warm-up's fleet is too small to use the loop, and threads that it started would inherit
-    // its low priority.
-    PARALLEL_LOOP.runIterations(2, _ -> {});
     return CompletableFuture.runAsync(
             () -> new DispatchWarmUp(PARALLEL_LOOP).runWorkload(),
             task -> Thread.ofPlatform().name(WARM_UP_THREAD_NAME).daemon().start(task))
@@ -72,8 +69,7 @@ public final class DispatchNode {
                 LoggerFactory.getLogger(DispatchNode.class)
                     .warn("The warm-up failed, so the first failover will be slower", failure);
               }
-            },
-            context.getEventLoop());
+            });
   }
 
   /** Keeps the elections of the simulated cluster out of the node's log. */

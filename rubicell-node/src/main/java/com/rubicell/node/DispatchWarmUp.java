@@ -91,6 +91,8 @@ final class DispatchWarmUp implements BatterySink {
     gateway =
         new GatewayDelivery(
             gatewayEnvironment, SETTINGS, new LeaderTracker(gatewayEnvironment, SETTINGS), this);
+    // This fleet is too small for the leader to use the loop.
+    parallelLoop.runIterations(REGION_COUNT, _ -> {});
   }
 
   /** Dispatches bursts with a failover in each, and returns the number of accepted instructions. */

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +27,12 @@ public final class NodeMain {
   }
 
   public static void runNode(Path nodeDirectory) throws InterruptedException {
-    ThreadScheduler.classifyJvmThreads();
     LoggingConfigurator.selectServerFormat();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltNode(failure));
     try {
       SoftHeapLimit heapLimit = SoftHeapLimit.startAdjusting();
-      NodeContext context = startNode(nodeDirectory, ThreadScheduler::startForNode);
+      NodeContext context = startNode(nodeDirectory);
+      ThreadScheduler.startForNode(context.getNodeId().role());
       if (context.getNodeId().role() == NodeRole.DISPATCH) {
         heapLimit.enableHeapTouching();
       }
@@ -52,10 +51,9 @@ public final class NodeMain {
   }
 
   /** Starts a node in this process. A failure on its node thread halts the process. */
-  public static NodeContext startNode(Path nodeDirectory, Consumer<NodeRole> beforeStart)
+  public static NodeContext startNode(Path nodeDirectory)
       throws IOException, InterruptedException, ExecutionException {
     NodeContext context = new NodeContext(nodeDirectory, NodeMain::haltNode);
-    beforeStart.accept(context.getNodeId().role());
     context.start(NodeMain::startRole);
     return context;
   }

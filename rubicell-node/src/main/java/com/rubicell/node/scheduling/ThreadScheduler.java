@@ -47,14 +47,6 @@ public final class ThreadScheduler {
     this.classifier = classifier;
   }
 
-  /**
-   * Call this first in a node. A starting JVM's compilers would otherwise starve the gateways on
-   * its host, which have a lower priority.
-   */
-  public static void classifyJvmThreads() {
-    scanOnce(createClassifier(SUPPORT, Map.of()));
-  }
-
   public static void startForNode(NodeRole role) {
     switch (role) {
       case API -> startScanning(SUPPORT, Map.of("node-", CRITICAL, "operator-http", CRITICAL));
@@ -77,9 +69,10 @@ public final class ThreadScheduler {
   }
 
   private static void startForSettler() {
-    scanOnce(_ -> BULK);
+    LinuxScheduler.findScheduler()
+        .ifPresent(kernel -> new ThreadScheduler(kernel, _ -> BULK).scanThreads());
     // A replay may use every CPU, but must not starve on a machine that is always busy.
-    scheduleScans(_ -> JvmOptions.isSmallMachine() ? BULK : DEFERRABLE, SETTLER_START_UP_MILLIS);
+    startScanning(_ -> JvmOptions.isSmallMachine() ? BULK : DEFERRABLE, SETTLER_START_UP_MILLIS);
   }
 
   /** Starts scheduling the threads of a process that submits instructions. */
@@ -93,16 +86,6 @@ public final class ThreadScheduler {
   }
 
   private static void startScanning(ThreadClass defaultClass, Map<String, ThreadClass> ownClasses) {
-    scheduleScans(createClassifier(defaultClass, ownClasses), 0);
-  }
-
-  private static void scanOnce(Function<String, ThreadClass> classifier) {
-    LinuxScheduler.findScheduler()
-        .ifPresent(kernel -> new ThreadScheduler(kernel, classifier).scanThreads());
-  }
-
-  private static Function<String, ThreadClass> createClassifier(
-      ThreadClass defaultClass, Map<String, ThreadClass> ownClasses) {
     Map<String, ThreadClass> classesByPrefix = new HashMap<>(ownClasses);
     // Every other thread waits for the VM thread during a safepoint.
     classesByPrefix.put("VM Thread", CRITICAL);
@@ -110,18 +93,18 @@ public final class ThreadScheduler {
     classesByPrefix.put("C1 Compiler", BULK);
     classesByPrefix.put("C2 Compiler", BACKGROUND);
     classesByPrefix.put("handshake-", BACKGROUND);
-    classesByPrefix.put("heap-limit", BULK);
-    classesByPrefix.put("warm-up", BULK);
-    return name ->
-        classesByPrefix.entrySet().stream()
-            .filter(entry -> name.startsWith(entry.getKey()))
-            .map(Map.Entry::getValue)
-            .findAny()
-            .orElse(defaultClass);
+    startScanning(
+        name ->
+            classesByPrefix.entrySet().stream()
+                .filter(entry -> name.startsWith(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .findAny()
+                .orElse(defaultClass),
+        0);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task runs until the process ends.
-  private static void scheduleScans(Function<String, ThreadClass> classifier, int delayMillis) {
+  private static void startScanning(Function<String, ThreadClass> classifier, int delayMillis) {
     LinuxScheduler.findScheduler()
         .ifPresent(
             kernel ->

@@ -64,7 +64,9 @@ public final class Gateway {
     this.revocations = revocations;
     originNanos = environment.getMonotonicNanos();
     devices = new DeviceRegistry();
-    writes = new WriteScheduler(environment, devices, revocations);
+    writes =
+        new WriteScheduler(
+            environment, devices, revocations, session -> getDelivery().offerWrite(session));
     credits = new CreditScheduler();
     reports = new ReportProcessor(this);
     var leaderTracker = new LeaderTracker(environment, settings);

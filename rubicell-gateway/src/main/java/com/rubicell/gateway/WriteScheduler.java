@@ -6,10 +6,12 @@ import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.protocol.Environment;
 import com.rubicell.transport.Revocations;
+import com.rubicell.transport.mqtt.ByteStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,10 @@ final class WriteScheduler implements BatterySink {
   private final Environment environment;
   private final DeviceRegistry devices;
   private final Revocations revocations;
+
+  /** Runs before a write to a single battery that is not for a setpoint, and may add one. */
+  private final Consumer<BatterySession> writeListener;
+
   private final List<DeviceConnection> slice = new ArrayList<>();
   private final ArrayDeque<DeviceConnection> flushQueue = new ArrayDeque<>();
 
@@ -51,7 +57,12 @@ final class WriteScheduler implements BatterySink {
   /** Whether the last slice since the previous tick was full. */
   private boolean isFanOutActive;
 
-  WriteScheduler(Environment environment, DeviceRegistry devices, Revocations revocations) {
+  WriteScheduler(
+      Environment environment,
+      DeviceRegistry devices,
+      Revocations revocations,
+      Consumer<BatterySession> writeListener) {
+    this.writeListener = writeListener;
     this.environment = environment;
     this.devices = devices;
     this.revocations = revocations;
@@ -91,6 +102,11 @@ final class WriteScheduler implements BatterySink {
     return device.isHub
         ? device.listSlotBlock(DeviceRegistry.getSlot(session.getHandle()), MAX_COMPANION_COUNT)
         : List.of();
+  }
+
+  @Override
+  public long getInputLagMillis() {
+    return ByteStream.getInputLagMillis();
   }
 
   @Override
@@ -189,6 +205,10 @@ final class WriteScheduler implements BatterySink {
     for (int count = 0; count < SLICE_CONNECTION_COUNT && !flushQueue.isEmpty(); count++) {
       DeviceConnection connection = flushQueue.removeFirst();
       connection.isInFlushQueue = false;
+      BatterySession session = connection.findSessionWithOutput();
+      if (session != null) {
+        writeListener.accept(session);
+      }
       addToSlice(connection);
     }
     writeSlice();

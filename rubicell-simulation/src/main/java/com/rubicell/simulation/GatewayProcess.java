@@ -31,6 +31,7 @@ final class GatewayProcess implements BatterySink, UploadListener {
   private final ReadingUploader uploader;
   private final List<Connection> connectionByHandle = new ArrayList<>();
   private final List<Submission> submissionByToken = new ArrayList<>();
+  private int offeredHandle;
 
   GatewayProcess(RunContext context, SimulatedEnvironment environment) {
     this.context = context;
@@ -76,7 +77,14 @@ final class GatewayProcess implements BatterySink, UploadListener {
 
   @Override
   public void flush() {
-    // Streams are not buffered.
+    // Streams are not buffered. A PUBACK's write may follow, and may carry a setpoint.
+    if (!connectionByHandle.isEmpty()) {
+      offeredHandle = (offeredHandle + 1) % connectionByHandle.size();
+      BatterySession session = connectionByHandle.get(offeredHandle).session;
+      if (session != null) {
+        delivery.offerWrite(session);
+      }
+    }
   }
 
   @Override

@@ -333,10 +333,18 @@ public final class BatteryClient {
     }
   }
 
+  /**
+   * A tick that ran early, by the timer's rounding or a step of the time, must not run again in the
+   * same second: timeouts count ticks.
+   */
+  static long computeTickDelayMillis(long timeMillis, long phaseMillis) {
+    long delayMillis = 1000 - Math.floorMod(timeMillis - phaseMillis, 1000L);
+    return delayMillis > MAX_BACKWARD_STEP_MILLIS + 1 ? delayMillis : delayMillis + 1000;
+  }
+
   private void scheduleTick() {
-    long nowNanos = System.nanoTime();
     long delayMillis =
-        1000 - Math.floorMod(toJournalTimeMillis(nowNanos) - computePhaseMillis(), 1000L);
+        computeTickDelayMillis(toJournalTimeMillis(System.nanoTime()), computePhaseMillis());
     TimerWheel.getWheel(eventLoop)
         .scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::handleTick);
   }

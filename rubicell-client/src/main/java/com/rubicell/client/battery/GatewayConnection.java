@@ -156,7 +156,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   void advanceTimers() {
     boolean expectsResponse = store.getUnacknowledgedMessageCount() > 0;
     int timeoutSeconds = client.computeResponseTimeoutSeconds();
-    if (expectsResponse && ++silentSeconds > timeoutSeconds) {
+    if (expectsResponse
+        && ++silentSeconds > timeoutSeconds + ByteStream.getInputLagMillis() / 1000) {
       closeWithReason("the gateway did not respond for " + timeoutSeconds + " s");
     } else if (++ageSeconds % ATTACH_RETRY_SECONDS == 0) {
       refusedSlots.stream().forEach(this::requestAttachment);

@@ -137,6 +137,13 @@ class BatteryClientTest {
   }
 
   @Test
+  void tickThatRunsEarlyIsNotRepeated() {
+    assertEquals(1001, BatteryClient.computeTickDelayMillis(5499, 500));
+    assertEquals(1075, BatteryClient.computeTickDelayMillis(5425, 500));
+    assertEquals(700, BatteryClient.computeTickDelayMillis(5800, 500));
+  }
+
+  @Test
   void leavesAGatewayThatSendsOnlyProbes() {
     reportReadings(11);
 

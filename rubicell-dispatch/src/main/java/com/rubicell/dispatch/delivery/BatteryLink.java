@@ -72,15 +72,20 @@ final class BatteryLink {
   }
 
   void recordRoundTrip(long roundTripMillis, long nowMillis, int windowMillis) {
-    recordRoundTrip(roundTripMillis, 0, nowMillis, windowMillis);
+    recordRoundTrip(roundTripMillis, 0, 0, nowMillis, windowMillis);
   }
 
   /**
    * Updates the estimate as TCP does (RFC 6298), and decides whether the link is slow apart from
-   * {@code receiveDelayMillis}, which is the gateway's own.
+   * {@code receiveDelayMillis}, which all links share. A round trip that {@code inputLagMillis}
+   * could explain decides nothing.
    */
   void recordRoundTrip(
-      long roundTripMillis, long receiveDelayMillis, long nowMillis, int windowMillis) {
+      long roundTripMillis,
+      long receiveDelayMillis,
+      long inputLagMillis,
+      long nowMillis,
+      int windowMillis) {
     int sample = SCALE * (int) Math.min(roundTripMillis, windowMillis);
     lastRoundTripMillis = sample / SCALE;
     updateMinimum(lastRoundTripMillis);
@@ -93,10 +98,11 @@ final class BatteryLink {
       scaledRoundTrip += (sample - scaledRoundTrip) / 8;
     }
     long linkMillis = Math.max(minRoundTripMillis, roundTripMillis - receiveDelayMillis);
-    if (linkMillis <= Math.max(windowMillis - GRANT_AGE_ALLOWANCE_MILLIS, windowMillis / 2)) {
+    int limitMillis = Math.max(windowMillis - GRANT_AGE_ALLOWANCE_MILLIS, windowMillis / 2);
+    if (linkMillis <= limitMillis) {
       slowSampleCount = 0;
       isSlow = false;
-    } else {
+    } else if (roundTripMillis - inputLagMillis > limitMillis) {
       if (slowSampleCount == 0) {
         slowSinceMillis = nowMillis;
       }

@@ -71,12 +71,13 @@ public final class BatterySession {
     return handle;
   }
 
-  boolean isReporting(long nowMillis) {
-    return statusMillis != NO_TIME && nowMillis - statusMillis < SILENCE_TIMEOUT_MILLIS;
+  /** {@code inputMillis} is the time up to which the gateway has read its input. */
+  boolean isReporting(long inputMillis) {
+    return statusMillis != NO_TIME && inputMillis - statusMillis < SILENCE_TIMEOUT_MILLIS;
   }
 
-  byte computeAvailability(long nowMillis, long journalTimeMillis) {
-    if (!isReporting(nowMillis)) {
+  byte computeAvailability(long inputMillis, long journalTimeMillis) {
+    if (!isReporting(inputMillis)) {
       return RegionAvailability.OFFLINE;
     }
     if (link.isSlow()) {

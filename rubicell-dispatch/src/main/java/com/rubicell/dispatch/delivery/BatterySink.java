@@ -31,6 +31,11 @@ public interface BatterySink {
     return List.of();
   }
 
+  /** Returns an upper bound of the time for which batteries' messages currently wait to be read. */
+  default long getInputLagMillis() {
+    return 0;
+  }
+
   /** Writes the queued setpoints and urgent renewals, and starts a new slice. */
   void flush();
 

@@ -47,13 +47,14 @@ final class FanOutPacer {
 
   private static final int QUIET_TOLERANCE_MILLIS = 10;
 
-  /**
-   * The limit doubles when a fan-out is twice this late, and again after each further interval.
-   * Slow answers thus cannot hold it up for long, and a slow receiver is not flooded at once.
-   */
-  private static final int DOUBLING_INTERVAL_MILLIS = 250;
+  /** A fan-out that is this late keeps a minimum rate, so that slow answers cannot hold it up. */
+  private static final int LATE_MILLIS = 500;
 
-  private static final int MAX_DOUBLING_COUNT = 20;
+  /**
+   * That rate reaches all of the gateway's batteries in this time. Receivers send statuses at the
+   * same rate, so it does not flood them.
+   */
+  private static final int MAX_PASS_MILLIS = 1000;
 
   /** The score stays high only while nine in ten established links are short. */
   private static final int LONG_LINK_PENALTY = 9;
@@ -69,7 +70,14 @@ final class FanOutPacer {
 
   private final List<Marker> markers = new ArrayList<>();
   private long instructionMillis;
+  private long nextSliceMillis;
   private long answeredDueMillis;
+
+  /**
+   * Whether a marker has timed out with no answer to a later one, so that the shorter margins would
+   * only cause expiries.
+   */
+  private boolean isStalled;
 
   /** Rises with each setpoint on an established short link, and falls with each on a long one. */
   private int shortLinkScore;
@@ -93,13 +101,19 @@ final class FanOutPacer {
       return Long.MAX_VALUE;
     }
     long quietMarginMillis =
-        link.getFailureCount() > 0 ? QUIET_RESEND_MARGIN_MILLIS : QUIET_MARGIN_MILLIS;
-    long marginMillis = isQuiet(nowMillis) ? quietMarginMillis : BURST_MARGIN_MILLIS;
+        isStalled || link.getFailureCount() > 0 ? QUIET_RESEND_MARGIN_MILLIS : QUIET_MARGIN_MILLIS;
+    long marginMillis = isStalled || isQuiet(nowMillis) ? quietMarginMillis : BURST_MARGIN_MILLIS;
     // One expiry indicates a stall, and only a second one a slower link.
     return Math.max(
             estimateMinRoundTripMillis(link) + marginMillis,
             isPresumedShort(link) ? 0 : link.getRoundTripMillis() * 3L / 2)
         << Math.max(0, link.getFailureCount() - 1);
+  }
+
+  /** Records a slice to {@code setpointCount} of the gateway's {@code sessionCount} batteries. */
+  void recordSlice(long setpointCount, int sessionCount, long nowMillis) {
+    nextSliceMillis =
+        nowMillis + Math.ceilDiv(setpointCount * MAX_PASS_MILLIS, Math.max(1, sessionCount));
   }
 
   /** Records the setpoint that ended a slice. */
@@ -118,27 +132,25 @@ final class FanOutPacer {
 
   /** {@code lateMillis} is the time since the most urgent fan-out was due. */
   boolean isCongested(long nowMillis, long lateMillis) {
-    int maxOverdueCount =
-        MAX_OVERDUE_COUNT
-            << Math.clamp(lateMillis / DOUBLING_INTERVAL_MILLIS - 1, 0, MAX_DOUBLING_COUNT);
     long overdueMillis = isQuiet(nowMillis) ? nowMillis - QUIET_TOLERANCE_MILLIS : nowMillis;
     removeFinishedMarkers(overdueMillis);
-    return markers.size() >= maxOverdueCount
+    return (lateMillis < LATE_MILLIS || nowMillis < nextSliceMillis)
+        && markers.size() >= MAX_OVERDUE_COUNT
         && markers.stream().filter(marker -> marker.dueMillis() <= overdueMillis).count()
-            >= maxOverdueCount;
+            >= MAX_OVERDUE_COUNT;
   }
 
   private void removeFinishedMarkers(long overdueMillis) {
     for (Iterator<Marker> iterator = markers.iterator(); iterator.hasNext(); ) {
       Marker marker = iterator.next();
-      int timeoutMillis =
-          marker.dueMillis() < answeredDueMillis
-              ? OVERTAKEN_MARKER_TIMEOUT_MILLIS
-              : MARKER_TIMEOUT_MILLIS;
+      boolean isOvertaken = marker.dueMillis() < answeredDueMillis;
+      int timeoutMillis = isOvertaken ? OVERTAKEN_MARKER_TIMEOUT_MILLIS : MARKER_TIMEOUT_MILLIS;
       if (marker.isAnswered()) {
         answeredDueMillis = Math.max(answeredDueMillis, marker.dueMillis());
+        isStalled = false;
         iterator.remove();
       } else if (overdueMillis - marker.dueMillis() >= timeoutMillis) {
+        isStalled |= !isOvertaken;
         iterator.remove();
       }
     }
@@ -147,6 +159,14 @@ final class FanOutPacer {
   /** Returns whether instructions have stopped arriving. */
   boolean isQuiet(long nowMillis) {
     return nowMillis - instructionMillis >= QUIET_INTERVAL_MILLIS;
+  }
+
+  /**
+   * Setpoints in flight in every region would delay each instruction of a burst, so only a late
+   * fan-out may then leave its order.
+   */
+  boolean allowsAnyOrder(long nowMillis, long lateMillis) {
+    return isQuiet(nowMillis) || lateMillis >= LATE_MILLIS;
   }
 
   private boolean isShort(BatteryLink link) {

@@ -14,6 +14,7 @@ final class GatewayClock {
   private long requestMillis;
   private long receiveMillis;
   private long journalTimeMillis;
+  private long inputLagMillis;
 
   GatewayClock(Environment environment, ClusterSettings settings) {
     this.environment = environment;
@@ -24,6 +25,18 @@ final class GatewayClock {
   /** Returns the time since the gateway started, rounded down. */
   long getNowMillis() {
     return (environment.getMonotonicNanos() - originNanos) / 1_000_000;
+  }
+
+  /**
+   * Returns how far the gateway's reading is behind. No timeout may count this time against a
+   * battery; see journal/overload.md.
+   */
+  long getInputLagMillis() {
+    return inputLagMillis;
+  }
+
+  void setInputLagMillis(long lagMillis) {
+    inputLagMillis = lagMillis;
   }
 
   long computeNanosUntil(long timeMillis) {

@@ -80,6 +80,7 @@ public final class GatewayDelivery implements EnrolmentView {
         () -> {
           leaderTracker.findLeader(JournalIds.DISPATCH).ifPresent(this::requestGrant);
           lookupClient.sendRequest();
+          clock.setInputLagMillis(sink.getInputLagMillis());
         });
     environment.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(GatewayReporter.TICK_MILLIS),
@@ -190,7 +191,7 @@ public final class GatewayDelivery implements EnrolmentView {
       return;
     }
     long nowMillis = clock.getNowMillis();
-    session.region.hasRosterChanged |= !session.isReporting(nowMillis);
+    session.region.hasRosterChanged |= !session.isReporting(nowMillis - clock.getInputLagMillis());
     session.statusMillis = nowMillis;
     session.stateOfChargeWattHours = stateOfChargeWattHours;
     if (session.link.recordUptime(bootId, uptimeMillis, nowMillis)) {
@@ -232,6 +233,11 @@ public final class GatewayDelivery implements EnrolmentView {
     if (session.isAttached && bootId == session.link.getBootId()) {
       sender.handleConfirmation(session, setpointIndex, deadlineUptimeMillis, result);
     }
+  }
+
+  /** Lets a setpoint that waits for its turn share a write that the sink is about to make. */
+  public void offerWrite(BatterySession session) {
+    sender.sendAhead(session);
   }
 
   private void requestGrant(NodeId leader) {

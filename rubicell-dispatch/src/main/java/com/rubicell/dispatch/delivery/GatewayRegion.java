@@ -44,6 +44,7 @@ final class GatewayRegion {
   private final BitSet attachedOffsets = new BitSet();
   private @Nullable SetpointBatch current;
   private long latestIndex;
+  private int sessionCount;
 
   GatewayRegion(int regionIndex) {
     this.regionIndex = regionIndex;
@@ -61,6 +62,7 @@ final class GatewayRegion {
     stateByOffset[session.offset] = RegionAvailability.OFFLINE;
     sessionsByOffset[session.offset] = session;
     attachedOffsets.set(session.offset);
+    sessionCount++;
     hasRosterChanged = true;
     hasNewBattery = true;
   }
@@ -68,7 +70,12 @@ final class GatewayRegion {
   void removeSession(BatterySession session) {
     sessionsByOffset[session.offset] = null;
     attachedOffsets.clear(session.offset);
+    sessionCount--;
     hasRosterChanged = true;
+  }
+
+  int getSessionCount() {
+    return sessionCount;
   }
 
   /** Returns the offsets that have a session, without copying. */

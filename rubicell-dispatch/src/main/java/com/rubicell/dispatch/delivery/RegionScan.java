@@ -53,7 +53,7 @@ final class RegionScan {
         return count;
       }
       BatterySession session = examineSession(offset, nowMillis);
-      if (session.isReporting(nowMillis)) {
+      if (session.isReporting(nowMillis - clock.getInputLagMillis())) {
         partialWatts += session.meteredWatts;
         partialBatteryCount++;
       }
@@ -94,7 +94,8 @@ final class RegionScan {
 
   private BatterySession examineSession(int offset, long nowMillis) {
     BatterySession session = Objects.requireNonNull(region.findSession(offset));
-    long limitMillis = nowMillis - ANSWER_TIMEOUT_MILLIS - windowMillis;
+    long inputMillis = nowMillis - clock.getInputLagMillis();
+    long limitMillis = inputMillis - ANSWER_TIMEOUT_MILLIS - windowMillis;
     int attemptCount = session.getAttemptCount();
     session.abandonAttempts(limitMillis);
     boolean isProbeUnanswered =
@@ -106,7 +107,7 @@ final class RegionScan {
       session.link.recordRoundTrip(nowMillis - limitMillis, nowMillis, windowMillis);
     }
     region.stateByOffset[offset] =
-        session.computeAvailability(nowMillis, clock.getJournalTimeMillis(nowMillis));
+        session.computeAvailability(inputMillis, clock.getJournalTimeMillis(nowMillis));
     return session;
   }
 }

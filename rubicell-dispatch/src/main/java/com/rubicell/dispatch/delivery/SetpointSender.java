@@ -54,6 +54,7 @@ final class SetpointSender {
   private boolean isSliceScheduled;
   private boolean isSliceFull;
   private boolean isQueueTurn;
+  private boolean maySendAhead;
   private long sentCount;
   private long appliedCount;
   private long expiredCount;
@@ -124,6 +125,16 @@ final class SetpointSender {
     }
   }
 
+  /** Adds the battery's unsent setpoint to a write that is about to be made anyway. */
+  void sendAhead(BatterySession session) {
+    if (maySendAhead && isWaiting(session)) {
+      long nowMillis = clock.getNowMillis();
+      if (clock.canSend(nowMillis) && sendCurrent(session, nowMillis)) {
+        congestion.recordSent(1, nowMillis);
+      }
+    }
+  }
+
   void handleConfirmation(
       BatterySession session,
       long setpointIndex,
@@ -136,6 +147,7 @@ final class SetpointSender {
         session.link.recordRoundTrip(
             nowMillis - session.probeSentMillis,
             receiveDelay.getDelayMillis(nowMillis),
+            clock.getInputLagMillis(),
             nowMillis,
             settings.deliveryWindowMillis());
         session.probeSentMillis = BatterySession.NO_TIME;
@@ -195,6 +207,7 @@ final class SetpointSender {
     session.link.recordRoundTrip(
         nowMillis - attempt.sentMillis,
         result == ConfirmationResult.EXPIRED ? 0 : receiveDelay.getDelayMillis(nowMillis),
+        clock.getInputLagMillis(),
         nowMillis,
         settings.deliveryWindowMillis());
     session.link.recordOutcome(result != ConfirmationResult.EXPIRED);
@@ -264,15 +277,26 @@ final class SetpointSender {
     long nowMillis = clock.getNowMillis();
     GatewayRegion dueRegion = findDueRegion();
     long lateMillis = dueRegion == null ? 0 : nowMillis - dueRegion.dueMillis;
+    maySendAhead = false;
     if (pacer.isCongested(nowMillis, lateMillis) || congestion.mustWait(nowMillis)) {
       scheduleSlice(CONGESTION_POLL_NANOS);
     } else if (clock.canSend(nowMillis)) {
       long previousCount = sentCount;
       fillSlice(nowMillis);
       congestion.recordSent(sentCount - previousCount, nowMillis);
+      pacer.recordSlice(sentCount - previousCount, countSessions(), nowMillis);
       resumeSending();
+      maySendAhead = isSliceScheduled && pacer.allowsAnyOrder(nowMillis, lateMillis);
     }
     sink.flush();
+  }
+
+  private int countSessions() {
+    int sessionCount = 0;
+    for (GatewayRegion region : regions) {
+      sessionCount += region.getSessionCount();
+    }
+    return sessionCount;
   }
 
   private void fillSlice(long nowMillis) {
@@ -310,11 +334,15 @@ final class SetpointSender {
     List<@Nullable BatterySession> companions = sink.listCompanions(session);
     for (int index = 0; index < companions.size(); index++) {
       BatterySession companion = companions.get(index);
-      if (companion != null && (companion.isQueued || companion.region.remainingRowCount > 0)) {
+      if (companion != null && isWaiting(companion)) {
         sendCurrent(companion, nowMillis);
       }
     }
     return companions.size();
+  }
+
+  private static boolean isWaiting(BatterySession session) {
+    return session.isQueued || session.region.remainingRowCount > 0;
   }
 
   /** Returns whether a setpoint was sent. */
@@ -420,7 +448,7 @@ final class SetpointSender {
     BatteryLink link = session.link;
     long setpointIndex = batch.key.setpointIndex();
     if (session.sentIndex == setpointIndex
-        || !session.isReporting(nowMillis)
+        || !session.isReporting(nowMillis - clock.getInputLagMillis())
         || link.isSlow()
         || session.getAttemptCount()
             >= Math.min(MAX_ATTEMPT_COUNT, 1 + link.getRoundTripMillis() / PIPELINE_INTERVAL_MILLIS)

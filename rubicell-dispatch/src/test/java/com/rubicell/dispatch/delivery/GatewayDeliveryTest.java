@@ -38,8 +38,7 @@ final class GatewayDeliveryTest {
 
     nearby.runForMillis(10);
     assertEquals(50, nearby.gateways.get(0).delivery.getStatistics().sentCount());
-    // The first attempts miss a short link's window, which costs one more round trip of 60 ms.
-    nearby.runForMillis(50 + 60);
+    nearby.runForMillis(50);
     nearby.assertRegionFollows(1, 2000);
   }
 

@@ -21,6 +21,7 @@ class ReceiveDelayTest {
         link.recordRoundTrip(
             roundTripMillis + excessMillis,
             receiveDelay.getDelayMillis(nowMillis),
+            0,
             nowMillis,
             WINDOW_MILLIS);
       }

@@ -21,7 +21,7 @@ final class TestBattery {
   private BatteryState state;
   private long bootNanos;
   private TestGateway gateway;
-  private BatterySession session;
+  BatterySession session;
 
   TestBattery(DeliveryCluster cluster, int batteryIndex) {
     this.cluster = cluster;
@@ -130,7 +130,10 @@ final class TestBattery {
   }
 
   private void transmitTo(TestGateway target, Runnable handler) {
-    transmit(() -> target.environment.execute(handler));
+    if (isReachable) {
+      cluster.scheduleTask(
+          delayMillis + target.inputLagMillis, () -> target.environment.execute(handler));
+    }
   }
 
   private void transmit(Runnable handler) {

@@ -9,6 +9,7 @@ import com.rubicell.model.battery.SetpointView;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.testkit.SimulatedEnvironment;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One run of a gateway, whose connections are calls to {@link TestBattery}. */
@@ -21,6 +22,16 @@ final class TestGateway implements BatterySink {
 
   /** The time that each setpoint takes at a bottleneck that all batteries share. */
   long bottleneckNanos;
+
+  /** The time for which each message from a battery waits to be read. */
+  int inputLagMillis;
+
+  boolean pausesAfterSlice;
+
+  /** The sessions for which a write is offered after each slice. */
+  final List<BatterySession> offeredSessions = new ArrayList<>();
+
+  final List<Integer> recipientIndexes = new ArrayList<>();
 
   private long queueEndNanos;
   private final DeliveryCluster cluster;
@@ -42,6 +53,7 @@ final class TestGateway implements BatterySink {
     assertTrue(unflushedCount < SLICE_SIZE, "the sender continued a full slice");
     MutableSetpoint copy = new MutableSetpoint();
     copy.copyFrom(setpoint);
+    recipientIndexes.add(session.getHandle());
     TestBattery battery = cluster.batteries.get(session.getHandle());
     long nowNanos = cluster.simulation.getElapsedNanos();
     queueEndNanos = Math.max(queueEndNanos, nowNanos) + bottleneckNanos;
@@ -56,8 +68,20 @@ final class TestGateway implements BatterySink {
   }
 
   @Override
+  public long getInputLagMillis() {
+    return inputLagMillis;
+  }
+
+  @Override
   public void flush() {
     unflushedCount = 0;
+    if (pausesAfterSlice) {
+      environment.pause();
+    }
+    for (BatterySession session : offeredSessions) {
+      delivery.offerWrite(session);
+      unflushedCount = 0;
+    }
   }
 
   @Override

@@ -179,7 +179,9 @@ public final class Benchmark implements AutoCloseable {
         usage.residentMegabytesByRole().values().stream().mapToLong(Long::longValue).sum());
     usage.residentMegabytesByRole().forEach(figures.putObject("server_rss_mb_by_role")::put);
     figures.set("resources_by_minute", snapshots);
-    return figures.put("simulator_cores", roundCores(usage.simulatorCores()));
+    return figures
+        .put("simulator_cores", roundCores(usage.simulatorCores()))
+        .put("stolen_cores", roundCores(usage.stolenCores()));
   }
 
   private static void addFaultFigures(

@@ -19,13 +19,18 @@ final class ResourceMonitor {
   record Usage(
       Map<String, Double> coresByRole,
       Map<String, Long> residentMegabytesByRole,
-      double simulatorCores) {}
+      double simulatorCores,
+      double stolenCores) {}
+
+  private static final int STEAL_FIELD_INDEX = 8;
+  private static final long NANOS_PER_CLOCK_TICK = 10_000_000;
 
   private final Supplier<Map<NodeId, ProcessHandle>> servers;
   private final List<ProcessHandle> simulators;
   private final Map<ProcessHandle, Long> previousCpuNanos = new HashMap<>();
   private final Map<String, Long> cpuNanosByRole = new TreeMap<>();
   private final long startNanos;
+  private final long startStolenNanos = readStolenNanos();
   private Map<String, Long> peakMegabytesByRole = Map.of();
   private long peakMegabytes;
   private long simulatorCpuNanos;
@@ -59,7 +64,11 @@ final class ResourceMonitor {
     double elapsedNanos = (double) (System.nanoTime() - startNanos);
     Map<String, Double> coresByRole = new TreeMap<>();
     cpuNanosByRole.forEach((role, nanos) -> coresByRole.put(role, nanos / elapsedNanos));
-    return new Usage(coresByRole, peakMegabytesByRole, simulatorCpuNanos / elapsedNanos);
+    return new Usage(
+        coresByRole,
+        peakMegabytesByRole,
+        simulatorCpuNanos / elapsedNanos,
+        (readStolenNanos() - startStolenNanos) / elapsedNanos);
   }
 
   private long measureNewCpuNanos(ProcessHandle process) {
@@ -68,6 +77,16 @@ final class ResourceMonitor {
         process.info().totalCpuDuration().map(Duration::toNanos).orElse(previousNanos);
     previousCpuNanos.put(process, totalNanos);
     return totalNanos - previousNanos;
+  }
+
+  /** Returns the CPU time that a hypervisor has withheld, or 0 on systems without procfs. */
+  private static long readStolenNanos() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      return Long.parseLong(lines.findFirst().orElseThrow().split(" +", -1)[STEAL_FIELD_INDEX])
+          * NANOS_PER_CLOCK_TICK;
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   /** Returns 0 for a process that has exited, and on systems without procfs. */

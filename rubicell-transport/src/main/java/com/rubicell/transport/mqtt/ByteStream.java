@@ -2,6 +2,14 @@ package com.rubicell.transport.mqtt;
 
 /** An established connection, as plaintext bytes. Use it only on its event loop. */
 public interface ByteStream {
+  /**
+   * Returns an upper bound of the time for which received bytes have waited for the calling event
+   * loop. It is 0 without epoll.
+   */
+  static long getInputLagMillis() {
+    return StreamPoller.getCurrentLagNanos() / 1_000_000;
+  }
+
   /** Receives a stream's input. */
   interface Receiver {
     /** {@code bytes} is valid only during the call. An exception goes to {@link #handleFailure}. */

@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
  * metering also work for each returning battery. See {@code journal/reconnect-storm.md}.
  */
 public final class RecoveryGate {
+  private static final int MAX_INPUT_LAG_MILLIS = 10;
+
   static final int MAX_CLOSED_MILLIS = 1000;
 
   /** Under continuous load, the gate is therefore open for a quarter of the time. */
@@ -59,7 +61,7 @@ public final class RecoveryGate {
             budgetMillis + (isOpen() ? CLOSED_MILLIS_PER_OPEN_MILLI : -1) * elapsedMillis,
             -BURST_RESERVE_MILLIS,
             MAX_CLOSED_MILLIS);
-    if (activity != Activity.IDLE || StreamPoller.isCurrentLoopBehind()) {
+    if (activity != Activity.IDLE || ByteStream.getInputLagMillis() >= MAX_INPUT_LAG_MILLIS) {
       busyUntilMillis = nowMillis + holdMillis;
     }
     if (activity == Activity.BURST) {

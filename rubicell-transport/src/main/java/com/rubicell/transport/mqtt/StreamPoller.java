@@ -36,8 +36,6 @@ final class StreamPoller implements EpollIoHandle {
   /** One hub's input can take as long as a whole batch of single batteries. */
   private static final long MAX_TURN_NANOS = 700_000;
 
-  private static final long MIN_BEHIND_NANOS = 10_000_000;
-
   private static final long MAX_EVENT_INTERVAL_NANOS = 250_000;
 
   /** A burst must have about 16 events before polling starts. */
@@ -49,6 +47,10 @@ final class StreamPoller implements EpollIoHandle {
   private static final long ANSWER_POLL_INTERVAL_NANOS = 200_000;
 
   private static final int ANSWER_POLL_COUNT = 4;
+  private static final long YIELD_INTERVAL_NANOS = 1_000_000;
+
+  /** This many writes between two polls are a full slice, so more are likely to follow. */
+  private static final int MIN_BUSY_WRITE_COUNT = 24;
 
   private static final int EVENT_BYTES = Native.sizeofEpollEvent();
   private static final int DESCRIPTOR_OFFSET = Native.offsetofEpollData();
@@ -69,10 +71,19 @@ final class StreamPoller implements EpollIoHandle {
   private int eventCount;
   private int nextEventIndex;
   private int answerPollCount;
+  private int writeCount;
+  private long nextYieldNanos = lastPollNanos;
   private boolean isPolling;
 
-  /** The last time at which no input was waiting. */
+  private int streamCount;
+
+  /** Every stream that had input at this time has since been read. */
   private long drainedNanos = lastPollNanos;
+
+  // The kernel returns ready sockets in rotation, so a pass has at most one event for each stream.
+  private long passStartNanos;
+  private int passEventCount;
+  private long batchStartNanos;
 
   private StreamPoller(IoEventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -89,10 +100,10 @@ final class StreamPoller implements EpollIoHandle {
     return POLLERS.get();
   }
 
-  /** Returns whether input has been waiting on the calling thread for {@link #MIN_BEHIND_NANOS}. */
-  static boolean isCurrentLoopBehind() {
+  /** Returns an upper bound of the time for which input has waited on the calling thread. */
+  static long getCurrentLagNanos() {
     StreamPoller poller = POLLERS.getIfExists();
-    return poller != null && poller.lastPollNanos - poller.drainedNanos >= MIN_BEHIND_NANOS;
+    return poller == null ? 0 : poller.lastPollNanos - poller.drainedNanos;
   }
 
   void addStream(int descriptor, EpollStream stream) throws IOException {
@@ -104,6 +115,7 @@ final class StreamPoller implements EpollIoHandle {
       streamsByDescriptor = Arrays.copyOf(streamsByDescriptor, 2 * descriptor + 1);
     }
     streamsByDescriptor[descriptor] = stream;
+    streamCount++;
   }
 
   void setWriteInterest(int descriptor, boolean isEnabled) throws IOException {
@@ -115,11 +127,13 @@ final class StreamPoller implements EpollIoHandle {
   void removeStream(int descriptor) throws IOException {
     if (descriptor < streamsByDescriptor.length && streamsByDescriptor[descriptor] != null) {
       streamsByDescriptor[descriptor] = null;
+      streamCount--;
       Native.epollCtlDel(epoll.intValue(), descriptor);
     }
   }
 
   void recordWrite() {
+    writeCount++;
     answerPollCount = ANSWER_POLL_COUNT;
   }
 
@@ -146,12 +160,12 @@ final class StreamPoller implements EpollIoHandle {
     epoll.close();
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   private void pollStreams() {
     if (!epoll.isOpen()) {
       return;
     }
     if (nextEventIndex == eventCount) {
+      batchStartNanos = System.nanoTime();
       eventCount = readEvents();
       nextEventIndex = 0;
     }
@@ -162,19 +176,17 @@ final class StreamPoller implements EpollIoHandle {
     levelNanos =
         Math.min(levelNanos + handledCount * MAX_EVENT_INTERVAL_NANOS, 2 * POLLING_LEVEL_NANOS);
     lastPollNanos = nowNanos;
+    if (nextEventIndex == eventCount) {
+      recordFinishedBatch();
+    }
     if (isPolling != (levelNanos > POLLING_LEVEL_NANOS)) {
       isPolling = !isPolling;
       // With NONE Netty would remove the set, and adding it again visits each of its sockets.
       registration.submit(isPolling ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN);
     }
     boolean hasInput = eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount;
-    if (!isPolling || !hasInput) {
-      drainedNanos = nowNanos;
-    }
     if (isPolling) {
-      // Otherwise a thread that waits for this CPU gets it only at the next scheduler tick, which
-      // can be 4 ms away. See journal/thread-scheduling.md.
-      Thread.yield();
+      yieldIfBusy(hasInput, nowNanos);
       long intervalNanos = answerPollCount > 0 ? ANSWER_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
       answerPollCount = Math.max(0, answerPollCount - 1);
       var _ =
@@ -199,6 +211,34 @@ final class StreamPoller implements EpollIoHandle {
       }
     }
     return nextEventIndex - firstIndex;
+  }
+
+  /**
+   * Without a yield, a thread that waits for this CPU gets it only at the next scheduler tick,
+   * which can be 4 ms away. But each yield forfeits a time slice, so a loop that is about to sleep
+   * must not yield. See journal/overload.md.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
+  private void yieldIfBusy(boolean hasInput, long nowNanos) {
+    if (!hasInput && writeCount < MIN_BUSY_WRITE_COUNT) {
+      nextYieldNanos = nowNanos + POLL_INTERVAL_NANOS / 2 + YIELD_INTERVAL_NANOS;
+    } else if (nowNanos - nextYieldNanos > 0) {
+      Thread.yield();
+      nextYieldNanos = System.nanoTime() + YIELD_INTERVAL_NANOS;
+    }
+    writeCount = 0;
+  }
+
+  private void recordFinishedBatch() {
+    boolean isFull = eventCount == MAX_BATCH_EVENT_COUNT;
+    if (passEventCount == 0 || !isFull) {
+      passStartNanos = batchStartNanos;
+    }
+    passEventCount += eventCount;
+    if (passEventCount >= streamCount || !isFull) {
+      drainedNanos = passStartNanos;
+      passEventCount = 0;
+    }
   }
 
   private int readEvents() {

@@ -22,11 +22,13 @@ import org.junit.jupiter.api.Test;
 
 class StreamPollerTest {
   private static final int SOCKET_COUNT = 200;
+  private static final int STALL_MILLIS = 20;
 
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup("poller", 1);
   private final EventLoop loop = group.next();
   private final CountDownLatch unreadSockets = new CountDownLatch(SOCKET_COUNT);
   private final CompletableFuture<Long> unreadCountAtTask = new CompletableFuture<>();
+  private final CompletableFuture<Long> lagMillisAtTask = new CompletableFuture<>();
 
   /** Otherwise an overloaded gateway spends its thread on input, and sends no setpoints. */
   @Test
@@ -58,6 +60,7 @@ class StreamPollerTest {
           .sync();
 
       assertTrue(unreadCountAtTask.get(20, TimeUnit.SECONDS) >= SOCKET_COUNT / 2);
+      assertTrue(lagMillisAtTask.get(20, TimeUnit.SECONDS) >= STALL_MILLIS);
       assertTrue(unreadSockets.await(20, TimeUnit.SECONDS));
     } finally {
       for (Socket socket : sockets) {
@@ -71,6 +74,17 @@ class StreamPollerTest {
     @Override
     public void receiveBytes(byte[] bytes, int length) {
       if (length > 0) {
+        if (unreadSockets.getCount() == SOCKET_COUNT) {
+          // A preemption in the first read ends the turn, and must count as input lag.
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, STALL_MILLIS, TimeUnit.MILLISECONDS)
+              .join();
+          var _ =
+              loop.schedule(
+                  () -> lagMillisAtTask.complete(ByteStream.getInputLagMillis()),
+                  0,
+                  TimeUnit.SECONDS);
+        }
         unreadSockets.countDown();
         var _ =
             loop.schedule(

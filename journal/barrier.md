@@ -50,8 +50,33 @@ without fences and 0.43 to 0.46 with them.
   at that index, or a committed later term, proves that resuming is safe.
 - **A pause that each fence extends** was rejected on paper: instructions that come faster than commits
   would stop a region's delivery for good.
-- `models/fence.pml` has 193,935 states without a violation, and each of its five mutations has a
+- `models/fence.pml` has 194,797 states without a violation, and each of its five mutations has a
   counterexample.
+
+### A credit for pauses
+
+At first a pause was never extended, and was followed by as much time without one. With 2,000,000 batteries behind hubs
+the acknowledgement's p99 then stayed at 36 to 53 ms. **Wrong guess:** that splits and the shared disk were the cause. In a
+hop trace on an idle machine the commit's p99 was 14 ms and the barrier's 24, and slow barriers ended a median 7 ms after the
+gateway *applied* the instruction. So their fences had had no effect.
+
+A fleet-wide instruction in a burst nearly always finds some region paused or just resumed. It then waits for its setpoints,
+which take up to 19 ms to select for a gateway. Its own long pause denies one to every instruction that follows, and their
+updates queue behind its own.
+
+A region now has a credit of 50 ms, which keeps the same long-run limit of half the time. The rules alternated every 800 ms in
+two runs of 66 s at 6,000 instructions a minute. Cells are p50 / p90 / p99 / maximum in ms of 3,300 instructions.
+
+| Settlers | Rule | Acknowledgement | Over 25 ms | Wait for confirmations, p99 | Delivery p99: regional, fleet-wide |
+|---|---|---|---|---|---|
+| Nice 19 | Strict | 7.8 / 16 / 37 / 67 | 121 | 23 | 173, 229 |
+| Nice 19 | Credit | 7.3 / 13 / 24.5 / 37 | 27 | 9.9 | 172, 197 |
+| `SCHED_IDLE` | Strict | 7.6 / 15 / 31 / 39 | 80 | 18 | 161, 199 |
+| `SCHED_IDLE` | **Credit** (chosen) | 6.9 / 11 / 16 / 26 | 3 | 7.3 | 161, 190 |
+
+A gateway's thread never preempts, so during a seal it waited for a settler's time slice whatever their weights. A waking thread
+does preempt `SCHED_IDLE`. That is one run of each, and the second was also faster between seals, so its gain is uncertain.
+Statements appeared 5.8 to 9.8 s after the end of their period in the first run and 4.6 to 9.9 s in the second, grace included.
 
 ## Field links
 

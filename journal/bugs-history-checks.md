@@ -205,18 +205,19 @@ within one. "Early" lowers the priority of compilers and warm-ups from a node's 
 "Catch up" gained nothing and was dropped. `1effb75` has "early", and nice 4 on machines with fewer than 16 CPUs. An
 independent repeat of the check there found no violation in six runs. But metering nodes' keepalive threads now inherited a
 low priority, and one run at 180,000 connections had a wait of 22 s, which was not traced. "Early" was therefore reverted.
-Nice 4 stays. Its gain is small against the spread, so **this is not shown to be fixed.**
+Nice 4 gained little against the spread. [overload.md](overload.md) has the later trace and the fixes.
 
-Also open: four batteries in two runs reported a response timeout of 6 s, or disconnected, after only 3.5 to 4.5 s of silence, at the start of the
+Four batteries in two runs reported a response timeout of 6 s, or disconnected, after only 3.5 to 4.5 s of silence, at the start of the
 warm-up. The client counts ticks instead of time, so a repeated tick is the likely cause. They reconnected and lost nothing.
+A tick that the timer rounded down, or that a step of the time made early, did run twice; it no longer does.
 
 ### Changed tests and measures
 
 | Change | Verdict |
 |---|---|
-| `fanOutWaitsForNearbyBatteriesThatFallBehindButStillCompletes` waits 60 ms longer | **A relaxed limit.** Its fan-out took 47 ms and now takes 118, of 120 allowed. That is the price of [short windows](setpoint-pacing.md), not an error of the old test. |
-| `olderSetpointsDrainDuringTheCommit` waits 5 ms instead of 1 before its second instruction | The old test was wrong: it failed for 6 of 40 seeds before the changes and 7 after. The new one fails for none, with the same assertion. |
-| `FanOutPacerTest` probes at a later time | The same limits, but now only after instructions have stopped. |
+| `fanOutWaitsForNearbyBatteriesThatFallBehindButStillCompletes` waits 60 ms longer | **A relaxed limit.** Its fan-out took 47 ms and now takes 118, of 120 allowed. That is the price of [short windows](setpoint-pacing.md), not an error of the old test. The system was [later fixed](overload.md#short-windows-when-every-link-stalls), and the limit restored. |
+| `olderSetpointsDrainDuringTheCommit` waits 5 ms instead of 1 before its second instruction | The old test was wrong: it failed for 6 of 40 seeds before the changes and 7 after. The new one fails for none, with the same assertion. With [pause credit](barrier.md#a-credit-for-pauses) it waits 1 ms again. |
+| `FanOutPacerTest` probes at a later time | The same limits, but now only after instructions have stopped. A case for bursts was added later. |
 | The tests of the AOT cache, of pinning and of credit by hub size | Removed or replaced with their features. |
 | Simulated batteries delay their handshakes while their loop is behind, build backlogs in turns, and run at nice 9 | This favours acknowledgement and live reading times in a storm, so not all of their gain is the servers'. `backlog_drain_s` still includes the delay. |
 | The simulated operator is compiled earlier | Any gain in `ack_ms` is the client's. |

@@ -55,7 +55,7 @@ or an election.
 | 2,000,000, 811, traced and profiled | 12 / 98 / 144 | 7.1 / 75 / 105 | 184 million | 9.73 | 4.59 |
 
 At the larger size a reading costs 0.3 times as much and a setpoint 0.4 to 0.5 times, mostly because fixed costs are
-shared. For gateways alone the ratios are 0.6 and 0.9. **The p99 of 25 ms is missed.**
+shared. For gateways alone the ratios are 0.6 and 0.9. The p99 of 25 ms was missed.
 
 `LeaderBenchmark` on that machine, with 1,000,000 batteries and no link delay:
 
@@ -94,7 +94,8 @@ a third of its bytes), and a re-split check that looks only at changed batteries
 With [shorter gateway turns](gateway-io.md#turn-length-behind-hubs), smaller settler syncs and a resident heap, one run at
 `1effb75` on the development machine had an acknowledgement of 13 / 50 / 71 ms and a commit of 8.7 / 31 / 44, on 13.0 cores.
 A run there before those changes had 12 / 59 / 78, and an earlier idle machine 11 / 36 / 52 on 10.3 cores. The machines differ by
-more than the versions, so **no gain is shown at this size.**
+more than the versions, so no gain is shown for those changes. The tail was
+[in the barrier](barrier.md#a-credit-for-pauses), and the target is met since that was fixed.
 
 ## Fleet import
 

@@ -202,8 +202,8 @@ and after it; "tolerance" is the pacer's after a burst.
   127 ms, one of them without any long stall. A simulator thread gets a tenth of a gateway's slices, so one every 7 ms,
   and a marker counted for 20 ms. One slow receiver thus rarely had three markers, however long its queue was. The
   longer time now applies once a later marker is answered, so that it does not slow a fan-out to links that all stall.
-- **The price.** A short link whose round trip jumps to 60 ms gets its setpoint one round trip later than before.
-  `fanOutWaitsForNearbyBatteriesThatFallBehindButStillCompletes` allows for exactly that.
+- **The price.** A short link whose round trip jumps to 60 ms gets its setpoint one round trip later than before. When
+  all links do, the margin [now rises after the first unanswered slice](overload.md#short-windows-when-every-link-stalls).
 
 ## Pacing long links
 

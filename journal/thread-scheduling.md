@@ -70,7 +70,7 @@ Gateways now start a region at different rows, because they all used to load the
 Within one run on a busy machine, the barrier's p99 was 23 ms with that and 45 ms without.
 
 A fan-out that was 500 ms late used to be unpaced, which flooded slow receivers. Its limit now doubles every
-250 ms. That change was not timed alone.
+250 ms. That change was not timed alone, and was [later replaced](overload.md#the-options-at-full-scale).
 
 ## Yielding and weights
 
@@ -105,3 +105,4 @@ a CPU. It was removed.
   value and cannot lower it again.
 - The earlier wrong guess about priorities still holds beside foreign load: a busy process at nice 0 in the same
   control group takes most of a gateway's CPU.
+- Both had a cost when CPUs are short. [overload.md](overload.md) limits the yield, and the weights to large machines.

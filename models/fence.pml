@@ -107,7 +107,7 @@ end:
         fenceIndex = index;
         announcedIndex = (logs[fenceTerm].supersedes[index] -> index : announcedIndex);
         if
-        :: announcedIndex == index && pausedUntilIndex == 0 -> pausedUntilIndex = index
+        :: announcedIndex == index -> pausedUntilIndex = index
         :: skip
         fi
       :: else

@@ -4,16 +4,19 @@ package com.rubicell.dispatch.delivery;
  * The instructions for one region that a gateway has been told of but has not applied.
  *
  * <p>The gateway pauses the region until it applies them. So that frequent instructions or a slow
- * commit cannot stop delivery, a pause is never extended, and is followed by as much time without
- * one. An instruction that gets no pause passes the barrier once the gateway has applied it.
+ * commit cannot stop delivery, pauses spend a credit that only time without one restores. An
+ * instruction that gets no pause passes the barrier once the gateway has applied it.
  */
 final class RegionFence {
   private static final long NO_INDEX = 0;
 
+  /** Covers a fleet-wide instruction and those that queue behind it; see journal/barrier.md. */
+  private static final int MAX_CREDIT_MILLIS = 50;
+
   private long announcedIndex = NO_INDEX;
   private long pausedUntilIndex = NO_INDEX;
-  private long pauseStartMillis;
-  private long nextPauseMillis;
+  private long creditMillis = MAX_CREDIT_MILLIS;
+  private long updateMillis;
 
   /** Returns whether the region's current setpoints must not be sent. */
   boolean isPaused() {
@@ -39,9 +42,9 @@ final class RegionFence {
 
   void addAnnouncement(long entryIndex, long nowMillis) {
     announcedIndex = entryIndex;
-    if (!isPaused() && nowMillis >= nextPauseMillis) {
+    updateCredit(nowMillis);
+    if (creditMillis > 0) {
       pausedUntilIndex = entryIndex;
-      pauseStartMillis = nowMillis;
     }
   }
 
@@ -51,8 +54,15 @@ final class RegionFence {
       announcedIndex = NO_INDEX;
     }
     if (isPaused() && pausedUntilIndex <= entryIndex) {
+      updateCredit(nowMillis);
       pausedUntilIndex = NO_INDEX;
-      nextPauseMillis = 2 * nowMillis - pauseStartMillis;
     }
+  }
+
+  private void updateCredit(long nowMillis) {
+    long elapsedMillis = nowMillis - updateMillis;
+    updateMillis = nowMillis;
+    creditMillis =
+        Math.min(MAX_CREDIT_MILLIS, creditMillis + (isPaused() ? -elapsedMillis : elapsedMillis));
   }
 }

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 final class DeliveryAccountingTest {
@@ -13,6 +14,10 @@ final class DeliveryAccountingTest {
     cluster.batteries.get(1).isReachable = false;
     long firstIndex = cluster.submitInstruction(0, 1000);
     cluster.awaitAcknowledgement(firstIndex);
+    // An acknowledgement can precede the fan-out.
+    cluster.simulation.runUntil(
+        () -> cluster.gateways.stream().mapToInt(each -> each.recipientIndexes.size()).sum() == 9,
+        Duration.ofMillis(2));
     long secondIndex = cluster.submitInstruction(0, 2000);
     long thirdIndex = cluster.submitInstruction(0, 3000);
     cluster.runForMillis(3700);

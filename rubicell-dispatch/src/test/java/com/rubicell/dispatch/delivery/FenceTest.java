@@ -16,12 +16,32 @@ final class FenceTest {
   @Test
   void olderSetpointsDrainDuringTheCommit() {
     cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
-    // The first pause takes up to 3 ms, and a region is not paused again for as long.
-    cluster.runForMillis(5);
+    cluster.runForMillis(1);
     setDiskLatency(100);
     network.addFilter((_, _, message) -> !(message instanceof GatewayUpdate));
 
     assertEquals(0, cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000)));
+  }
+
+  @Test
+  void burstForOneRegionDoesNotWaitForItsSetpoints() {
+    network.addFilter((_, _, message) -> !(message instanceof GatewayUpdate));
+    for (int watts = 1; watts <= 5; watts++) {
+      long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, watts));
+      assertTrue(waitMillis <= 1, "waitMillis=" + waitMillis);
+    }
+  }
+
+  @Test
+  void regionCanSendForHalfOfTheTimeUnderContinuousFences() {
+    var fence = new RegionFence();
+    int pausedMillis = 0;
+    for (int nowMillis = 1; nowMillis <= 10_000; nowMillis++) {
+      fence.addAnnouncement(nowMillis, nowMillis);
+      fence.removeAnnouncements(nowMillis - 20, nowMillis);
+      pausedMillis += fence.isPaused() ? 1 : 0;
+    }
+    assertEquals(5000, pausedMillis, 50);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.Optional;
 final class LinuxScheduler {
   static final int SCHED_OTHER = 0;
   static final int SCHED_BATCH = 3;
+  static final int SCHED_IDLE = 5;
 
   /** The number of sched_setattr, which glibc wraps only from 2.41. sched_getattr has the next. */
   private static final Map<String, Long> SETATTR_NUMBERS = Map.of("amd64", 314L, "aarch64", 274L);

@@ -11,17 +11,23 @@ enum ThreadClass {
    */
   SUPPORT(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
 
-  /** Never preempts, and has a fraction of the default weight. */
+  /** Never preempts, and with many CPUs has a fraction of the default weight. */
   BULK(LinuxScheduler.SCHED_BATCH, selectBulkNice(), 0),
 
   /** Like {@link #BULK}, for a loop that yields after each batch and so forfeits a time slice. */
   YIELDING_BULK(LinuxScheduler.SCHED_BATCH, selectBulkNice(), 500_000),
 
-  /** Has a fifth of the weight of {@link #BULK}. Less would delay safepoints. */
-  BACKGROUND(LinuxScheduler.SCHED_BATCH, selectBulkNice() + 7, 0),
+  /** Has a fifth to a ninth of the weight of {@link #BULK}. Less would delay safepoints. */
+  BACKGROUND(LinuxScheduler.SCHED_BATCH, hasManyCpus() ? 16 : 10, 0),
 
-  /** Has a ninth of the weight of {@link #BULK}, for a process that nothing urgent waits for. */
-  DEFERRABLE(LinuxScheduler.SCHED_BATCH, 19, 0);
+  /**
+   * For a process that nothing urgent waits for. With many CPUs, any waking thread preempts it;
+   * with few, that could starve it.
+   */
+  DEFERRABLE(
+      hasManyCpus() ? LinuxScheduler.SCHED_IDLE : LinuxScheduler.SCHED_BATCH,
+      hasManyCpus() ? Integer.MIN_VALUE : 19,
+      0);
 
   final int policy;
   final int minNice;
@@ -39,6 +45,10 @@ enum ThreadClass {
    * With few CPUs, one starting JVM at the default weight would take most of the gateways' time.
    */
   private static int selectBulkNice() {
-    return Runtime.getRuntime().availableProcessors() < 16 ? 4 : 9;
+    return hasManyCpus() ? 9 : 0;
+  }
+
+  private static boolean hasManyCpus() {
+    return Runtime.getRuntime().availableProcessors() >= 16;
   }
 }

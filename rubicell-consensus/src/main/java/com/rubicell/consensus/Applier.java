@@ -22,6 +22,10 @@ final class Applier {
   private final StateMachine stateMachine;
   private final Runnable entryListener;
   private final ArrayDeque<Entry> readyEntries = new ArrayDeque<>();
+
+  /** A field, so that a new leader does not link it during its first commit. */
+  private final Runnable nextTimeSlice = this::applyTimeSlice;
+
   private @Nullable EntryHeader appliedHeader;
   private long snapshotIndex;
   private long abandonedIndex;
@@ -99,7 +103,7 @@ final class Applier {
     long startNanos = state.environment.getMonotonicNanos();
     while (!readyEntries.isEmpty() || readNextEntries()) {
       if (state.environment.getMonotonicNanos() - startNanos > TIME_SLICE_NANOS) {
-        state.environment.schedule(1, this::applyTimeSlice);
+        state.environment.schedule(1, nextTimeSlice);
         return;
       }
       Entry entry = readyEntries.removeFirst();

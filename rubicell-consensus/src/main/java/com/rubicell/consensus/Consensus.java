@@ -240,10 +240,12 @@ final class Consensus {
       established = true;
       stateMachine.handleLeadershipGained(state.getTerm());
       announcer.announceLeadership();
-      LOGGER.info(
-          "Became the leader of term {} after {} ms without a leader",
-          state.getTerm(),
-          state.getMillisSinceLeaderContact());
+      long term = state.getTerm();
+      long gapMillis = state.getMillisSinceLeaderContact();
+      state.environment.execute(
+          () ->
+              LOGGER.info(
+                  "Became the leader of term {} after {} ms without a leader", term, gapMillis));
     }
   }
 

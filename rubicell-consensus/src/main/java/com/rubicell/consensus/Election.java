@@ -146,6 +146,11 @@ final class Election {
     long voteNonce = nonce;
     runWhenVoteIsDurable(() -> addGrant(state.self, voteNonce));
     announcer.announceCandidacy();
+    // The requests are flushed at the end of this task, and the first log event takes milliseconds.
+    state.environment.execute(() -> logCampaign(reason));
+  }
+
+  private void logCampaign(String reason) {
     LOGGER.info(
         "Campaigning in term {}, {} ms after the last message from a leader (own stall: {} ms): {}",
         state.getTerm(),

@@ -24,6 +24,7 @@ final class LogFetcher {
   private long requestNanos;
   private long requestedIndex;
   private long progressNanos;
+  private boolean hasSeenMissingEntries;
 
   LogFetcher(ReplicaState state) {
     this.state = state;
@@ -60,11 +61,20 @@ final class LogFetcher {
   void handleLeaderLastIndex(int leader, long lastIndex) {
     long nowNanos = state.getRunningNanos();
     if (state.isLogInCurrentTerm() && state.log.getLastIndex() >= lastIndex) {
-      progressNanos = nowNanos;
+      recordProgress();
       nonce = 0;
+    } else if (!hasSeenMissingEntries) {
+      // A leader that was busy has sent no heartbeat since the last progress.
+      hasSeenMissingEntries = true;
+      progressNanos = Math.max(progressNanos, nowNanos - state.options.getHeartbeatIntervalNanos());
     } else if (nowNanos - progressNanos > 2 * state.options.getHeartbeatIntervalNanos()) {
       requestEntries(leader);
     }
+  }
+
+  private void recordProgress() {
+    progressNanos = state.getRunningNanos();
+    hasSeenMissingEntries = false;
   }
 
   void handleRequest(int peer, EntryBatchRequest request) {
@@ -144,7 +154,7 @@ final class LogFetcher {
         log.appendEntry(entry);
       }
       log.advanceCommitIndex(Math.min(batch.commitIndex(), index));
-      progressNanos = state.getRunningNanos();
+      recordProgress();
     }
     return Math.max(firstIndex + batch.entries().size(), log.getCommitIndex() + 1);
   }

@@ -56,6 +56,26 @@ class ElectionTest {
   }
 
   @Test
+  void followerPullsNoEntryAtTheFirstHeartbeatAfterAGap() {
+    cluster.runUntil(cluster::isConverged);
+    SimulatedReplica follower = cluster.getPeer(leader, 2);
+    cluster.network.blockLink(leader.nodeId, follower.nodeId);
+    cluster.appendEntry(leader);
+    cluster.runForMillis(30);
+    cluster.network.unblockAllLinks();
+    List<Class<?>> sentTypes = new ArrayList<>();
+    cluster.network.addFilter(
+        (source, _, message) ->
+            !source.equals(follower.nodeId) || sentTypes.add(message.getClass()));
+
+    cluster.runUntil(() -> sentTypes.contains(ReplicaMessage.FollowerProgress.class));
+    cluster.runForMillis(2);
+
+    assertEquals(-1, sentTypes.indexOf(ReplicaMessage.EntryBatchRequest.class));
+    cluster.runUntil(cluster::isConverged);
+  }
+
+  @Test
   void isolatedLeaderConfirmsNothingAndStepsDown() {
     cluster.network.isolateNodes(List.of(leader.nodeId, cluster.getPeer(leader, 1).nodeId));
     List<Long> confirmedIndexes = new ArrayList<>();

@@ -32,10 +32,12 @@ import java.util.function.Consumer;
 final class DispatchLeader {
   private static final int MAX_OPEN_CALL_COUNT = 16_384;
   private static final long TICK_INTERVAL_NANOS = 20_000_000;
+  private static final long MAX_FEED_SUSPENSION_NANOS = 40_000_000;
 
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final DispatchState state;
+  private final DeliveryCoordinator delivery;
   private final LeaderLog log;
   private final InstructionProcessor instructions;
   private final SubmissionQueue submissions;
@@ -61,6 +63,7 @@ final class DispatchLeader {
     this.environment = environment;
     this.journal = journal;
     this.state = state;
+    this.delivery = delivery;
     log = new LeaderLog(environment, journal);
     instructions = new InstructionProcessor(log, state, delivery, seals, parallelLoop);
     submissions = new SubmissionQueue(log, instructions);
@@ -126,9 +129,17 @@ final class DispatchLeader {
         });
   }
 
-  /** Splits in turns, so that the oldest instructions commit while later ones are being split. */
+  /**
+   * Commits the instructions that waited for the election before it serves gateways, whose first
+   * updates and rosters would take most of the machine. See journal/failover.md.
+   */
   void handleEarlyCalls(EarlyCallBuffer earlyCalls, long term) {
-    submissions.runBatch(() -> earlyCalls.drainCalls(term, this::handleCall));
+    delivery.setFeedsSuspended(true);
+    Runnable resumption = () -> delivery.setFeedsSuspended(false);
+    log.schedule(MAX_FEED_SUSPENSION_NANOS, resumption);
+    submissions.runBatch(
+        () -> earlyCalls.drainCalls(term, this::handleCall),
+        () -> log.awaitApplied(journal.getNextIndex() - 1, resumption));
   }
 
   void handleApplied(long index) {

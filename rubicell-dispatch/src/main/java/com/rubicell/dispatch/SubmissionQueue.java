@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders submissions: first come, first served, except that one waits, up to its timeout, for the
@@ -28,6 +29,11 @@ final class SubmissionQueue {
   private final Set<String> readyIds = new TreeSet<>();
   private final Map<String, List<Item>> heldByAfterId = new TreeMap<>();
   private final Map<String, Item> heldById = new TreeMap<>();
+
+  /** A field, so that the warm-up links it although it never needs a second turn. */
+  private final Runnable nextTurn = this::startNextTurn;
+
+  private @Nullable Runnable batchCompletion;
   private boolean isTurnScheduled;
   private boolean isBatchOpen;
 
@@ -55,8 +61,12 @@ final class SubmissionQueue {
     this.processor = processor;
   }
 
-  /** Queues all that {@code submitter} adds before it processes any. */
-  void runBatch(Runnable submitter) {
+  /**
+   * Queues all that {@code submitter} adds before it processes any, and runs {@code completion}
+   * once no submission is ready.
+   */
+  void runBatch(Runnable submitter, Runnable completion) {
+    batchCompletion = completion;
     isBatchOpen = true;
     submitter.run();
     isBatchOpen = false;
@@ -129,12 +139,16 @@ final class SubmissionQueue {
     }
     if (!readyItems.isEmpty() || setpointCount >= SETPOINTS_PER_TURN) {
       isTurnScheduled = true;
-      log.schedule(
-          log.isOpen() ? 50_000 : RETRY_DELAY_NANOS,
-          () -> {
-            isTurnScheduled = false;
-            processItems();
-          });
+      log.schedule(log.isOpen() ? 50_000 : RETRY_DELAY_NANOS, nextTurn);
     }
+    if (batchCompletion != null && readyItems.isEmpty()) {
+      batchCompletion.run();
+      batchCompletion = null;
+    }
+  }
+
+  private void startNextTurn() {
+    isTurnScheduled = false;
+    processItems();
   }
 }

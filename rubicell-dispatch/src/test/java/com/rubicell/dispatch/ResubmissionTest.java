@@ -1,15 +1,19 @@
 package com.rubicell.dispatch;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.ClientMessages.CandidateNotice;
 import com.rubicell.consensus.ClientMessages.LeaderNotice;
+import com.rubicell.dispatch.delivery.GatewayUpdate;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.protocol.NodeRole;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -25,6 +29,28 @@ class ResubmissionTest {
         .addFilter((_, _, message) -> !(message instanceof LeaderNotice));
     fixture.awaitLeader().environment().pause();
     fixture.requireAccepted(fixture.createRequest("a", 1_000, "north"));
+  }
+
+  @Test
+  void commitsInstructionsFromTheElectionBeforeItFeedsGateways() {
+    var oldLeader = fixture.awaitLeader().environment();
+    oldLeader.pause();
+    List<Long> updateIndexes = new ArrayList<>();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (source, _, message) -> {
+              if (message instanceof GatewayUpdate update
+                  && !source.equals(oldLeader.getNodeId())) {
+                updateIndexes.add(update.index());
+              }
+              return true;
+            });
+
+    Accepted accepted = fixture.requireAccepted(fixture.createRequest("a", 1_000, "north"));
+
+    assertEquals(accepted.index(), updateIndexes.getFirst());
   }
 
   @Test

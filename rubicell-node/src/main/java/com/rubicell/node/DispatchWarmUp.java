@@ -24,6 +24,7 @@ import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RecordCodec;
+import com.rubicell.testkit.NetworkConditions;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
@@ -55,6 +56,11 @@ final class DispatchWarmUp implements BatterySink {
       new ClusterSettings(
           CALLER, 1, 3, 1, 3, 5, 1, 5, Simulation.START_TIME_MILLIS / 1000, 250, 15, 60);
 
+  /** Leaves entries uncommitted at a failover, and repeats calls as a resending client does. */
+  private static final NetworkConditions NETWORK_CONDITIONS =
+      new NetworkConditions(
+          Duration.ofNanos(500_000), Duration.ofMillis(2), 0, 0.05, 0, Duration.ofMillis(2));
+
   private final Simulation simulation = new Simulation(0);
   private final Environment gatewayEnvironment =
       simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));
@@ -65,6 +71,7 @@ final class DispatchWarmUp implements BatterySink {
   private int acceptedCount;
 
   DispatchWarmUp(ParallelLoop parallelLoop) {
+    simulation.getNetwork().setConditions(NETWORK_CONDITIONS);
     simulation
         .getNetwork()
         .addFilter(

@@ -5,7 +5,8 @@ interface BenchmarkedLog {
   /** The logs that the benchmark compares. */
   enum Implementation {
     RUBICELL,
-    SOFAJRAFT
+    SOFAJRAFT,
+    ROOFLINE
   }
 
   boolean isLeader();

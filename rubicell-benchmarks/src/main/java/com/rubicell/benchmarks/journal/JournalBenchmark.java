@@ -27,8 +27,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Runs Rubicell's journal and SOFAJRaft alternately, one process per replica on loopback, with the
- * same JVM options. Latency runs from an entry's scheduled time until the leader has applied it.
+ * Runs Rubicell's journal, SOFAJRaft and the {@link RooflineLog} alternately, one process per
+ * replica on loopback, with the same JVM options and the kernel's default thread scheduling.
+ * Latency runs from an entry's scheduled time until the leader has applied it.
  */
 @Command(
     name = "journal-benchmark",

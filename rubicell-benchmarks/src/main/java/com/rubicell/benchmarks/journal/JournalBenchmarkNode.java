@@ -30,6 +30,7 @@ public final class JournalBenchmarkNode {
         switch (BenchmarkedLog.Implementation.valueOf(arguments[0])) {
           case RUBICELL -> RubicellLog.start(cluster.getNodeDirectory(nodeId));
           case SOFAJRAFT -> SofaJraftLog.start(cluster, nodeId);
+          case ROOFLINE -> RooflineLog.start(cluster, nodeId, Integer.parseInt(arguments[5]));
         };
     Thread.ofPlatform()
         .name("load")

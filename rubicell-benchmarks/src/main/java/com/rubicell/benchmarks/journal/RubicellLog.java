@@ -5,20 +5,15 @@ import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.StateMachine;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
-import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
-import com.rubicell.protocol.NodeRole;
 import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * The production replica, transport, disk and thread classes, with the options of the dispatch
- * journal.
- */
+/** The production replica, transport and disk, with the options of the dispatch journal. */
 final class RubicellLog implements BenchmarkedLog, StateMachine {
   private final Environment environment;
   private final JournalReplica replica;
@@ -31,7 +26,7 @@ final class RubicellLog implements BenchmarkedLog, StateMachine {
   }
 
   static RubicellLog start(Path nodeDirectory) throws Exception {
-    ThreadScheduler.startForNode(NodeRole.DISPATCH);
+
     CompletableFuture<RubicellLog> started = new CompletableFuture<>();
     new NodeContext(nodeDirectory, JournalBenchmarkNode::haltProcess)
         .start(

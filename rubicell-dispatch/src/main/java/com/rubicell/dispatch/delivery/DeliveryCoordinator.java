@@ -120,6 +120,13 @@ public final class DeliveryCoordinator {
     }
   }
 
+  /** Stops or resumes the leader's updates and grants to gateways. */
+  public void setFeedsSuspended(boolean isSuspended) {
+    if (leader != null) {
+      leader.setSuspended(isSuspended);
+    }
+  }
+
   /**
    * Starts the barrier of an instruction that this leader has just appended. It must be called for
    * every instruction, with the regions that {@link #awaitBarrier} will get.

@@ -65,6 +65,7 @@ final class DeliveryLeader {
   private long lastAppendedIndex;
   private long nextUpdateNanos;
   private boolean isUpdateScheduled;
+  private boolean isSuspended;
   private boolean isStopped;
 
   DeliveryLeader(
@@ -91,6 +92,11 @@ final class DeliveryLeader {
   void stop() {
     isStopped = true;
     tickTimer.cancel();
+  }
+
+  void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
+    scheduleUpdates();
   }
 
   void handleRegistrationApplied(GatewayKey key, boolean isRegistered) {
@@ -133,7 +139,8 @@ final class DeliveryLeader {
   }
 
   void sendConfirmedGrants() {
-    while (!confirmedRequests.isEmpty()
+    while (!isSuspended
+        && !confirmedRequests.isEmpty()
         && confirmedRequests.getFirst().commitIndex() <= state.getAppliedIndex()) {
       confirmedRequests.removeFirst().requestMillisByGateway().forEach(this::sendGrant);
     }
@@ -203,11 +210,13 @@ final class DeliveryLeader {
 
   private void sendUpdates() {
     isUpdateScheduled = false;
+    if (isSuspended || isStopped) {
+      return;
+    }
+    sendConfirmedGrants();
     nextUpdateNanos = environment.getMonotonicNanos() + feeds.size() * UPDATE_SPACING_NANOS;
     for (GatewayFeed feed : feeds.values()) {
-      if (!isStopped
-          && feed.registration == GatewayFeed.Registration.REGISTERED
-          && feed.isBehind()) {
+      if (feed.registration == GatewayFeed.Registration.REGISTERED && feed.isBehind()) {
         feed.sendUpdate(new BitSet(), Optional.empty());
       }
     }

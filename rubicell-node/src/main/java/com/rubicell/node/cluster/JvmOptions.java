@@ -81,6 +81,15 @@ public final class JvmOptions {
     if (role == NodeRole.DISPATCH && !sharesFewCores) {
       // Taking memory back after an idle time would stall the next burst.
       options.add("-XX:-ZUncommit");
+
+      // One arena of 16 MiB, which is resident from the start. The default allocator would get new
+      // memory for the first large messages of a failover; see journal/failover.md.
+      options.addAll(
+          List.of(
+              "-Dio.netty.allocator.type=pooled",
+              "-Dio.netty.allocator.numDirectArenas=1",
+              "-Dio.netty.allocator.numHeapArenas=0",
+              "-Dio.netty.allocator.maxOrder=11"));
     }
     if (role == NodeRole.API && !sharesFewCores) {
       // At 33 requests a second the default thresholds take minutes to reach; see

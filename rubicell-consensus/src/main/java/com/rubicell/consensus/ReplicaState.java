@@ -33,6 +33,7 @@ final class ReplicaState {
   private int leader = NO_REPLICA;
   private long leaderContactNanos;
   private long leaderContactMonotonicNanos;
+  private long lastNonce;
   private long runningNanos;
   private long lastMonotonicNanos;
 
@@ -44,6 +45,7 @@ final class ReplicaState {
     this.replicas = replicas;
     self = replicas.indexOf(environment.getNodeId());
     peers = replicas.stream().filter(replica -> !replica.equals(environment.getNodeId())).toList();
+    lastNonce = environment.getRandom().nextLong(Long.MAX_VALUE / 2);
     lastMonotonicNanos = environment.getMonotonicNanos();
     leaderContactMonotonicNanos = lastMonotonicNanos;
   }
@@ -136,9 +138,9 @@ final class ReplicaState {
     return log.getLastBoundary().term() == getTerm();
   }
 
-  /** Returns a random positive number that ties responses to one request, also across restarts. */
+  /** Returns a positive number that ties responses to one request, also across restarts. */
   long createNonce() {
-    return environment.getRandom().nextLong(1, Long.MAX_VALUE);
+    return ++lastNonce;
   }
 
   SenderState createSenderState() {

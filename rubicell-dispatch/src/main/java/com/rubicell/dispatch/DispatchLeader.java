@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 final class DispatchLeader {
   private static final int MAX_OPEN_CALL_COUNT = 16_384;
   private static final long TICK_INTERVAL_NANOS = 20_000_000;
-  private static final long MAX_FEED_SUSPENSION_NANOS = 40_000_000;
+  private static final long MAX_FEED_SUSPENSION_NANOS = 60_000_000;
 
   private final Environment environment;
   private final ReplicatedJournal journal;

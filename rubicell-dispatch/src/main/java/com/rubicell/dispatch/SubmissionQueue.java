@@ -70,7 +70,8 @@ final class SubmissionQueue {
     isBatchOpen = true;
     submitter.run();
     isBatchOpen = false;
-    processItems();
+    // The oldest quarter is replicated while the rest is split; see journal/failover.md.
+    processItems(Math.ceilDiv(readyItems.size(), 4));
   }
 
   void addSubmission(Submit submission, Consumer<DispatchReply> responder) {
@@ -128,11 +129,19 @@ final class SubmissionQueue {
   }
 
   private void processItems() {
+    processItems(Integer.MAX_VALUE);
+  }
+
+  private void processItems(int maxItemCount) {
     if (isTurnScheduled || isBatchOpen) {
       return;
     }
     long setpointCount = 0;
-    while (!readyItems.isEmpty() && setpointCount < SETPOINTS_PER_TURN && log.isOpen()) {
+    int itemCount = 0;
+    while (!readyItems.isEmpty()
+        && itemCount++ < maxItemCount
+        && setpointCount < SETPOINTS_PER_TURN
+        && log.isOpen()) {
       Item item = readyItems.removeFirst();
       readyIds.remove(item.getId());
       setpointCount += processor.processSubmission(item.submission, item.responder);

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 public final class JournalBenchmarkNode {
   static final String COMMIT_PREFIX = "commit ";
   private static final int WARM_UP_APPENDS_PER_SECOND = 1_000;
+  private static final long MAX_WARM_UP_LAG_NANOS = 50_000_000;
 
   private JournalBenchmarkNode() {}
 
@@ -57,6 +58,10 @@ public final class JournalBenchmarkNode {
     while (true) {
       byte[] payload = new byte[payloadBytes];
       random.nextBytes(payload);
+      if (nextNanos < warmUpEndNanos) {
+        // A log that is slower than the warm-up must not start the measurement with a backlog.
+        nextNanos = Math.max(nextNanos, System.nanoTime() - MAX_WARM_UP_LAG_NANOS);
+      }
       int rate = nextNanos < warmUpEndNanos ? WARM_UP_APPENDS_PER_SECOND : appendsPerSecond;
       nextNanos += (long) (random.nextExponential() * 1e9 / rate);
       long scheduledNanos = nextNanos;

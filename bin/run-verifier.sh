@@ -16,6 +16,9 @@ run_verifier() {
     -XX:Tier3BackEdgeThreshold=2000
     -XX:Tier4InvocationThreshold=1000 -XX:Tier4MinInvocationThreshold=100 -XX:Tier4CompileThreshold=4000
     -XX:+UnlockDiagnosticVMOptions -XX:-DisplayVMOutput
+    # They contend for the counters of call sites too. A later JDK may drop these diagnostic options.
+    -XX:+IgnoreUnrecognizedVMOptions
+    -XX:-C1ProfileCalls -XX:-C1ProfileVirtualCalls -XX:-C1ProfileInlinedCalls -XX:-C1ProfileCheckcasts
     "-XX:CompilerDirectivesFile=${BASH_SOURCE[0]%/*}/verifier-directives.txt")
   exec "$JAVA_HOME/bin/java" -cp "$class_path$library_directory/*" "${options[@]}" com.rubicell.verifier.VerifierMain "$@"
 }

@@ -1,8 +1,9 @@
 package com.rubicell.attestation;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.protocol.Digest;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -24,23 +25,25 @@ public record StatementClaim(
     Digest rangeHash) {
   public static final String PREDICATE_TYPE = "https://rubicell.example/settlement/v1";
 
-  /** Returns the in-toto Statement v1. Members are inserted in the order of RFC 8785. */
+  /** Returns the in-toto Statement v1, with members in the order of RFC 8785. */
   public byte[] encodePayload() {
-    ObjectNode payload = JsonFields.createObject().put("_type", "https://in-toto.io/Statement/v1");
-    payload
-        .putObject("predicate")
-        .put("cluster_id", clusterId)
-        .put("period", Long.toString(period))
-        .put("range_hash", rangeHash.toHex())
-        .put("revision", Integer.toString(revision))
-        .put("ruleset_digest", rulesetDigest.toHex())
-        .put("seal_hash", sealHash.toHex())
-        .put("seal_number", Long.toString(sealNumber));
-    payload.put("predicateType", PREDICATE_TYPE);
-    ObjectNode subject = payload.putArray("subject").addObject();
-    subject.putObject("digest").put("sha256", statementDigest.toHex());
-    subject.put("name", "statement.json");
-    return JsonFields.encodeJson(payload);
+    return """
+        {"_type":"https://in-toto.io/Statement/v1",\
+        "predicate":{"cluster_id":"%s","period":"%s","range_hash":"%s","revision":"%s",\
+        "ruleset_digest":"%s","seal_hash":"%s","seal_number":"%s"},"predicateType":"%s",\
+        "subject":[{"digest":{"sha256":"%s"},"name":"statement.json"}]}\
+        """
+        .formatted(
+            new String(JsonStringEncoder.getInstance().quoteAsString(clusterId)),
+            period,
+            rangeHash,
+            revision,
+            rulesetDigest,
+            sealHash,
+            sealNumber,
+            PREDICATE_TYPE,
+            statementDigest)
+        .getBytes(StandardCharsets.UTF_8);
   }
 
   /** Decodes {@code payload}, which must be exactly what {@link #encodePayload} returns. */

@@ -112,6 +112,10 @@ public final class Registry {
     return genesis;
   }
 
+  public int getRegionCount() {
+    return regionIds.size();
+  }
+
   public Ruleset findRuleset(long period) {
     Map.Entry<Long, Ruleset> entry = rulesetByPeriod.floorEntry(period);
     if (entry == null) {
@@ -196,10 +200,7 @@ public final class Registry {
     if (!rulesetByPeriod.isEmpty()) {
       checkFuturePeriod(header, entry.effectivePeriod());
     }
-    Ruleset ruleset = Ruleset.parse(entry.canonicalJson());
-    if (!Arrays.equals(ruleset.toCanonicalJson(), entry.canonicalJson())) {
-      throw new IllegalArgumentException("the ruleset is not canonical JSON");
-    }
+    Ruleset ruleset = Ruleset.parseCanonical(entry.canonicalJson());
     ruleset.checkPeriodSeconds(getGenesis().periodSeconds());
     rulesetByPeriod.put(entry.effectivePeriod(), ruleset);
   }

@@ -5,9 +5,12 @@ import static com.rubicell.model.dispatch.Fields.requireRange;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.CanonicalJson;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** A frozen algorithm and its parameters, identified by the SHA-256 of its canonical JSON. */
 public sealed interface Ruleset {
@@ -51,9 +54,28 @@ public sealed interface Ruleset {
     };
   }
 
+  /** Needs no JSON library, whose loading would delay a verifier's registry by 0.3 s. */
   default byte[] toCanonicalJson() {
-    record Document(String algorithm, Ruleset parameters) {}
-    return CanonicalJson.encodeValue(new Document(version(), this));
+    String parameters =
+        switch (this) {
+          case PayAsInstructed ruleset ->
+              "\"assessment_window_s\":"
+                  + ruleset.assessmentWindowS()
+                  + ",\"attribution_grace_s\":"
+                  + ruleset.attributionGraceS()
+                  + ",\"non_delivery_price\":\""
+                  + ruleset.nonDeliveryPrice()
+                  + "\",\"tolerance_bp\":"
+                  + ruleset.toleranceBp();
+          case GbBalancing ruleset ->
+              "\"attribution_grace_s\":"
+                  + ruleset.attributionGraceS()
+                  + ",\"provisional_system_price\":\""
+                  + ruleset.provisionalSystemPrice()
+                  + "\"";
+        };
+    return ("{\"algorithm\":\"" + version() + "\",\"parameters\":{" + parameters + "}}")
+        .getBytes(StandardCharsets.US_ASCII);
   }
 
   default Digest computeDigest() {
@@ -75,6 +97,33 @@ public sealed interface Ruleset {
   static Ruleset createDefault(int assessmentWindowSeconds) {
     return new PayAsInstructed(
         assessmentWindowSeconds, 200, 15_000_000, DEFAULT_ATTRIBUTION_GRACE_SECONDS);
+  }
+
+  /** Like {@link #parse}, but accepts only the result of {@link #toCanonicalJson}. */
+  static Ruleset parseCanonical(byte[] json) {
+    try {
+      long[] values =
+          Pattern.compile(":\"?(-?[0-9]+)")
+              .matcher(new String(json, StandardCharsets.US_ASCII))
+              .results()
+              .limit(4)
+              .mapToLong(match -> Long.parseLong(match.group(1)))
+              .toArray();
+      Ruleset candidate =
+          switch (values.length) {
+            case 4 ->
+                new PayAsInstructed((int) values[0], (int) values[3], values[2], (int) values[1]);
+            case 2 -> new GbBalancing(values[1], (int) values[0]);
+            default -> null;
+          };
+      if (candidate != null && Arrays.equals(candidate.toCanonicalJson(), json)) {
+        return candidate;
+      }
+    } catch (IllegalArgumentException _) {
+      // The full parser names the invalid member.
+    }
+    var _ = parse(json);
+    throw new IllegalArgumentException("the ruleset is not canonical JSON");
   }
 
   /**

@@ -1,10 +1,13 @@
 package com.rubicell.settlement;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.settlement.statement.CanonicalJson;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +45,26 @@ class RulesetTest {
     String message =
         assertThrows(IllegalArgumentException.class, () -> Ruleset.parse(json)).getMessage();
     assertTrue(message.contains(expectedMessagePart), message);
+    assertEquals(
+        message,
+        assertThrows(IllegalArgumentException.class, () -> Ruleset.parseCanonical(json))
+            .getMessage());
+  }
+
+  @Test
+  void parsesOnlyCanonicalJsonAsCanonical() {
+    record Document(String algorithm, Ruleset parameters) {}
+    for (Ruleset ruleset :
+        List.of(Ruleset.createDefault(60), new Ruleset.GbBalancing(-Money.MAX_PRICE, 7))) {
+      byte[] json = ruleset.toCanonicalJson();
+      assertArrayEquals(CanonicalJson.encodeValue(new Document(ruleset.version(), ruleset)), json);
+      assertEquals(ruleset, Ruleset.parseCanonical(json));
+      byte[] spacedJson = new String(json, UTF_8).replace(",", ", ").getBytes(UTF_8);
+      assertEquals(
+          "the ruleset is not canonical JSON",
+          assertThrows(IllegalArgumentException.class, () -> Ruleset.parseCanonical(spacedJson))
+              .getMessage());
+    }
   }
 
   @Test

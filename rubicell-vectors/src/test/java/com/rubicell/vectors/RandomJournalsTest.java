@@ -49,6 +49,7 @@ class RandomJournalsTest {
           statement, verifier.verifyBundle(settler.writeBundle(settled, directory)).statement());
       assertArrayEquals(settled.json(), new JsonCanonicalizer(settled.json()).getEncodedUTF8());
       assertEquals(statement, Statement.parse(settled.json()));
+      assertArrayEquals(statement.toCanonicalJson(), settled.json());
       compareWithReferenceModel(entries, statement);
       checkCorrection(latestByPeriod.put(statement.period(), settled), statement);
     }

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.verifier.VerifierMain;
+import com.rubicell.verifier.command.VerifierCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Arrays;
@@ -15,7 +15,7 @@ record VerifierRun(int exitCode, String output) {
     var output = new StringWriter();
     var writer = new PrintWriter(output);
     int exitCode =
-        VerifierMain.createCommandLine()
+        VerifierCommand.createCommandLine()
             .setOut(writer)
             .setErr(writer)
             .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));

@@ -10,7 +10,13 @@ import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.CarriedInput;
 import com.rubicell.settlement.CarriedInputs;
-import com.rubicell.settlement.statement.CanonicalJson;
+import com.rubicell.settlement.LondonCalendar;
+import com.rubicell.settlement.statement.JournalRange;
+import com.rubicell.settlement.statement.PayAsInstructedResult;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.settlement.statement.StatementWriter;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -19,11 +25,13 @@ import java.util.List;
  */
 public enum Preloader implements Runnable {
   CODECS,
-  SERIALIZERS,
+  STATEMENT,
   HEADERS;
 
   /** Enough calls for the optimizing compiler, which alone uses the CPU's SHA instructions. */
   private static final int HEADER_COUNT = 10_000;
+
+  private static final int LINE_COUNT = 2000;
 
   /** The tasks are not lambdas, because linking the first one would delay all of them. */
   public static void startPreloading() {
@@ -38,7 +46,7 @@ public enum Preloader implements Runnable {
   public void run() {
     switch (this) {
       case CODECS -> generateCodecs();
-      case SERIALIZERS -> CanonicalJson.preloadSerializers();
+      case STATEMENT -> preloadStatement();
       case HEADERS -> warmUpHeaders();
     }
   }
@@ -52,9 +60,19 @@ public enum Preloader implements Runnable {
             Enrolment.class,
             Instruction.class,
             CarriedInput.class,
-            CarriedInputs.class)) {
+            CarriedInputs.class,
+            JournalRange.class)) {
       var _ = RecordCodec.of(type);
     }
+  }
+
+  private static void preloadStatement() {
+    var line = new PayAsInstructedResult.Line("id", 1, -1000, 1000, 0, 0);
+    var result = new PayAsInstructedResult(Collections.nCopies(LINE_COUNT, line), 0, 0, 0);
+    var _ =
+        StatementWriter.encodeRegion(
+            new Statement.Region("id", 0, 0, Statement.Energy.ZERO, 0, result, null));
+    var _ = Instant.EPOCH + " " + LondonCalendar.computeSettlementDate(0);
   }
 
   private static void warmUpHeaders() {

@@ -1,25 +1,17 @@
 package com.rubicell.verifier;
 
-import com.rubicell.verifier.command.ExplainBundleCommand;
 import com.rubicell.verifier.command.Verification;
-import com.rubicell.verifier.command.VerifyBundlesCommand;
+import com.rubicell.verifier.command.VerifierCommand;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
 
-/** The entry point of the auditor's distribution. */
-@Command(
-    name = "${sys:rubicell.commandName:-rubicell-verifier}",
-    description = "Reproduces and explains Rubicell statements, offline.",
-    mixinStandardHelpOptions = true,
-    version = "rubicell-verifier 0.1.0",
-    scope = CommandLine.ScopeType.INHERIT,
-    usageHelpWidth = 100,
-    subcommands = {VerifyBundlesCommand.class, ExplainBundleCommand.class})
+/**
+ * The entry point of the auditor's distribution. No signature names picocli, because the JVM would
+ * load it before {@link #main}.
+ */
 public final class VerifierMain {
   private VerifierMain() {}
 
@@ -29,11 +21,7 @@ public final class VerifierMain {
     System.exit(
         verification.isPresent()
             ? verification.get().verifyBundles(createWriter(System.out), createWriter(System.err))
-            : createCommandLine().execute(arguments));
-  }
-
-  public static CommandLine createCommandLine() {
-    return new CommandLine(new VerifierMain()).setExpandAtFiles(false);
+            : VerifierCommand.createCommandLine().execute(arguments));
   }
 
   private static PrintWriter createWriter(PrintStream stream) {

@@ -18,6 +18,17 @@ public final class BlockDecoder {
   /** Four values up to this width start at a nibble, so they fit in a 64-bit load. */
   private static final int MAX_QUAD_WIDTH = 16;
 
+  /** Exceeds twice the magnitude of any valid block's sum. */
+  private static final long INVALID_CODE_VALUE = 1L << 48;
+
+  private static final long[] NO_TABLE = new long[0];
+
+  /** The dictionary value of each packed value, for blocks with one base and width. */
+  private long[] lookupTable = NO_TABLE;
+
+  private int lookupTableBase;
+  private int[] codes = new int[0];
+
   // The header of the current block.
   private int width;
   private boolean hasUnary;
@@ -33,10 +44,10 @@ public final class BlockDecoder {
 
   /** Returns the sum of {@code dictionary} at the next {@code codeCount} values. */
   long sumLookups(ByteBuffer input, int[] dictionary, int codeCount) {
-    int[] codes = new int[BLOCK_SIZE];
+    lookupTable = NO_TABLE;
     long sum = 0;
     for (int remaining = codeCount; remaining > 0; remaining -= BLOCK_SIZE) {
-      sum += sumBlockLookups(input, dictionary, codes, Math.min(remaining, BLOCK_SIZE));
+      sum += sumBlockLookups(input, dictionary, Math.min(remaining, BLOCK_SIZE));
     }
     return sum;
   }
@@ -53,19 +64,39 @@ public final class BlockDecoder {
         "dictionary code must be in [0, " + dictionary.length + "), but was " + code);
   }
 
-  private long sumBlockLookups(ByteBuffer input, int[] dictionary, int[] codes, int codeCount) {
+  private long sumBlockLookups(ByteBuffer input, int[] dictionary, int codeCount) {
     readHeader(input);
     int byteCount = BLOCK_SIZE / Byte.SIZE * width;
-    if (hasUnary
-        || codeCount < BLOCK_SIZE
-        || width > Byte.SIZE
-        || input.remaining() < byteCount + Long.BYTES) {
-      readBody(input, codes, 0, codeCount);
-      return sumUnpackedLookups(dictionary, codes, codeCount);
+    if (!hasUnary
+        && codeCount == BLOCK_SIZE
+        && width <= Byte.SIZE
+        && input.remaining() >= byteCount + Long.BYTES) {
+      if (lookupTable.length != 1 << width || lookupTableBase != base) {
+        fillLookupTable(dictionary);
+      }
+      long sum = sumPackedLookups(input.array(), input.position(), lookupTable, width);
+      if (sum < INVALID_CODE_VALUE / 2) {
+        input.position(input.position() + byteCount);
+        return sum;
+      }
     }
-    int position = input.position();
-    input.position(position + byteCount);
-    return sumPackedLookups(input.array(), position, dictionary, base, width);
+    if (codes.length < codeCount) {
+      codes = new int[codeCount];
+    }
+    readBody(input, codes, 0, codeCount);
+    return sumUnpackedLookups(dictionary, codes, codeCount);
+  }
+
+  private void fillLookupTable(int[] dictionary) {
+    if (lookupTable.length != 1 << width) {
+      lookupTable = new long[1 << width];
+    }
+    lookupTableBase = base;
+    for (int i = 0; i < lookupTable.length; i++) {
+      int code = base + i;
+      lookupTable[i] =
+          code >= 0 && code < dictionary.length ? dictionary[code] : INVALID_CODE_VALUE;
+    }
   }
 
   private static long sumUnpackedLookups(int[] dictionary, int[] codes, int codeCount) {
@@ -77,27 +108,26 @@ public final class BlockDecoder {
   }
 
   /** Sums a whole block without storing its codes. Eight codes fill {@code width} bytes. */
-  private static long sumPackedLookups(
-      byte[] bytes, int position, int[] dictionary, int base, int width) {
-    int mask = (1 << width) - 1;
+  private static long sumPackedLookups(byte[] bytes, int position, long[] table, int width) {
     long sum = 0;
     for (int octet = 0; octet < BLOCK_SIZE / Byte.SIZE; octet++) {
       long word = (long) LONG_VIEW.get(bytes, position + octet * width);
       sum +=
-          sumFourLookups(word, dictionary, base, width, mask)
-              + sumFourLookups(word >>> (4 * width), dictionary, base, width, mask);
+          sumFourLookups(word, table, width) + sumFourLookups(word >>> (4 * width), table, width);
     }
     return sum;
   }
 
-  private static long sumFourLookups(long word, int[] dictionary, int base, int width, int mask) {
+  /** An index that is masked by the table's length needs no bounds check. */
+  private static long sumFourLookups(long word, long[] table, int width) {
+    int mask = table.length - 1;
     int first = (int) word;
     int second = first >>> width;
     int third = second >>> width;
-    return (long) lookUpCode(dictionary, base + (first & mask))
-        + lookUpCode(dictionary, base + (second & mask))
-        + lookUpCode(dictionary, base + (third & mask))
-        + lookUpCode(dictionary, base + ((third >>> width) & mask));
+    return table[first & mask]
+        + table[second & mask]
+        + table[third & mask]
+        + table[(third >>> width) & mask];
   }
 
   private void readHeader(ByteBuffer input) {
@@ -169,25 +199,27 @@ public final class BlockDecoder {
     }
   }
 
-  /** Decodes the unary part, eight values at a time wherever one load holds them. */
+  /** Decodes the unary part, eight values at a time while one load holds them. */
   private static void addHighParts(ByteBuffer input, int[] values, int start, int end, int width) {
     byte[] bytes = input.array();
     int position = input.position();
     int bitLimit = Math.min(input.remaining(), MAX_UNARY_BYTES) * Byte.SIZE;
     int bitIndex = 0;
     int i = start;
+    for (; i < end - 7; i += 8) {
+      long word = loadWord(bytes, position + (bitIndex >>> 3)) >>> (bitIndex & 7);
+      if (Long.bitCount(word) < 8) {
+        break;
+      }
+      bitIndex += addEightZeroRuns(word, values, i, width);
+    }
     while (i < end && bitIndex <= bitLimit) {
       long word = loadWord(bytes, position + (bitIndex >>> 3)) >>> (bitIndex & 7);
-      if (end - i >= 8 && Long.bitCount(word) >= 8) {
-        bitIndex += addEightZeroRuns(word, values, i, width);
-        i += 8;
-      } else {
-        int zeroCount = Math.min(Long.numberOfTrailingZeros(word), Integer.SIZE);
-        int oneCount = (int) (word >>> zeroCount) & 1;
-        values[i] += zeroCount << width;
-        bitIndex += zeroCount + oneCount;
-        i += oneCount;
-      }
+      int zeroCount = Math.min(Long.numberOfTrailingZeros(word), Integer.SIZE);
+      int oneCount = (int) (word >>> zeroCount) & 1;
+      values[i] += zeroCount << width;
+      bitIndex += zeroCount + oneCount;
+      i += oneCount;
     }
     if (bitIndex > bitLimit) {
       throw new FormatException(

@@ -1,9 +1,6 @@
 package com.rubicell.settlement.period;
 
-import com.rubicell.settlement.algorithm.PeriodInterval;
-import com.rubicell.settlement.algorithm.RegionInstruction;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Decides which line (an instruction in a region) a reading belongs to. Lines are numbered by
@@ -18,29 +15,15 @@ public final class Attribution {
   private final int[] startSecondByLine;
   private final int[] endSecondByLine;
 
-  Attribution(PeriodInterval interval, List<List<RegionInstruction>> schedules, int graceSeconds) {
-    int lineCount = 1 + schedules.stream().mapToInt(List::size).sum();
-    entryIndexByLine = new long[lineCount];
-    firstLineByRegion = new int[schedules.size() + 1];
-    firstLineByRegion[schedules.size()] = lineCount;
-    startSecondByLine = new int[lineCount];
-    endSecondByLine = new int[lineCount];
-    long graceMillis = (long) graceSeconds * PeriodInterval.MILLIS_PER_SECOND;
-    int line = NO_LINE + 1;
-    for (int region = 0; region < schedules.size(); region++) {
-      firstLineByRegion[region] = line;
-
-      for (RegionInstruction instruction : schedules.get(region)) {
-        if (instruction.isInForceDuring(Long.MIN_VALUE, Long.MAX_VALUE)) {
-
-          startSecondByLine[line] =
-              interval.floorToOffset(instruction.profile().getStartMillis() - graceMillis);
-          endSecondByLine[line] =
-              interval.ceilToOffset(instruction.inForceUntilMillis() + graceMillis);
-        }
-        entryIndexByLine[line++] = instruction.entryIndex();
-      }
-    }
+  Attribution(
+      long[] entryIndexByLine,
+      int[] firstLineByRegion,
+      int[] startSecondByLine,
+      int[] endSecondByLine) {
+    this.entryIndexByLine = entryIndexByLine;
+    this.firstLineByRegion = firstLineByRegion;
+    this.startSecondByLine = startSecondByLine;
+    this.endSecondByLine = endSecondByLine;
   }
 
   /** Returns whether a reading of that region and second is attributed to the named instruction. */

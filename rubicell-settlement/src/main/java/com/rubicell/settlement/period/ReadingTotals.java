@@ -4,7 +4,6 @@ import com.rubicell.model.column.Varints;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.RecordCodec;
-import com.rubicell.settlement.statement.Statement.Energy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -144,11 +143,16 @@ public final class ReadingTotals {
     return (int) (joulesAndCountByBattery[batteryIndex] & ((1 << COUNT_BITS) - 1));
   }
 
-  Energy getEnergy(int batteryIndex) {
-    long metered = joulesAndCountByBattery[batteryIndex] >> COUNT_BITS;
-    long uninstructed = uninstructedJoulesByBattery[batteryIndex];
-    long invalid = invalidJoulesByBattery[batteryIndex];
-    return new Energy(metered, metered - uninstructed - invalid, uninstructed, invalid);
+  long getMeteredJoules(int batteryIndex) {
+    return joulesAndCountByBattery[batteryIndex] >> COUNT_BITS;
+  }
+
+  long getUninstructedJoules(int batteryIndex) {
+    return uninstructedJoulesByBattery[batteryIndex];
+  }
+
+  long getInvalidJoules(int batteryIndex) {
+    return invalidJoulesByBattery[batteryIndex];
   }
 
   long[] getAttributedJoulesBySecond(int regionIndex) {
@@ -288,7 +292,8 @@ public final class ReadingTotals {
     long sum = 0;
     for (int offset = start; offset < end; offset++) {
       long joules = energies[offset];
-      totals[batteries[offset]] += (joules << COUNT_BITS) + 1;
+      // With + instead of |, C2 reorders the terms and emits no addition to memory.
+      totals[batteries[offset]] += (joules << COUNT_BITS) | 1;
       sum += joules;
     }
     return sum;

@@ -8,7 +8,6 @@ import com.rubicell.settlement.algorithm.GbBalancingAlgorithm;
 import com.rubicell.settlement.algorithm.PayAsInstructedAlgorithm;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.RegionInstruction;
-import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
@@ -18,6 +17,7 @@ import com.rubicell.settlement.statement.Statement.Correction;
 import com.rubicell.settlement.statement.Statement.Energy;
 import com.rubicell.settlement.statement.Statement.Region;
 import com.rubicell.settlement.statement.Statement.RegionTotals;
+import com.rubicell.settlement.statement.StatementWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,9 +37,29 @@ public final class StatementBuilder {
   private final List<PayAsInstructedAlgorithm> payAsInstructedByRegion;
   private final MarketInputs market;
   private final ReadingTotals totals;
-  private final long[] countedByRegion;
-  private final long[] expectedByRegion;
-  private final Energy[] energyByRegion;
+  private final RegionSums[] sumsByRegion;
+
+  private static final class RegionSums {
+    private long readingsCounted;
+    private long readingsExpected;
+    private long meteredJoules;
+    private long uninstructedJoules;
+    private long invalidJoules;
+
+    void addBattery(ReadingTotals totals, int battery, int expectedCount) {
+      readingsCounted += totals.getReadingCount(battery);
+      readingsExpected += expectedCount;
+      meteredJoules = Math.addExact(meteredJoules, totals.getMeteredJoules(battery));
+      uninstructedJoules = Math.addExact(uninstructedJoules, totals.getUninstructedJoules(battery));
+      invalidJoules = Math.addExact(invalidJoules, totals.getInvalidJoules(battery));
+    }
+
+    Energy computeEnergy() {
+      long attributedJoules =
+          Math.subtractExact(Math.subtractExact(meteredJoules, uninstructedJoules), invalidJoules);
+      return new Energy(meteredJoules, attributedJoules, uninstructedJoules, invalidJoules);
+    }
+  }
 
   private record EncodedRegion(Region region, byte[] json) {}
 
@@ -68,15 +88,12 @@ public final class StatementBuilder {
     this.totals = totals;
     market = new MarketInputs(inputs.interval(), marketEntries);
     PeriodFleet fleet = inputs.fleet();
-    countedByRegion = new long[fleet.regionIds().size()];
-    expectedByRegion = new long[fleet.regionIds().size()];
-    energyByRegion = new Energy[fleet.regionIds().size()];
-    Arrays.fill(energyByRegion, Energy.ZERO);
-    for (int battery = 0; battery < fleet.getBatteryCount(); battery++) {
-      int region = fleet.regionIndexes()[battery];
-      countedByRegion[region] += totals.getReadingCount(battery);
-      expectedByRegion[region] += fleet.expectedReadingCounts()[battery];
-      energyByRegion[region] = energyByRegion[region].add(totals.getEnergy(battery));
+    sumsByRegion = new RegionSums[fleet.regionIds().size()];
+    Arrays.setAll(sumsByRegion, _ -> new RegionSums());
+    int[] regionIndexes = fleet.regionIndexes();
+    int[] expectedCounts = fleet.expectedReadingCounts();
+    for (int battery = 0; battery < regionIndexes.length; battery++) {
+      sumsByRegion[regionIndexes[battery]].addBattery(totals, battery, expectedCounts[battery]);
     }
   }
 
@@ -108,7 +125,7 @@ public final class StatementBuilder {
                 .toList(),
             regionIndex -> {
               Region region = builder.settleRegion(regionIndex);
-              return new EncodedRegion(region, CanonicalJson.encodeValue(region));
+              return new EncodedRegion(region, StatementWriter.encodeRegion(region));
             });
     List<Region> regions = encodedRegions.stream().map(EncodedRegion::region).toList();
     var ranges = new ArrayList<>(previous.map(Revision.Summary::ranges).orElse(List.of()));
@@ -142,7 +159,8 @@ public final class StatementBuilder {
             ruleset instanceof Ruleset.GbBalancing gb ? builder.selectSystemPrice(gb) : null,
             previous.map(summary -> computeCorrection(summary, regions)).orElse(null));
     byte[] json =
-        statement.toCanonicalJson(encodedRegions.stream().map(EncodedRegion::json).toList());
+        StatementWriter.encodeStatement(
+            statement, encodedRegions.stream().map(EncodedRegion::json).toList());
     return new Revision(statement, json, Digest.compute(json), batteriesCsv.bytes());
   }
 
@@ -167,16 +185,16 @@ public final class StatementBuilder {
                 inputs.interval(),
                 market.getBaselineSegments(region),
                 schedule,
-                energyByRegion[region].meteredJ(),
+                sumsByRegion[region].meteredJoules,
                 market.getPrices(region, selectSystemPrice(ruleset).price()));
         netPence = gbBalancing.computeNetPence();
       }
     }
     return new Region(
         inputs.fleet().regionIds().get(region),
-        countedByRegion[region],
-        expectedByRegion[region],
-        energyByRegion[region],
+        sumsByRegion[region].readingsCounted,
+        sumsByRegion[region].readingsExpected,
+        sumsByRegion[region].computeEnergy(),
         netPence,
         payAsInstructed,
         gbBalancing);

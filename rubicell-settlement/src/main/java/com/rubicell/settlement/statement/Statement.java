@@ -91,32 +91,4 @@ public record Statement(
   public byte[] toCanonicalJson() {
     return CanonicalJson.encodeValue(this);
   }
-
-  /** Returns {@link #toCanonicalJson()}, given that of each region, which is nearly all of it. */
-  public byte[] toCanonicalJson(List<byte[]> encodedRegions) {
-    return CanonicalJson.encodeStatement(this, encodedRegions);
-  }
-
-  Statement removeRegions() {
-    return new Statement(
-        format,
-        clusterId,
-        period,
-        periodStart,
-        periodSeconds,
-        settlementDate,
-        settlementPeriod,
-        revision,
-        ruleset,
-        seal,
-        ranges,
-        rangeHash,
-        readings,
-        energy,
-        batteriesCsvDigest,
-        List.of(),
-        netPence,
-        systemPrice,
-        correction);
-  }
 }

@@ -53,15 +53,45 @@ public final class SealedFileReader {
     return "journal " + journalId + " entry " + index;
   }
 
-  public byte[] readBytes(String path) {
+  /** Returns the size of a file that is small enough to be read whole. */
+  public int readSize(String path) {
     try {
-      Path file = resolveRegularFile(path);
-      long sizeBytes = Files.size(file);
+      long sizeBytes = Files.size(resolveRegularFile(path));
       if (sizeBytes > MAX_FILE_BYTES) {
         throw new VerificationException(
             path, "expected at most " + MAX_FILE_BYTES + " bytes, but found " + sizeBytes);
       }
-      return Files.readAllBytes(file);
+      return (int) sizeBytes;
+    } catch (IOException e) {
+      throw createReadError(path, e);
+    }
+  }
+
+  public byte[] readBytes(String path) {
+    return readRange(path, 0, readSize(path));
+  }
+
+  /** Returns {@code length} bytes from {@code offset}, or fewer at the end of the file. */
+  public byte[] readRange(String path, long offset, int length) {
+    try (InputStream input = openFile(path, offset)) {
+      return input.readNBytes(length);
+    } catch (IOException e) {
+      throw createReadError(path, e);
+    }
+  }
+
+  /** Compares a file with {@code expectedBytes} without holding it in memory. */
+  public boolean hasContent(String path, byte[] expectedBytes) {
+    try (InputStream input = openFile(path, 0)) {
+      byte[] buffer = new byte[READ_BUFFER_BYTES];
+      for (int offset = 0; offset < expectedBytes.length; offset += buffer.length) {
+        int length = Math.min(buffer.length, expectedBytes.length - offset);
+        int readLength = input.readNBytes(buffer, 0, length);
+        if (!Arrays.equals(buffer, 0, readLength, expectedBytes, offset, offset + length)) {
+          return false;
+        }
+      }
+      return input.read() < 0;
     } catch (IOException e) {
       throw createReadError(path, e);
     }
@@ -221,9 +251,14 @@ public final class SealedFileReader {
     if (chunk.headers().stream().allMatch(header -> header.payloadLength() == 0)) {
       return new DataInputStream(InputStream.nullInputStream());
     }
-    var input = new FileInputStream(resolveRegularFile(chunk.path()).toFile());
-    input.getChannel().position(chunk.fileOffset());
-    return new DataInputStream(new BufferedInputStream(input, READ_BUFFER_BYTES));
+    return new DataInputStream(
+        new BufferedInputStream(openFile(chunk.path(), chunk.fileOffset()), READ_BUFFER_BYTES));
+  }
+
+  private InputStream openFile(String path, long offset) throws IOException {
+    var input = new FileInputStream(resolveRegularFile(path).toFile());
+    input.skipNBytes(offset);
+    return input;
   }
 
   private static List<Entry> decodeEntries(byte[] bytes) {

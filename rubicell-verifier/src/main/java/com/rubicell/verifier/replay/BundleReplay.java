@@ -8,7 +8,6 @@ import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
-import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.period.Revision;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.bundle.PayloadChunk;
@@ -59,9 +58,7 @@ public final class BundleReplay {
 
   /** Also passes the result's dispatch headers to {@code headersListener}, before the replay. */
   public ReplayedBundle replayStatement(Consumer<List<EntryHeader>> headersListener) {
-    byte[] publishedJson = reader.readBytes(Statement.FILE_NAME);
-    StatementIdentity identity =
-        SealedFileReader.decodeBytes(Statement.FILE_NAME, publishedJson, StatementIdentity::parse);
+    StatementIdentity identity = StatementIdentity.readIdentity(reader);
     long period = identity.period();
     SealedRanges lastSeal = source.readSeal(identity.seal().number());
     lastSeal.checkEntryHash(identity.seal().hash(), Statement.FILE_NAME);
@@ -78,8 +75,10 @@ public final class BundleReplay {
     }
     Supplier<RegistryEntries> registryEntries =
         source.getWorkers().startTask(() -> readRegistry(closingSeal));
-    Supplier<CarriedInputs> lastCarriedInputs =
-        source.getWorkers().startTask(() -> source.readCarriedInputs(lastSeal.seal()));
+    Supplier<Digest> lastRegistryDigest =
+        source
+            .getWorkers()
+            .startTask(() -> source.readCarriedInputs(lastSeal.seal()).registryDigest());
     Supplier<DispatchReplay> dispatchReplay =
         source
             .getWorkers()
@@ -103,16 +102,14 @@ public final class BundleReplay {
               seals,
               dispatch.closingInputs(),
               registryEntries.get(),
-              lastCarriedInputs.get().registryDigest(),
+              lastRegistryDigest.get(),
               claims);
     } finally {
       // A false carried state replaces the errors that follow from it.
       var _ = carriedStateCheck.get();
     }
     Revision revision = result.revision();
-    StatementComparison.compareBatteryTotals(
-        reader.readBytes(BatteryTotalsCsv.FILE_NAME), revision.batteriesCsv());
-    StatementComparison.compareStatements(publishedJson, revision.statementJson());
+    StatementComparison.compareFiles(reader, revision);
     return new ReplayedBundle(
         revision.statement(),
         result.inputs(),

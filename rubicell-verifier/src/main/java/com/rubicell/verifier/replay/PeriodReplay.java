@@ -11,13 +11,14 @@ import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.period.Revision;
 import com.rubicell.settlement.period.StatementBuilder;
-import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement.SealReference;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,7 +65,12 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
     try {
       var marketEntries =
           new ArrayList<>(previous.map(SavedState::marketEntries).orElse(List.of()));
-      PeriodInputs inputs = PeriodInputs.create(period, registry, closingInputs);
+      PeriodInputs inputs =
+          PeriodInputs.create(
+              period,
+              registry,
+              closingInputs,
+              source.getWorkers().selectPool(closingInputs.inputs().size()));
       ReadingTotals totals =
           previous
               .map(state -> ReadingTotals.decode(state.readingTotals(), inputs))
@@ -76,8 +82,9 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
           lineWorkers.startTask(() -> StatementBuilder.Preparation.create(inputs));
       var payloadPaths = new ArrayList<String>();
       for (SealedRanges sealedRanges : inputSeals) {
-        addMarketEntries(
-            source.splitPayloads(sealedRanges, JournalIds.DISPATCH, period, 0), marketEntries);
+        List<PayloadChunk> marketChunks =
+            source.splitPayloads(sealedRanges, JournalIds.DISPATCH, period, 0);
+        addMarketEntries(marketChunks, marketEntries);
         addReadings(
             source.splitReadingPayloads(
                 sealedRanges,
@@ -85,10 +92,11 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
                 partial.map(PartialTotals::lastIndexByJournal).orElse(Map.of())),
             inputs,
             totals);
-        for (JournalRange range : sealedRanges.ranges()) {
-          source.splitPayloads(sealedRanges, range.journal(), period, 0).stream()
-              .findFirst()
-              .ifPresent(chunk -> payloadPaths.add(chunk.path()));
+        for (PayloadChunk chunk : marketChunks) {
+          payloadPaths.add(chunk.path());
+        }
+        for (PayloadChunk chunk : source.splitReadingPayloads(sealedRanges, period, Map.of())) {
+          payloadPaths.add(chunk.path());
         }
       }
       Revision revision =
@@ -126,10 +134,27 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
   private void addReadings(List<PayloadChunk> chunks, PeriodInputs inputs, ReadingTotals totals) {
     int workerCount =
         Math.min(source.getWorkers().threadCount(), chunks.size() / MIN_CHUNKS_PER_WORKER);
-    if (workerCount < 2 || !addInAnyOrder(chunks, inputs, totals, workerCount)) {
+    if (workerCount < 2 || !addInAnyOrder(interleaveFiles(chunks), inputs, totals, workerCount)) {
       var batch = new ReadingBatch();
       chunks.forEach(chunk -> addChunk(chunk, batch, totals));
     }
+  }
+
+  /**
+   * Orders the chunks by their relative position in their file. Consecutive ones then cover a few
+   * seconds of the whole fleet, so each block of a worker's counted readings is filled and few are
+   * merged.
+   */
+  private static List<PayloadChunk> interleaveFiles(List<PayloadChunk> chunks) {
+    var lastOffsetByPath = new HashMap<String, Long>();
+    for (PayloadChunk chunk : chunks) {
+      lastOffsetByPath.put(chunk.path(), chunk.fileOffset());
+    }
+    var interleaved = new ArrayList<>(chunks);
+    interleaved.sort(
+        Comparator.comparingDouble(
+            chunk -> chunk.fileOffset() / (lastOffsetByPath.getOrDefault(chunk.path(), 0L) + 1.0)));
+    return interleaved;
   }
 
   /**

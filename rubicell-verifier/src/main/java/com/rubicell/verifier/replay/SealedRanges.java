@@ -16,11 +16,11 @@ import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 
 /**
  * A seal that was checked against its predecessor, with the range that it fixes in each journal.
@@ -78,21 +78,25 @@ public record SealedRanges(
 
   /** Checks that no entry of the ranges is hidden from the period that it belongs to. */
   void checkPeriodList(List<List<EntryHeader>> headersByJournal) {
-    var periods = new LongOpenHashSet();
-    var listedPeriods = new LongOpenHashSet(seal.periods());
+    var periods = new TreeSet<Long>();
+    long[] listedPeriods = seal.periods().clone();
+    Arrays.sort(listedPeriods);
+    long previousPeriod = EntryHeader.NO_PERIOD;
     for (List<EntryHeader> headers : headersByJournal) {
       for (EntryHeader entry : headers) {
         checkTypeAndPeriod(entry);
         long period = entry.period();
-        if (period != EntryHeader.NO_PERIOD
+        if (period != previousPeriod
+            && period != EntryHeader.NO_PERIOD
             && periods.add(period)
-            && !listedPeriods.contains(period)) {
+            && Arrays.binarySearch(listedPeriods, period) < 0) {
           throw createError(
               "periods omits period " + period + " of " + SealedFileReader.describeEntry(entry));
         }
+        previousPeriod = period;
       }
     }
-    if (!Arrays.equals(periods.longStream().sorted().toArray(), seal.periods())) {
+    if (periods.size() != listedPeriods.length || !Arrays.equals(listedPeriods, seal.periods())) {
       throw createError("periods must be exactly the periods of the sealed entries, ascending");
     }
   }

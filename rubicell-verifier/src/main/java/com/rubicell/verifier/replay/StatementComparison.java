@@ -3,6 +3,7 @@ package com.rubicell.verifier.replay;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
+import com.rubicell.settlement.period.Revision;
 import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.bundle.SealedFileReader;
@@ -15,7 +16,16 @@ import java.util.TreeSet;
 final class StatementComparison {
   private StatementComparison() {}
 
-  static void compareStatements(byte[] published, byte[] replayed) {
+  static void compareFiles(SealedFileReader reader, Revision revision) {
+    if (!reader.hasContent(BatteryTotalsCsv.FILE_NAME, revision.batteriesCsv())) {
+      compareBatteryTotals(reader.readBytes(BatteryTotalsCsv.FILE_NAME), revision.batteriesCsv());
+    }
+    if (!reader.hasContent(Statement.FILE_NAME, revision.statementJson())) {
+      compareStatements(reader.readBytes(Statement.FILE_NAME), revision.statementJson());
+    }
+  }
+
+  private static void compareStatements(byte[] published, byte[] replayed) {
     if (!Arrays.equals(published, replayed)) {
       compareValues(
           "",
@@ -30,7 +40,7 @@ final class StatementComparison {
     }
   }
 
-  static void compareBatteryTotals(byte[] published, byte[] replayed) {
+  private static void compareBatteryTotals(byte[] published, byte[] replayed) {
     int offset = Arrays.mismatch(published, replayed);
     if (offset >= 0) {
       int lineNumber = 1;

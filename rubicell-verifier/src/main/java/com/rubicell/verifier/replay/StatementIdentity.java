@@ -5,6 +5,7 @@ import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settlement.statement.Statement.SealReference;
+import com.rubicell.verifier.bundle.SealedFileReader;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,15 +22,20 @@ record StatementIdentity(String format, long period, SealReference seal) {
       Pattern.compile("\"hash\":\"([0-9a-f]{64})\",\"number\":\"([1-9][0-9]{0,17})\"}");
 
   /** Matches the two ends of a canonical statement, and parses any other as a whole. */
-  static StatementIdentity parse(byte[] json) {
-    Matcher period = createMatcher(json, 0, PERIOD_PREFIX, PERIOD);
-    Matcher seal = createMatcher(json, Math.max(0, json.length - WINDOW_BYTES), SEAL_PREFIX, SEAL);
+  static StatementIdentity readIdentity(SealedFileReader reader) {
+    int sizeBytes = reader.readSize(Statement.FILE_NAME);
+    Matcher period = createMatcher(reader, 0, PERIOD_PREFIX, PERIOD);
+    Matcher seal = createMatcher(reader, Math.max(0, sizeBytes - WINDOW_BYTES), SEAL_PREFIX, SEAL);
     if (period.lookingAt() && seal.lookingAt()) {
       return new StatementIdentity(
           Statement.FORMAT,
           Long.parseLong(period.group(1)),
           new SealReference(Long.parseLong(seal.group(2)), Digest.parseHex(seal.group(1))));
     }
+    return reader.decodeFile(Statement.FILE_NAME, StatementIdentity::parse);
+  }
+
+  private static StatementIdentity parse(byte[] json) {
     StatementIdentity identity = CanonicalJson.decodeValue(json, StatementIdentity.class);
     if (identity == null || !Statement.FORMAT.equals(identity.format)) {
       throw new IllegalArgumentException(
@@ -46,9 +52,12 @@ record StatementIdentity(String format, long period, SealReference seal) {
   }
 
   /** Returns a matcher of the text after {@code prefix} in the window at {@code offset}. */
-  private static Matcher createMatcher(byte[] json, int offset, String prefix, Pattern pattern) {
+  private static Matcher createMatcher(
+      SealedFileReader reader, int offset, String prefix, Pattern pattern) {
     String window =
-        new String(json, offset, Math.min(WINDOW_BYTES, json.length), StandardCharsets.ISO_8859_1);
+        new String(
+            reader.readRange(Statement.FILE_NAME, offset, WINDOW_BYTES),
+            StandardCharsets.ISO_8859_1);
     int index = window.indexOf(prefix);
     return pattern.matcher(index < 0 ? "" : window.substring(index + prefix.length()));
   }

@@ -145,7 +145,7 @@ final class UnsealedReplay {
 
   private void sumReadings(long period, long finalUntilMillis) throws IOException {
     var carried = dispatch.getResult().closingInputs();
-    PeriodInputs inputs = PeriodInputs.create(period, registry, carried);
+    PeriodInputs inputs = PeriodInputs.create(period, registry, carried, new WorkerPool(1));
     int endSecond = inputs.interval().floorToOffset(finalUntilMillis);
     boolean isFirstStep = totals.isEmpty();
     totals =

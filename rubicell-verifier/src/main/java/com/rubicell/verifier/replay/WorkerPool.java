@@ -61,7 +61,7 @@ public record WorkerPool(int threadCount) implements ParallelMapper {
     }
   }
 
-  /** Starts a task that only reads. The returned supplier waits for its result. */
+  @Override
   public <R> Supplier<R> startTask(Supplier<R> task) {
 
     CompletableFuture<R> future =

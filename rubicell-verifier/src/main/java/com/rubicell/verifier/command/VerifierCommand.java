@@ -1,0 +1,21 @@
+package com.rubicell.verifier.command;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The top-level command of the auditor's distribution. */
+@Command(
+    name = "${sys:rubicell.commandName:-rubicell-verifier}",
+    description = "Reproduces and explains Rubicell statements, offline.",
+    mixinStandardHelpOptions = true,
+    version = "rubicell-verifier 0.1.0",
+    scope = CommandLine.ScopeType.INHERIT,
+    usageHelpWidth = 100,
+    subcommands = {VerifyBundlesCommand.class, ExplainBundleCommand.class})
+public final class VerifierCommand {
+  private VerifierCommand() {}
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new VerifierCommand()).setExpandAtFiles(false);
+  }
+}

@@ -1,11 +1,28 @@
 # The speed and size of a full period
 
-## Problem
+## Result
 
 A period of 324 million readings should verify in 2 s on 8 cores and 1 GiB, in a quarter of the time that DuckDB
-needs to sum it and look for duplicates, and take no more bytes than Parquet with zstd. It takes 1.6 to 1.9 s in
-540 MB, the first run included. **The ratio is missed in wall time** (0.28 to 0.32), and met in CPU time (0.20 to 0.22)
-for readings in the same order. The [third round](#third-round-no-cache) describes the present code.
+needs to sum it and look for duplicates, and take no more bytes than Parquet with zstd. A new process without any cache
+takes 1.53 to 1.66 s in about 500 MB. **That is 0.21 to 0.25 of DuckDB's time on readings in journal order, so the target
+is met, narrowly.** It is missed against files that were sorted beforehand, whose sort is not timed.
+
+`VerifyBenchmark` at `d3e19a3`: all of its runs, in two sets of three, alternating on the same 8 cores.
+
+| | Wall, s | Core-s | `verify` / this |
+|---|---|---|---|
+| `verify` | 1.64, 1.59, 1.62; 1.53, 1.66, 1.65 | 8.9 to 9.8 | |
+| DuckDB, journal order, Parquet V1 | 7.28, 6.55, 6.52; 6.67, 7.43, 6.95 | 52 to 59 | 0.223 to 0.248 |
+| The same, V2 | 7.24, 6.55, 6.69; 6.79, 7.02, 7.76 | 52 to 61 | 0.213 to 0.243 |
+| Sorted by second, V2 | 5.29, 4.53, 4.83; 4.98, 5.53, 5.48 | 36 to 44 | 0.30 to 0.35 |
+| Sorted by battery, V2 | 1.32, 1.30, 1.30; 1.41, 1.50, 1.38 | 10 to 11 | 1.1 to 1.25 |
+
+The host was about a fifth slower than in the third round, whose code now took 1.92 to 2.16 s instead of 1.64 to 1.79.
+The present code takes 0.81 of that code's time. Applied to the third round's ratio, that gives 0.24 to 0.26, so a
+faster host may miss the target by a few percent. The [fourth round](#fourth-round-serial-phases-and-class-loading)
+has the present profile and roofline.
+
+## Input
 
 The input is `replay-day --periods 1`: 550 MB of readings (634 MB before the last format change), 250 MB of setpoints in 60,000 instructions, and a 14 MB
 statement. All figures come from a shared 32-core AMD EPYC virtual machine at a load of 20 to 35, where CPU
@@ -230,6 +247,98 @@ phases, so 1.4 s needs 83% of the cores busy from the first millisecond, against
 (no copy of setpoint columns, statement lines as bytes, one update for mask and total) were estimated at 0.2 to 0.4
 core-s each and not built. A native executable would remove the warm-up. It was not tried, because the reproducible
 release would then need a second toolchain and one build for each platform.
+
+## Fourth round: serial phases and class loading
+
+Equal runs differed by up to 20% with the host's load, so versions alternated, and a change below about 3% cannot be
+seen. Each row adds one change. The figures are medians, and only those within a row can be compared.
+
+| Change | Runs each | Before, s | After, s |
+|---|---:|---|---|
+| The main thread loads neither picocli nor fastutil, and reads only the ends of the statement until the comparison | 5 | 1.91 | 1.88 |
+| Chunks of all shards are interleaved, so workers' duplicate masks hardly overlap (25 MB less) | 5 | 1.88 | 1.84 |
+| Statement lines are written as bytes, and region sums allocate nothing (17 MB less) | 5 | 1.84 | 1.83 |
+| A journaled ruleset is parsed and checked without Jackson | 6 | 2.15 | 2.09 |
+| One pass builds schedules and attribution windows, beside the fleet | 6 | 2.09 | 1.92 |
+| The launcher starts no `sed`; the calendar, a codec and the line writer are preloaded | 6 | 1.99 | 1.80 |
+| Statement and attestation use no data binding (3,020 classes at first, now 2,382) | 8 | 1.82 | 1.80 |
+| A total's update is one addition to memory; the unary decoder's fast path is a loop of its own | 9 | 1.66 | 1.62 |
+| Setpoint codes index a table of the block's width, without a bounds check | 9 | 1.62 | 1.60 |
+| C1 code does not profile call sites, for whose counters eight threads contend | 9 | 1.69 | 1.53 |
+| The last row again, on batches of 130 ms | 5 | 1.79 | 1.72 |
+
+The medians overstate some rows, since together they would give 0.68. The first row brought the instructions forward by
+0.2 s and gained almost nothing: their workers then starved the thread that loaded Jackson, for which the registry's
+ruleset waited. The guess that data binding alone cost 60 ms was also wrong for a full period.
+
+All changes together, alternating:
+
+| Input | Third round, s | Now, s |
+|---|---|---|
+| The full period | 2.09, 1.92, 1.94, 2.16, 2.11, 2.02 | 1.71, 1.70, 1.61, 1.62, 1.68, 1.60 |
+| Another seed, with batches of 130 ms | 2.19, 2.12, 2.14, 2.13, 1.95 | 1.69, 1.80, 1.77, 1.70, 1.72 |
+| The full period on 2 cores | 4.66, 4.96, 5.46 | 3.88, 4.52, 4.75 |
+| With the threads of 32 cores, on 8 (583 MB) | 2.37, 2.24, 2.29, 2.22 | 1.81, 1.83, 1.90, 1.67 |
+| Four live bundles of 30 s, 180,000 batteries behind hubs | 1.36, 1.58, 1.47, 1.46, 1.36 | 1.39, 1.40, 1.41, 1.32, 1.51 |
+| A correction among the golden vectors | 0.56, 0.55, 0.58, 0.52, 0.55 | 0.45, 0.44, 0.50, 0.47, 0.51 |
+| `explain` of a battery in the full period | 2.31, 2.52, 2.35 | 2.10, 2.16, 2.15 |
+| 60,000 Ed25519 checks under the launcher's options, as for receipts | 1.57, 1.38, 1.47 | 1.29, 1.35, 1.39 |
+
+Both versions printed the same for 8,000 golden bundles with one or two files altered, truncated, extended or deleted.
+
+### No gain
+
+None of these is in the code.
+
+| Tried | Result |
+|---|---|
+| An AOT cache or a dynamic class archive, trained on a golden vector in 6 or 2 s | 1.85 and 1.77 s against 1.82. Before this round, a cache had gained 0.2 s. |
+| Reading the dispatch headers in four parallel parts | 1.82 s against 1.80, with more CPU time |
+| Decoding one chunk of readings ahead, to compile the decoder; the summing loops too | 1.63 and 1.66 s against 1.60 |
+| Merging workers' totals pairwise in parallel, and copying the lines' fields ahead | 1.69 s against 1.66 |
+| One pass for both bounds of a run's seconds; the mask loop as its own method | 1.64 s against 1.62; 1.68 against 1.70 |
+| Six workers or 32 pending chunks for instructions; a young generation of 40, 64 or 200 MB; no branch profiles; six compiler threads | Within the noise |
+| Transparent huge pages; no feedback from the compilers' queue length | 2.18 and 2.25 s against 1.98 |
+
+Warm loops on one thread, in ns a value:
+
+| Loop | Before | Now | Rejected |
+|---|---|---|---|
+| Total | 1.37 | 0.98 | 0.72 without the count, which a serial pass over the masks would then have to supply |
+| Duplicate mask | 1.0 | 1.0 | 0.65 without the check, for the same reason |
+| Both | | | 2.9 fused; 1.27 in one word, which needs twice the memory or a flush every few seconds |
+| Unary part | 1.28 | 1.01 | 0.95 with 16 values a load; 1.35 to 2.1 with byte tables or a list of bit positions |
+| Setpoints | 1.0 | 0.54 | 0.34 with a table of pairs, which is small enough only for codes of 4 bits |
+
+Two guesses about the first two loops were wrong. Loading eight indexes ahead of the stores gained nothing, and neither
+did arrays that fit the L1 cache.
+
+### Roofline
+
+One profile, 1.49 s and 9.3 core-s:
+
+| Phase | Wall, s | Cores busy |
+|---|---:|---:|
+| Launcher, JVM, classes, seal and headers | 0.35 | 4.3 |
+| Instructions, registry and signatures | 0.33 | 7.3 |
+| Schedules | 0.12 | 5.0 |
+| Readings | 0.54 | 7.7 |
+| Merge, CSV, statement and comparison | 0.15 | 3.4 |
+
+| Part | Core-s |
+|---|---:|
+| SHA-256 and other runtime stubs | 0.8 |
+| The loops that decode and sum readings and setpoints | 3.1 |
+| Interpreter | 1.1 |
+| Both compilers | 1.2 |
+| Garbage collector, with its page faults | 0.7 |
+| Class loading, kernel, and other compiled code | 2.4 |
+
+The first two rows need 0.49 s on 8 cores, and all of them 1.16 s. Of the 0.33 s above that, half is the start. Summing
+readings before the schedules exist could recover 0.05 s between the parallel phases. It was not built: a reading's class
+needs its schedule, so a chunk with an invalid reference would be read twice. Hashing readings during the start was not
+built either, because the hashed bytes would have to stay in memory. Setpoint columns are still copied (0.1 core-s), and
+checking Bouncy Castle's signed jar remains part of a 0.3 core-s task. A native executable was not measured.
 
 ## The other tools
 

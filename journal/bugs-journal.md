@@ -12,3 +12,4 @@
 | Saving a snapshot of 150 MB stopped the leader's whole process for 120 ms, which caused an election. | A task trace of `LeaderBenchmark` with 2,000,000 batteries | Snapshots are written from shared parts, at different entries on each replica; see leader-thread.md. Test: `encodesInPartsThatShareLargeArrays`. |
 | After a split vote, an api node that had resent its instructions to the loser waited 100 ms before it sent them to the winner. | Reading `DispatchClient` for causes of slow failovers | A call records its destination as well as its term. Test: `resendsAtOnceToTheWinnerOfASplitVote`. |
 | The limit on outcomes ignored their 64 bytes of columns, so a day of over 10,000 refusals a minute would have brought a snapshot near the 2 GiB limit of an array. | Computing the bound on disk use; not reproduced | The limit counts all bytes. |
+| After a leader had been busy for 20 ms, its next heartbeat overtook its entries and made followers pull them again at once. | A trace of a failover between hosts | A follower waits one more heartbeat interval. Test: `followerPullsNoEntryAtTheFirstHeartbeatAfterAGap`. |

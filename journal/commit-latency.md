@@ -1,7 +1,8 @@
 # Commit latency of the journal
 
 The target is half of SOFAJRaft's p99 at 33 appends a second of 10 KiB, both with fsync. **It is
-borderline: the last three pairs had ratios of 0.65, 0.43 and 0.49** (see "The open segment"). The ratio was 0.73 at first.
+missed: the median ratio is 0.57, and a log that makes only the system calls has 0.49** (see "A fair comparison"). The
+ratio was 0.73 at first.
 
 ## Measurement
 
@@ -98,6 +99,39 @@ differ by as much as the two rows do, so their gain is not established. A traced
 sync. In 23 of the other 34, the follower's sync was the most delayed step: it took 0.53 ms at p50 and 1.02 at p99. The
 benchmark's timer adds 0.12 and 0.27 ms, and the other steps together 0.49 at the median. A C program that only does the three
 writes, the followers' 0.2 ms later, takes 0.66 and 0.94 ms.
+
+## A fair comparison
+
+The last row above gave thread classes to one side only, and each p99 rested on 13 samples. Neither side has them now.
+The benchmark also runs `RooflineLog`: blocking sockets, one write and one `fdatasync` for each replica, and no protocol.
+Each row is a separate 8-core virtual machine that ran nothing else, with `--repeats 1 --seconds 80`, about 2,600 commits a log.
+
+| Rubicell, p50 / p99 in ms | SOFAJRaft | Roofline | p99 of SOFAJRaft's: Rubicell | Roofline |
+|---|---|---|---:|---:|
+| 1.58 / 2.39 | 2.66 / 4.16 | 1.29 / 2.22 | 0.57 | 0.53 |
+| 1.44 / 2.43 | 2.60 / 5.26 | 1.27 / 1.90 | 0.46 | 0.36 |
+| 1.86 / 4.30 | 3.33 / 7.58 | 1.36 / 2.71 | 0.57 | 0.36 |
+| 1.60 / 3.11 | 2.51 / 3.82 | 1.25 / 1.87 | 0.81 | 0.49 |
+| 2.15 / 7.30 | 6.11 / 19.21 | 2.38 / 9.22 | 0.38 | 0.48 |
+| 1.80 / 3.10 | 3.09 / 5.34 | 1.41 / 2.73 | 0.58 | 0.51 |
+
+The target lies at the roofline. Rubicell is about 0.3 ms above it at the median, which matches the hand-overs between
+node and disk threads in the profile above. Its maximum was 6 to 30 ms, and SOFAJRaft's 80 to 107.
+
+An earlier series ran two such pairs on each of six other machines. On three, both sides had thread classes: all of SOFAJRaft's own
+threads were critical, and its compilers lowered.
+
+| Thread classes | Rubicell's p99, ms | SOFAJRaft's | Ratios |
+|---|---|---|---|
+| Neither | 2.28, 5.39; 10.00, 4.71; 2.22, 2.04 | 3.93, 4.11; 12.47, 5.86; 3.61, 3.72 | 0.58, 1.31; 0.80, 0.80; 0.61, 0.55 |
+| Both | 6.60, 3.61; 28.84, 15.45; 3.55, 3.90 | 5.88, 4.46; 42.09, 55.80; 3.75, 4.99 | 1.12, 0.81; 0.69, 0.28; 0.95, 0.78 |
+
+The median of all twelve pairs without classes is 0.58, and classes show no gain on an idle machine. A third round was stopped
+before SOFAJRaft had finished; Rubicell's p99 in it was 2.2 to 11.5 ms.
+
+Wrong guess: that more samples would give a stable p99. The host's load changes from minute to minute, and moved the
+roofline's own p99 between 1.8 and 7.1 ms on one machine. The roofline has no group commit, so it is no strict bound for the
+tail. In that series it twice began with a backlog from the warm-up, which the load generator now drops.
 
 ## Stalls from other roles on the same disk
 

@@ -173,6 +173,8 @@ host that withheld CPU time, four faults took up to 155 ms.
 | Commit the old term's tail from the votes, without a first entry | It saves one round of 3 to 8 ms, and changes the commit rule |
 | Pre-vote during the last 10 ms of the timeout | The pre-vote takes 1 to 3 ms |
 
+[failover-between-hosts.md](failover-between-hosts.md) continues this on separate hosts.
+
 ## Elections without a fault
 
 A candidate now logs its reason, and the keepalive thread logs when it has not run for four intervals.

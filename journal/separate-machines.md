@@ -137,7 +137,8 @@ on 4-core dispatch hosts; the second took about 125. A traced repeat had four fa
 These commits exclude 2 to 4 ms for the answer. The floor is the 60 ms timeout and three rounds of about 5 ms. The first
 failover of a cluster is the slowest in every run, and no long task of the leader explains it. Each later one is
 faster although its leader is just as new, which points to the followers, gateways and api nodes running their
-change-of-leader code for the first time. Their tasks were not examined. On one machine, nine failovers took 84 to 99 ms.
+change-of-leader code for the first time. That guess was wrong: [failover-between-hosts.md](failover-between-hosts.md) has the
+trace and the changes. On one machine, nine failovers took 84 to 99 ms.
 
 ## What would stop 20,000,000
 

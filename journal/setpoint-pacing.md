@@ -228,3 +228,45 @@ jitter, so the cost of a false alarm was not measured; the doubling of the limit
 
 A setpoint costs 32 to 39 µs on those hosts even without expiries, against 23 µs on the single machine, so one pass over
 15,000 connections takes 480 to 590 ms there.
+
+## Confirmations in the next report
+
+A confirmation is half of a setpoint's packets, and the barrier can do without it, because a deadline also ends the wait. In the
+prototype `64052c2`, a flag lets the battery send an `applied` confirmation with its next report. Expiries, and one marker in each
+slice, are still answered at once. Two runs with 180,000 connections gave each variant the same instructions in rotation, 960 without
+link delay and 1,120 with it. One burst in four began 300 to 800 ms after another, more often than in `stress`. The first run's host
+withheld 415 CPU-seconds. Delivery includes the link.
+
+| Links | Deferred | Acknowledgement p50 / p90 / p99 | Regional delivery p50 / p99 | Fleet-wide |
+|---|---|---|---|---|
+| None | **Never** (kept) | 5.7 / 10 / 72 | 177 / 519 | 344 / 777 |
+| None | Between bursts | 5.7 / 11 / 34 | 153 / 447 | 274 / 600 |
+| None | That, with a margin of 20 ms | 5.5 / 10 / 62 | 146 / 396 | 271 / 636 |
+| None | Always | 5.6 / 17 / 105 | 127 / 453 | 268 / 638 |
+| Field | **Never** | 6.6 / 116 / 164 | 220 / 493 | 401 / 799 |
+| Field | Between bursts | 6.6 / 126 / 188 | 220 / 440 | 331 / 572 |
+
+**Wrong guess:** that half of the packets would halve the time. The gateway's `send` is three quarters of its kernel cost, and TCP then
+sends a delayed acknowledgement instead. Regional p99 gains 11% to 24% and fleet-wide 18% to 28%, so both targets would still be
+missed. Against that, the acknowledgement's p99 on field links rises by 24 ms, a failed gateway leaves up to a second more of setpoints
+`unconfirmed`, and every battery's firmware needs another rule. Acknowledgement comes first, so it was not adopted.
+
+## Tighter windows and longer markers
+
+One run of 360 s on an idle machine rotated four variants over those instructions, 2,880 each. Each row adds to the one above. None gained.
+
+| Variant | Acknowledgement p99 / maximum | Delivery p99: regional, fleet-wide |
+|---|---|---|
+| **Unchanged** (kept) | 16.1 / 30 | 350, 461 |
+| A window doubles only from the third expiry | 16.1 / 43 | 396, 547 |
+| An overtaken marker counts for 150 ms | 15.4 / 34 | 360, 477 |
+| Margins of 21 and 30 ms between bursts, and a tolerance of 6 | 15.4 / 48 | 439, 476 |
+
+Regional delivery there is at the [340 ms](#a-queue-model-of-delivery) that both ends need on 32 cores.
+
+## Delivery behind hubs
+
+With 2,000,000 batteries, a burst addresses about 3.3 million setpoints in 100 ms. Ten gateway threads used 5.1 cores for about 5 million
+setpoints and 2 million readings a second, so about 0.7 µs for each. A gateway's 200,000 batteries thus take 140 ms, and the measured p99
+is 160 to 170 ms regional and about 195 fleet-wide. The regional target needs about four times the gateway threads, which with the
+simulators is more than the machine's 32 cores.

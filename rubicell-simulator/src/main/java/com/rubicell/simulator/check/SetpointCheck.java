@@ -33,6 +33,7 @@ final class SetpointCheck {
   private final @Nullable ColumnState[] activeColumns;
   private final long[] lastAppliedIndexes;
   private final long[] maxWaitNanos;
+  private final long[] connectedNanos;
   private final boolean[] wasDispatched;
   private final boolean[] wasDisconnected;
 
@@ -54,6 +55,7 @@ final class SetpointCheck {
     activeColumns = new ColumnState[fleet.size()];
     lastAppliedIndexes = new long[fleet.size()];
     maxWaitNanos = new long[fleet.size()];
+    connectedNanos = new long[fleet.size()];
     wasDispatched = new boolean[fleet.size()];
     wasDisconnected = new boolean[fleet.size()];
   }
@@ -93,7 +95,8 @@ final class SetpointCheck {
 
   private void recordWait(int row, long timeNanos) {
     long outdatedNanos = timelinesByRow[row].getOutdatedNanos(lastAppliedIndexes[row]);
-    maxWaitNanos[row] = Math.max(maxWaitNanos[row], timeNanos - outdatedNanos);
+    maxWaitNanos[row] =
+        Math.max(maxWaitNanos[row], timeNanos - Math.max(outdatedNanos, connectedNanos[row]));
   }
 
   /** Delivery times cover only applied setpoints, so they cannot show a battery that gets none. */
@@ -156,6 +159,13 @@ final class SetpointCheck {
 
     HistoryScan(long endNanos) {
       this.endNanos = endNanos;
+    }
+
+    @Override
+    public void recordConnected(int row, long timeNanos) {
+      if (connectedNanos[row] == 0) {
+        connectedNanos[row] = timeNanos;
+      }
     }
 
     @Override

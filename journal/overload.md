@@ -37,7 +37,7 @@ idle one, and a preemption is enough for that. The gate that holds handshakes ba
 | Confined gateways, one run each | `slow_link` at the worst time | Refused |
 |---|---|---|
 | With the first version | 32% | 0; 51 with the simulators confined too |
-| With the second | 0% | 5, after clients timed out; 0 with the simulators confined too |
+| With the second, and the other changes below | 0% | 5, after clients timed out; 0 with the simulators confined too |
 
 When the *simulators* stall for seconds, their batteries do miss every deadline, and are rightly excluded.
 
@@ -62,7 +62,7 @@ showed entering and leaving `slow_link`. Fleet-wide delivery and expiries remain
 Three more things made overload feed itself.
 
 - **The yield.** A loop yielded after every poll, even when it was about to sleep, and a yield gives up the rest of a time slice. It
-  now yields only after a millisecond of continuous work. Side by side at 27,000 connections, 2.0% of the setpoints expired
+  now yields only after a millisecond of continuous work. Side by side at 27,000 connections, 1.9% of the setpoints expired
   before any confinement, against 7.7%.
 - **PUBACKs.** After 200 ms of a fan-out they took every second write, to batteries that were still waiting for a setpoint. Such a
   write now carries that setpoint.

@@ -79,6 +79,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private boolean hasRequestedCredit;
   private int unacknowledgedCount;
   private int silentSeconds;
+  int deferredLength;
   private int ageSeconds;
 
   /** When the latest CONNECT or PINGREQ was sent. */
@@ -193,6 +194,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   @Override
   public void handleSetpoint(int slot, SetpointView setpoint) {
     silentSeconds = 0;
+    boolean clean = reports.getLength() == deferredLength;
     ConfirmationResult result = devices.get(slot).applySetpoint(setpoint);
     prepareRecord()
         .writeConfirmation(
@@ -201,6 +203,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
             setpoint.setpointIndex(),
             setpoint.applyByUptimeMillis(),
             result);
+    if (clean && setpoint.mayDefer() && result == ConfirmationResult.APPLIED)
+      deferredLength = reports.getLength();
   }
 
   @Override
@@ -290,6 +294,10 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   public void receiveBytes(byte[] bytes, int length) {
     super.receiveBytes(bytes, length);
     requestCredit();
+    if (reports.getLength() == deferredLength) {
+      flushPackets();
+      return;
+    }
     if (reports.getLength() > 0) {
       client.sendReportEarly();
     }
@@ -412,6 +420,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private void publishRecords(ReportWriter writer, Topic.Kind kind, int packetId) {
     writePublish(Topic.computeIndex(format, kind), packetId, writer.getBytes(), writer.getLength());
     writer.clear();
+    if (writer == reports) deferredLength = 0;
   }
 
   private static String getReasonString(MqttProperties properties) {

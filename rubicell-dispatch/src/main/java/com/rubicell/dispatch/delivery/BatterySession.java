@@ -11,6 +11,7 @@ public final class BatterySession {
     long applyByUptimeMillis;
     long deadlineMillis;
     long sentMillis;
+    boolean deferred;
     private @Nullable Attempt next;
   }
 
@@ -53,6 +54,8 @@ public final class BatterySession {
   private final int handle;
   private final Attempt firstAttempt = new Attempt();
   private int attemptCount;
+  int deferredCount;
+  boolean nextDeferred;
 
   BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region) {
     this.enrolment = enrolment;
@@ -120,6 +123,8 @@ public final class BatterySession {
     attempt.applyByUptimeMillis = applyByUptimeMillis;
     attempt.deadlineMillis = deadlineMillis;
     attempt.sentMillis = nowMillis;
+    attempt.deferred = nextDeferred;
+    if (nextDeferred) deferredCount++;
     attemptCount++;
   }
 
@@ -136,6 +141,7 @@ public final class BatterySession {
   void removeAttempt(Attempt attempt) {
     attempt.setpointIndex = 0;
     attemptCount--;
+    if (attempt.deferred) deferredCount--;
   }
 
   /** Stops waiting for answers to the setpoints sent before {@code timeMillis}. */

@@ -34,6 +34,7 @@ final class CongestionControl {
   private final int[] answerCountHistory = new int[HISTORY_INTERVAL_COUNT];
   private long intervalNumber;
   private int statusCount;
+  int deferredCount, lastDeferred;
   private int answerCount;
   private int delayedCount;
   private int expiredCount;
@@ -79,10 +80,14 @@ final class CongestionControl {
     // so that one slow hub does not limit the others.
     long capacity = Arrays.stream(answerCountHistory).max().orElseThrow();
     boolean hasSample = answerCount >= MIN_ANSWER_COUNT;
-    if (hasSample && expiredCount * BOTTLENECK_DIVISOR >= answerCount) {
+    if (hasSample
+        && expiredCount * BOTTLENECK_DIVISOR
+            >= answerCount + Math.max(deferredCount, lastDeferred)) {
       bottleneckUntilMillis = nowMillis + BOTTLENECK_DURATION_MILLIS;
     }
-    if (hasSample && expiredCount * THRESHOLD_DIVISOR >= answerCount) {
+    if (hasSample
+        && expiredCount * THRESHOLD_DIVISOR
+            >= answerCount + Math.max(deferredCount, lastDeferred)) {
       setpointsPerInterval = capacity * 7 / 8;
     } else if (hasWaited) {
       // Delay may be mere jitter, so it only slows the growth.
@@ -94,6 +99,8 @@ final class CongestionControl {
     setpointsPerInterval = Math.max(setpointsPerInterval, statusCount);
     intervalNumber = nowMillis / INTERVAL_MILLIS;
     statusCount = 0;
+    lastDeferred = deferredCount;
+    deferredCount = 0;
     answerCount = 0;
     delayedCount = 0;
     expiredCount = 0;

@@ -101,7 +101,9 @@ final class FanOutPacer {
       return Long.MAX_VALUE;
     }
     long quietMarginMillis =
-        isStalled || link.getFailureCount() > 0 ? QUIET_RESEND_MARGIN_MILLIS : QUIET_MARGIN_MILLIS;
+        isStalled || link.getFailureCount() > 0
+            ? QUIET_RESEND_MARGIN_MILLIS
+            : false ? 20 : QUIET_MARGIN_MILLIS;
     long marginMillis = isStalled || isQuiet(nowMillis) ? quietMarginMillis : BURST_MARGIN_MILLIS;
     // One expiry indicates a stall, and only a second one a slower link.
     return Math.max(

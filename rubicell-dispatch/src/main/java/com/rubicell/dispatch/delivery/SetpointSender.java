@@ -54,6 +54,7 @@ final class SetpointSender {
   private boolean isSliceScheduled;
   private boolean isSliceFull;
   private boolean isQueueTurn;
+  boolean deferring, hasMarker, inSlice;
   private boolean maySendAhead;
   private long sentCount;
   private long appliedCount;
@@ -204,18 +205,21 @@ final class SetpointSender {
     SetpointBatch batch = session.region.getBatch(attempt.setpointIndex);
     batch.recordConfirmed(
         session.offset, attempt.deadlineMillis, result == ConfirmationResult.APPLIED);
-    session.link.recordRoundTrip(
-        nowMillis - attempt.sentMillis,
-        result == ConfirmationResult.EXPIRED ? 0 : receiveDelay.getDelayMillis(nowMillis),
-        clock.getInputLagMillis(),
-        nowMillis,
-        settings.deliveryWindowMillis());
+    boolean late = attempt.deferred && result == ConfirmationResult.APPLIED;
+    if (!late)
+      session.link.recordRoundTrip(
+          nowMillis - attempt.sentMillis,
+          result == ConfirmationResult.EXPIRED ? 0 : receiveDelay.getDelayMillis(nowMillis),
+          clock.getInputLagMillis(),
+          nowMillis,
+          settings.deliveryWindowMillis());
     session.link.recordOutcome(result != ConfirmationResult.EXPIRED);
     long excessMillis = nowMillis - attempt.sentMillis - session.link.getMinRoundTripMillis();
-    congestion.recordAnswer(result == ConfirmationResult.EXPIRED, excessMillis, nowMillis);
+    if (!late)
+      congestion.recordAnswer(result == ConfirmationResult.EXPIRED, excessMillis, nowMillis);
     if (result == ConfirmationResult.APPLIED) {
       appliedCount++;
-      receiveDelay.recordSample(excessMillis, nowMillis);
+      if (!late) receiveDelay.recordSample(excessMillis, nowMillis);
       session.appliedIndex = Math.max(session.appliedIndex, attempt.setpointIndex);
     } else if (result == ConfirmationResult.EXPIRED) {
       expiredCount++;
@@ -282,7 +286,11 @@ final class SetpointSender {
       scheduleSlice(CONGESTION_POLL_NANOS);
     } else if (clock.canSend(nowMillis)) {
       long previousCount = sentCount;
+      deferring = true && (false || pacer.isQuiet(nowMillis));
+      hasMarker = false;
+      inSlice = true;
       fillSlice(nowMillis);
+      inSlice = false;
       congestion.recordSent(sentCount - previousCount, nowMillis);
       pacer.recordSlice(sentCount - previousCount, countSessions(), nowMillis);
       resumeSending();
@@ -321,7 +329,7 @@ final class SetpointSender {
         region = findDueRegion()) {
       rowBudget -= sendRows(region, rowBudget, nowMillis);
     }
-    if (lastRecipient != null && (isSliceFull || rowBudget <= 0)) {
+    if (!deferring && lastRecipient != null && (isSliceFull || rowBudget <= 0)) {
       pacer.addMarker(lastRecipient, setpoint, nowMillis, congestion.suspectsBottleneck(nowMillis));
     }
   }
@@ -450,7 +458,7 @@ final class SetpointSender {
     if (session.sentIndex == setpointIndex
         || !session.isReporting(nowMillis - clock.getInputLagMillis())
         || link.isSlow()
-        || session.getAttemptCount()
+        || session.getAttemptCount() - session.deferredCount
             >= Math.min(MAX_ATTEMPT_COUNT, 1 + link.getRoundTripMillis() / PIPELINE_INTERVAL_MILLIS)
         || nowMillis >= clock.toGatewayMillis(batch.endMillis)) {
       return false;
@@ -473,6 +481,20 @@ final class SetpointSender {
       session.monitor.includePower(DeliveryMonitor.computeGuaranteedWatts(setpoint, elapsedMillis));
     }
     session.sentIndex = setpointIndex;
+    boolean marker = deferring && !hasMarker;
+    hasMarker = true;
+    setpoint.defer =
+        session.nextDeferred =
+            (inSlice ? deferring && !marker : false)
+                && link.isEstablished()
+                && link.getFailureCount() == 0
+                && !link.needsProbe()
+                && session.deferredCount < 2
+                && (pacer.isQuiet(nowMillis) || link.getMinRoundTripMillis() <= 5)
+                && sink.listCompanions(session).isEmpty();
+    if (setpoint.defer) congestion.deferredCount++;
+    if (marker)
+      pacer.addMarker(session, setpoint, nowMillis, congestion.suspectsBottleneck(nowMillis));
     session.postponedMillis = BatterySession.NO_TIME;
     session.addAttempt(setpointIndex, applyByUptimeMillis, deadlineMillis, nowMillis);
     batch.sentRows.set(row);

@@ -16,6 +16,7 @@ public final class CommandWriter extends PayloadWriter {
     fields.writeInteger("instruction_index", Long.BYTES, setpoint.instructionIndex());
     fields.writeInteger("apply_by_ms", Long.BYTES, setpoint.applyByUptimeMillis());
     fields.writeInteger("start_ms", Long.BYTES, setpoint.startUptimeMillis());
+    fields.writeInteger("d", 2, setpoint.mayDefer() ? 1 : 0);
     fields.writeProfile(setpoint);
     fields.endRecord();
   }

@@ -12,6 +12,11 @@ public final class MutableSetpoint implements SetpointView {
   private long holdUntilUptimeMillis;
   private long startUptimeMillis;
   private int pointCount;
+  public boolean defer;
+
+  public boolean mayDefer() {
+    return defer;
+  }
 
   /** Sets the journal entries that the setpoint comes from. */
   public void setSource(int epoch, long setpointIndex, long instructionIndex) {

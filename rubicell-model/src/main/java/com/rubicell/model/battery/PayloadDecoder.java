@@ -117,6 +117,7 @@ public final class PayloadDecoder {
     long startUptimeMillis = fields.readSignedLong("start_ms");
     setpoint.setTimes(
         lease.bootId(), startUptimeMillis, applyByUptimeMillis, lease.holdUntilUptimeMillis());
+    setpoint.defer = fields.readInteger("d", 2, 0, 1) == 1;
     fields.readProfile(setpoint);
     fields.endRecord();
     handler.handleSetpoint(slot, setpoint);

@@ -11,6 +11,8 @@ public interface SetpointView {
   /** The boot whose uptime the times refer to. */
   long bootId();
 
+  boolean mayDefer();
+
   /** The cluster's epoch. Setpoints are ordered by epoch, then by {@link #setpointIndex}. */
   int epoch();
 

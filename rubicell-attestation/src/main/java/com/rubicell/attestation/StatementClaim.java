@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.protocol.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Locale;
 
 /**
  * What a settler signs after its own replay. Every component is a function of the sealed journals,
@@ -27,13 +28,14 @@ public record StatementClaim(
 
   /** Returns the in-toto Statement v1, with members in the order of RFC 8785. */
   public byte[] encodePayload() {
-    return """
+    return String.format(
+            Locale.ROOT,
+            """
         {"_type":"https://in-toto.io/Statement/v1",\
         "predicate":{"cluster_id":"%s","period":"%s","range_hash":"%s","revision":"%s",\
         "ruleset_digest":"%s","seal_hash":"%s","seal_number":"%s"},"predicateType":"%s",\
         "subject":[{"digest":{"sha256":"%s"},"name":"statement.json"}]}\
-        """
-        .formatted(
+        """,
             new String(JsonStringEncoder.getInstance().quoteAsString(clusterId)),
             period,
             rangeHash,

@@ -249,3 +249,61 @@ were for capacity; the fleet needed 30 to 40 s to reconnect after all nodes had 
 Both verifiers accepted all 258 bundles of seven runs, including the largest; the others were verified only in Java. Both
 rejected all 162 copies of a revision 0 and a correction with one file altered: two flipped bits, and a truncation, an appended
 byte or a deletion, for each file. `bin/simulate-faults --first-seed 19060000 --seeds 1500` passed at `2667d22`.
+
+## A third independent check
+
+A model that had written none of the code read the changes from `15d528d` to `a702782`, and ran workloads with new seeds. It
+found no safety bug. None of 29 runs had a violation or a refusal, and every acknowledged reading was counted.
+
+### Findings
+
+- **Nice 0 below 16 CPUs costs failover time.** The workload had 60,000 batteries behind hubs on 8 cores, an instruction for all of
+  them every 15 ms, a leader pause, and a leader killed while 10,000 reconnected. The variant with nice 4 was not run with single
+  connections only, where [nice 0 shortened waits](overload.md#cause-2-weights-on-a-small-machine).
+
+  | Version | `ack_ms.max` of each run | `commit_ms.max` | `max_setpoint_wait_ms`, in s |
+  |---|---|---|---|
+  | `15d528d`, which has nice 4 | 681, 669, 645, 1,110 | 544, 385, 581, 878 | 4.6 to 6.5 |
+  | `a702782` | 996, 637, 945, 500, 853 | 781, 518, 797, 308, 603 | 3.6 to 7.1 |
+  | `a702782` with nice 4 | 337, 510, 328, 405 | 296, 412, 210, 230 | 3.1 to 6.4 |
+
+- **The pacer's minimum rate is lower than was documented.** It rounds each slice of 24 up to a millisecond, so a pass over 60,000
+  single batteries takes 2.5 s, not 1 s. The test's 12,000 divide exactly. The documentation was corrected.
+- **Extended pauses starve no region.** With 20,000 batteries in one region and an instruction every 15 ms, the longest wait after
+  the warm-up was 2.1 and 1.6 s, against 2.0 and 2.3 s at `15d528d`. `max_setpoint_wait_ms` includes the cold start: it was 8.7,
+  7.6 and 8.9 s, against 6.3, 8.3 and 4.1.
+- `max_setpoint_wait_ms` keeps counting after a missed instruction has ended. With 180,000 connections it was 8.7 s; without such
+  intervals it was 3.0 s. Links of 188 to 200 ms, which it omits, waited up to 44 s in these runs.
+
+### Changed tests and measures
+
+| Change | Verdict |
+|---|---|
+| `DeliveryAccountingTest` waits up to 2 ms for the first fan-out | As strict. The counts are the same, and an acknowledgement never promised delivery. |
+| `FanOutPacerTest` checks a minimum rate instead of the doubling | As strict for the new rule, but see the rounding above. |
+| `FenceTest` and `GatewayDeliveryTest` | Stricter: both have their first limits again. |
+| `models/fence.pml` may extend a pause | It allows more behaviours, passes, and fails with each of its five mutations. |
+| `max_setpoint_wait_ms` starts at a battery's first connection | Right for connected batteries. It can only lower the figure, so comparisons with `15d528d` favour the new code. |
+| `JournalBenchmark` has no thread classes, and drops the warm-up's backlog | Fair: both apply to every log. |
+| `OverloadTest` and `StreamPollerTest` | Each new case fails without its fix, in six mutations. No delivery test fails if a shared write ignores the grant's age; its deadline is still bounded by the grant. |
+
+### Runs at `a702782`
+
+Runs on fewer than 32 cores shared the machine with others. The host withheld at most 0.2 cores.
+
+| Workload | Cores | `ack_ms.max` | `commit_ms.max` | `reading_ack_ms.p99` | `max_setpoint_wait_ms` | `seal_to_statement_ms.max` |
+|---|---:|---:|---:|---:|---:|---:|
+| 180,000 connections; 9 faults; 30,000 return | 32 | 289 | 100 | 1,786 | 8,723 | 1,865 |
+| 60,000; 10 settler and 2 leader faults; two outages; 99 corrections | 16 | 254 | 127 | 1,898 | 6,042 | 7,627 |
+| `stress` at half scale with 8,000 instructions a minute | 16 | 271 | 42 | 4,882 | 13,994 | 1,555 |
+| 60,000 behind hubs; regions every 4 and 30 ms, the fleet every 150 ms; 2 leader faults | 8 | 385 | 234 | 1,480 | 9,527 | 3,142 |
+| 100,000 behind hubs on mostly long links; an outage; 8 faults | 8 | 317 | 221 | 1,898 | 9,028 | 3,774 |
+| 20,000, 93% short; an outage; 4 faults | 8 | 313 | 150 | 1,825 | 8,013 | 3,267 |
+| 20,000, half short and half long; 26 faults | 8 | 369 | 332 | 3,129 | 18,722 | 1,913 |
+| The same directory, beside `15d528d`, whose wait was 5,552 | 8 | 332 | 159 | 1,740 | 5,462 | 2,474 |
+
+The waits of 14 and 19 s were not traced. The 7.6 s to a statement was one settler's; another had published within 5.2 s of
+each period's end. Both verifiers accepted all 199 bundles of the first two runs.
+
+`bin/simulate-faults --seeds 20000` passed: 82 simulated hours, 883,627 faults, 225,957 elections and 137,659 verified bundles.
+It caught all 25 seeded bugs.

@@ -78,6 +78,10 @@ A gateway's thread never preempts, so during a seal it waited for a settler's ti
 does preempt `SCHED_IDLE`. That is one run of each, and the second was also faster between seals, so its gain is uncertain.
 Statements appeared 5.8 to 9.8 s after the end of their period in the first run and 4.6 to 9.9 s in the second, grace included.
 
+Three untraced runs of 30 s then had a p99 of 27.3, 25.2 and 21.8 ms, so **the target is only reached, not assured.** The commit is now most
+of it (22.5, 17.4 and 16.8). Such a run has about 15 fleet-wide instructions, each with a [floor of 8 ms](leader-thread.md#what-remains-and-the-roofline)
+during which three more arrive, and 30 instructions make its 99th percentile. Its one seal also adds 200 to 300 MB/s to the disk that all replicas share.
+
 ## Field links
 
 The wait is the rest of the round trip of the slowest battery with an older setpoint in flight, and

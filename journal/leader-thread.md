@@ -94,8 +94,8 @@ a third of its bytes), and a re-split check that looks only at changed batteries
 With [shorter gateway turns](gateway-io.md#turn-length-behind-hubs), smaller settler syncs and a resident heap, one run at
 `1effb75` on the development machine had an acknowledgement of 13 / 50 / 71 ms and a commit of 8.7 / 31 / 44, on 13.0 cores.
 A run there before those changes had 12 / 59 / 78, and an earlier idle machine 11 / 36 / 52 on 10.3 cores. The machines differ by
-more than the versions, so no gain is shown for those changes. The tail was
-[in the barrier](barrier.md#a-credit-for-pauses), and the target is met since that was fixed.
+more than the versions, so no gain is shown for those changes. Most of the tail was
+[in the barrier](barrier.md#a-credit-for-pauses).
 
 ## Fleet import
 

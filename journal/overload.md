@@ -51,11 +51,25 @@ and half of 100 to 200, with a wiped leader, a killed api node and a killed foll
 |---|---|---|---|---|---|---|
 | `8a7525d` | Not reported; `hold_overrun_ms` 829 | 337 / 1,595 | 580 | 0.5% | 232 | 107 |
 | All changes of this file, but gateways at nice 4 | 2.4; 2,201 | 556 / 3,575 | 1,184 | 2.3% | 217 | 103 |
-| **Nice 0 below 16 CPUs** (chosen) | 1.1; 1,698 | 332 / 3,786 | 810 | 1.4% | 216 | 136 |
+| Nice 0, and compilers at 10 instead of 11 | 1.1; 1,698 | 332 / 3,786 | 810 | 1.4% | 216 | 136 |
 | That, and no yield | 1.3; 1,881 | 359 / 3,374 | 945 | 2.3% | 228 | 109 |
 
 The longest wait covers links of up to 187 ms. The maximum and the overrun also cover those at the limit of 200 ms, which a trace
-showed entering and leaving `slow_link`. Fleet-wide delivery and expiries remain somewhat worse than at `8a7525d`.
+showed entering and leaving `slow_link`.
+
+Nice 0 was chosen first. An [independent check](bugs-history-checks.md#a-third-independent-check) then found its price: with 60,000
+batteries behind hubs saturating 8 cores, a leader's loss took 500 to 996 ms, against 328 to 510 at nice 4. Further runs, side by side
+on a machine that was about a quarter slower:
+
+| Nice of gateways, compilers | Hubs: acknowledgement maximum | Restarts: longest wait, s | Regional delivery p99 |
+|---|---|---|---|
+| 2, 12 | 548 | 4.3 | 761 |
+| 4, 10 | 853 | 5.5, 8.2 | 962, 879 |
+| **4, 14** (chosen) | 323 | 5.7, 4.1 | 911, 821 |
+
+**This is a trade-off, and the spread is as large as the gain.** The servers and simulators need 6.3 of the 8 cores on average, and more
+than all of them while a node restarts, so the weights only decide who waits. Acknowledgement comes first. On such a machine
+delivery during a restart therefore stays slower than at `8a7525d`, and the 500 ms bound is not assured.
 
 ## The options at full scale
 
@@ -83,6 +97,11 @@ The rotation had the length of a period, so each variant always met the same pha
 
 Single steps are within the noise of so few bursts. On an idle machine the sum gains nothing in delivery, which stays at its
 [roofline](setpoint-pacing.md#a-queue-model-of-delivery).
+
+The longest waits that remain are cold starts in overload. `stress` at half scale and four times the rate, on 16 cores, had 13.5 s. The
+trace puts that in the first 14 s, while neither end was compiled and up to 73% of the setpoints expired in the simulators' queues. At
+most 3% of the fleet was `slow_link`, nothing was refused, and later waits were up to 6 s. Shared writes do not count towards the
+minimum rate, which may add to those expiries; that was not varied.
 
 ## Short windows when every link stalls
 

@@ -105,4 +105,4 @@ a CPU. It was removed.
   value and cannot lower it again.
 - The earlier wrong guess about priorities still holds beside foreign load: a busy process at nice 0 in the same
   control group takes most of a gateway's CPU.
-- Both had a cost when CPUs are short. [overload.md](overload.md) limits the yield, and the weights to large machines.
+- Both had a cost when CPUs are short. [overload.md](overload.md) limits the yield, and compares weights on a small machine.

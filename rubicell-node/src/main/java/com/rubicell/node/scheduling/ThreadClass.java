@@ -11,14 +11,14 @@ enum ThreadClass {
    */
   SUPPORT(LinuxScheduler.SCHED_BATCH, Integer.MIN_VALUE, 0),
 
-  /** Never preempts, and with many CPUs has a fraction of the default weight. */
+  /** Never preempts, and has a fraction of the default weight. */
   BULK(LinuxScheduler.SCHED_BATCH, selectBulkNice(), 0),
 
   /** Like {@link #BULK}, for a loop that yields after each batch and so forfeits a time slice. */
   YIELDING_BULK(LinuxScheduler.SCHED_BATCH, selectBulkNice(), 500_000),
 
   /** Has a fifth to a ninth of the weight of {@link #BULK}. Less would delay safepoints. */
-  BACKGROUND(LinuxScheduler.SCHED_BATCH, hasManyCpus() ? 16 : 10, 0),
+  BACKGROUND(LinuxScheduler.SCHED_BATCH, selectBulkNice() + (hasManyCpus() ? 7 : 10), 0),
 
   /**
    * For a process that nothing urgent waits for. With many CPUs, any waking thread preempts it;
@@ -45,7 +45,7 @@ enum ThreadClass {
    * With few CPUs, one starting JVM at the default weight would take most of the gateways' time.
    */
   private static int selectBulkNice() {
-    return hasManyCpus() ? 9 : 0;
+    return hasManyCpus() ? 9 : 4;
   }
 
   private static boolean hasManyCpus() {

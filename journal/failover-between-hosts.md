@@ -93,6 +93,19 @@ the split, that is 90 to 100 ms.
 About ten methods are still deoptimized in a first leadership. Turning speculation off
 [slows the split](failover.md#not-adopted).
 
+### At 1,000,000 connections
+
+Two checked runs at `a702782`, with 69 gateways:
+
+| Run | Without a leader, ms | Worst commit: pause, kill | Median commit of the run | CPU time withheld from the new leaders |
+|---|---|---|---|---|
+| 1 | 105, 97 | 149, 133 | 19 | 3%, 1% |
+| 2 | 124, 118 | 211, 213 | 29 | 15%, 10% |
+
+An election and one ordinary commit already add up to 116 to 153 ms on these hosts, before the backlog of up to 40 instructions is
+split. So 135 ms is at or below the floor at this size, unless the timeout is shortened. The second run shows why it is not: its leader
+stalled for 94 ms while the host withheld 220 ms of CPU time, and lost the leadership.
+
 ## Importing a fleet directly after start-up
 
 `simulate enrol` of 180,000 batteries took 11.2 s in a profiled run, against a target of 10.

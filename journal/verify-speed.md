@@ -22,6 +22,11 @@ The present code takes 0.81 of that code's time. Applied to the third round's ra
 faster host may miss the target by a few percent. The [fourth round](#fourth-round-serial-phases-and-class-loading)
 has the present profile and roofline.
 
+A live full period then took 2.50, 2.22 and 2.31 s (12 to 13 core-s) on another 8-core host, where an earlier one had taken 1.65 s on
+yet another. Those hosts differ by up to a factor of two, and no older build ran on that one. On a live bundle of 21.6 million readings,
+this code was faster than the third round's in six of six alternating pairs, so the host is the likely cause. On 32 cores the synthetic
+period takes 1.28 to 1.40 s, against 1.63 to 2.66.
+
 ## Input
 
 The input is `replay-day --periods 1`: 550 MB of readings (634 MB before the last format change), 250 MB of setpoints in 60,000 instructions, and a 14 MB

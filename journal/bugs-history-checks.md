@@ -307,3 +307,13 @@ each period's end. Both verifiers accepted all 199 bundles of the first two runs
 
 `bin/simulate-faults --seeds 20000` passed: 82 simulated hours, 883,627 faults, 225,957 elections and 137,659 verified bundles.
 It caught all 25 seeded bugs.
+
+### After the last fix
+
+Another independent check ran six directories with new seeds at `4e6597f`, on 8 cores each. None had a violation or a refusal, and both
+verifiers accepted the 20 bundles of one. Three had acknowledgement maxima of 274 to 446 ms. **The three that saturate the machine
+behind hubs had 528, 949 and 1,490 ms** after a leader was killed, so the gain from nice 4 is not confirmed. In the worst, the logs show
+leaders stalling for 122 to 220 ms while the killed node restarted, and one more election. It was not traced.
+
+That directory then ran twice on each version, side by side: 515 and 530 ms at `15d528d`, and 393 and 360 at `4e6597f`. The longest wait for a
+setpoint was 11 to 15 s on both. So the miss is not new. On 16 cores, the two worst directories had 279 and 302 ms, and waits of 3.6 and 2.1 s.

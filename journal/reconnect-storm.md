@@ -243,6 +243,9 @@ p99 of 1,706 ms and a drain of 22.3 s, without a violation or refusal. **The com
 instructions, 21 were in two bursts and all spent most time at the leader or its followers, whose threads still waited 0.2 cores
 for a CPU. The fsync's p99 was 2.2 ms.
 
+Two later runs had 17.5 and 15.3 ms, which looked like a regression. Alternating on one seed, `15d528d` had 16.4, 10.8 and 13.4 ms, and
+`4e6597f` 16.1, 13.2 and 10.3. So there is none, and the target lies inside the spread: 15 instructions make the p99, and one slow burst has 40.
+
 **Acknowledgements without link delay still notice the storm.** They wait for the slowest of about 30 gateway and simulator
 loops, and those spent 6.5 cores waiting for a CPU in the last row. Only servers and batteries on separate machines can remove that.
 

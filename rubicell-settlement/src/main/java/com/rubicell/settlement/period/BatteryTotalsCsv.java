@@ -26,6 +26,23 @@ public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
     return new BatteryTotalsCsv(bytes, Digest.compute(bytes));
   }
 
+  /**
+   * Encodes only the rows that a correction adds or changes, given the previous revision's reading
+   * counts.
+   */
+  public static byte[] encodeChangedRows(
+      PeriodFleet fleet, ReadingTotals totals, int[] previousCounts) {
+    var csv = new AsciiBuffer(HEADER.length());
+    csv.appendText(HEADER);
+    for (int battery : fleet.indexesSortedById()) {
+      if (battery >= previousCounts.length
+          || previousCounts[battery] != totals.getReadingCount(battery)) {
+        writeRow(csv, fleet, totals, battery);
+      }
+    }
+    return csv.toByteArray();
+  }
+
   /** Writes the row of {@code battery}, if it has one. */
   private static void writeRow(
       AsciiBuffer csv, PeriodFleet fleet, ReadingTotals totals, int battery) {

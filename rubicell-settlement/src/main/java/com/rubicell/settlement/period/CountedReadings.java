@@ -3,6 +3,7 @@ package com.rubicell.settlement.period;
 import com.rubicell.model.column.IntColumn;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The (battery, second) pairs that were counted: for each block of 32 seconds, one bit mask for
@@ -15,9 +16,11 @@ public final class CountedReadings {
   private static final int[] UNUSED_BLOCK = new int[0];
 
   private final int[][] masksByBlock;
+  private final int periodSeconds;
   private final int batteryCount;
 
   public CountedReadings(int periodSeconds, int batteryCount) {
+    this.periodSeconds = periodSeconds;
     this.batteryCount = batteryCount;
     masksByBlock = new int[Math.ceilDiv(periodSeconds, BLOCK_SECONDS)][];
     Arrays.fill(masksByBlock, UNUSED_BLOCK);
@@ -105,14 +108,27 @@ public final class CountedReadings {
   }
 
   List<byte[]> encodeBlocks() {
-    return Arrays.stream(masksByBlock).map(IntColumn::encode).toList();
+    return IntStream.range(0, masksByBlock.length)
+        .mapToObj(block -> MaskCodec.encodeMasks(masksByBlock[block], getUnusedBits(block)))
+        .toList();
   }
 
   /** Replaces the content with that of a set for the same or a smaller fleet. */
-  void decodeBlocks(List<byte[]> columns) {
+  void decodeBlocks(List<byte[]> blocks, int formatVersion) {
     for (int block = 0; block < masksByBlock.length; block++) {
-      int[] masks = IntColumn.decode(columns.get(block));
-      masksByBlock[block] = masks.length == 0 ? UNUSED_BLOCK : Arrays.copyOf(masks, batteryCount);
+      int[] masks =
+          formatVersion == 1
+              ? IntColumn.decode(blocks.get(block))
+              : MaskCodec.decodeMasks(blocks.get(block), getUnusedBits(block));
+      masksByBlock[block] =
+          masks.length == 0 || masks.length == batteryCount
+              ? masks
+              : Arrays.copyOf(masks, batteryCount);
     }
+  }
+
+  /** Returns the bits of the seconds after the period's end. */
+  private int getUnusedBits(int block) {
+    return (int) (-1L << Math.min(BLOCK_SECONDS, periodSeconds - block * BLOCK_SECONDS));
   }
 }

@@ -3,7 +3,7 @@ package com.rubicell.settlement.period;
 import com.rubicell.model.column.Varints;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.FormatException;
-import com.rubicell.protocol.RecordCodec;
+import com.rubicell.settlement.VersionedRecords;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -59,9 +59,10 @@ public final class ReadingTotals {
    * Restores the totals of an earlier revision, whose fleet is a prefix of that of {@code inputs}.
    */
   public static ReadingTotals decode(byte[] bytes, PeriodInputs inputs) {
-    Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(bytes);
+    Snapshot snapshot = VersionedRecords.decodeRecord(Snapshot.class, bytes);
     var totals = new ReadingTotals(inputs);
-    totals.countedReadings.decodeBlocks(snapshot.countedReadings());
+    totals.countedReadings.decodeBlocks(
+        snapshot.countedReadings(), VersionedRecords.readVersion(bytes));
     totals.addSums(
         Stream.concat(
                 snapshot.batterySums().stream().map(Varints::decodeSignedValues),
@@ -71,17 +72,22 @@ public final class ReadingTotals {
     return totals;
   }
 
+  /** Returns the size of the fleet for which {@code bytes} were encoded. */
+  public static int decodeBatteryCount(byte[] bytes) {
+    return Varints.decodeSignedValues(
+            VersionedRecords.decodeRecord(Snapshot.class, bytes).batterySums().getFirst())
+        .length;
+  }
+
   public byte[] encode() {
     List<long[]> sums = listSums();
-    return RecordCodec.of(Snapshot.class)
-        .encode(
-            new Snapshot(
-                countedReadings.encodeBlocks(),
-                sums.subList(0, BATTERY_SUM_COUNT).stream()
-                    .map(Varints::encodeSignedValues)
-                    .toList(),
-                sums.subList(BATTERY_SUM_COUNT, sums.size()),
-                duplicateCount));
+    return VersionedRecords.encodeRecord(
+        Snapshot.class,
+        new Snapshot(
+            countedReadings.encodeBlocks(),
+            sums.subList(0, BATTERY_SUM_COUNT).stream().map(Varints::encodeSignedValues).toList(),
+            sums.subList(BATTERY_SUM_COUNT, sums.size()),
+            duplicateCount));
   }
 
   /**
@@ -137,6 +143,13 @@ public final class ReadingTotals {
 
   public long getDuplicateCount() {
     return duplicateCount;
+  }
+
+  /** Returns the reading counts of the first {@code batteryCount} batteries. */
+  public int[] copyReadingCounts(int batteryCount) {
+    int[] counts = new int[batteryCount];
+    Arrays.setAll(counts, this::getReadingCount);
+    return counts;
   }
 
   int getReadingCount(int batteryIndex) {

@@ -54,6 +54,13 @@ final class DispatchState implements DeliveryHost, SealContext {
     return Math.floorDiv(timeMillis, periodMillis);
   }
 
+  /**
+   * Returns whether the committed ruleset of the period of {@code timeMillis} has the span rule.
+   */
+  boolean isSpanRuleInForce(long timeMillis) {
+    return getPeriod(timeMillis) >= registry.getRulesetTimeline().getFirstSpanRulePeriod();
+  }
+
   Fleet getFleet() {
     return fleet;
   }

@@ -16,6 +16,8 @@ import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.RulesetTimeline;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,7 +37,8 @@ final class Registry {
 
   private final IntArrayList shardSizes;
   private final Map<Integer, ArchiveProgress> progressBySettler = new TreeMap<>();
-  private final List<RulesetEntry> rulesets;
+  private final List<RulesetEntry> rulesets = new ArrayList<>();
+  private final RulesetTimeline rulesetTimeline = new RulesetTimeline();
   private final List<String> revokedSerialNumbers;
   private final LinkedHashMap<String, Fact> factBySubject = new LinkedHashMap<>();
   private int epoch;
@@ -60,7 +63,7 @@ final class Registry {
     snapshot
         .archiveProgress()
         .forEach(progress -> progressBySettler.put(progress.settlerIndex(), progress));
-    rulesets = new ArrayList<>(snapshot.rulesets());
+    snapshot.rulesets().forEach(this::addRuleset);
     revokedSerialNumbers = new ArrayList<>(snapshot.revokedSerialNumbers());
     snapshot.facts().forEach(fact -> factBySubject.put(fact.subject(), fact));
   }
@@ -104,7 +107,7 @@ final class Registry {
       case ShardAddition _ -> shardSizes.add(0);
       case Enrolment enrolment ->
           enrolment.batteries().forEach(battery -> shardSizes.elements()[battery.shard()]++);
-      case RulesetEntry ruleset -> rulesets.add(ruleset);
+      case RulesetEntry ruleset -> addRuleset(ruleset);
       case Revocation revocation -> revokedSerialNumbers.add(revocation.serialNumber());
       case ArchiveProgress progress ->
           progressBySettler.merge(
@@ -121,6 +124,16 @@ final class Registry {
     if (factBySubject.size() > MAX_FACT_COUNT) {
       factBySubject.pollFirstEntry();
     }
+  }
+
+  private void addRuleset(RulesetEntry entry) {
+    rulesets.add(entry);
+    rulesetTimeline.addRuleset(
+        entry.effectivePeriod(), Ruleset.parseCanonical(entry.canonicalJson()));
+  }
+
+  RulesetTimeline getRulesetTimeline() {
+    return rulesetTimeline;
   }
 
   int getEpoch() {

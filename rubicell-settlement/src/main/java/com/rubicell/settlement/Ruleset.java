@@ -19,13 +19,20 @@ public sealed interface Ruleset {
 
   int DEFAULT_ATTRIBUTION_GRACE_SECONDS = 30;
 
+  int LATEST_ALGORITHM_VERSION = 2;
+
   /** Pays instructed energy and charges for shortfalls. Prices are in 0.00001 GBP per MWh. */
   record PayAsInstructed(
-      int assessmentWindowS, int toleranceBp, long nonDeliveryPrice, int attributionGraceS)
+      int algorithmVersion,
+      int assessmentWindowS,
+      int toleranceBp,
+      long nonDeliveryPrice,
+      int attributionGraceS)
       implements Ruleset {
-    public static final String VERSION = "pay-as-instructed/1";
+    public static final String NAME = "pay-as-instructed";
 
     public PayAsInstructed {
+      requireRange("algorithmVersion", algorithmVersion, 1, LATEST_ALGORITHM_VERSION);
       requireRange("assessment_window_s", assessmentWindowS, 1, 1800);
       requireRange("tolerance_bp", toleranceBp, 0, 10_000);
       requireRange("non_delivery_price", nonDeliveryPrice, 0, Money.MAX_PRICE);
@@ -34,23 +41,32 @@ public sealed interface Ruleset {
   }
 
   /** Settles offer and bid volumes against a baseline, as the GB balancing mechanism does. */
-  record GbBalancing(long provisionalSystemPrice, int attributionGraceS) implements Ruleset {
-    public static final String VERSION = "gb-balancing/1";
+  record GbBalancing(int algorithmVersion, long provisionalSystemPrice, int attributionGraceS)
+      implements Ruleset {
+    public static final String NAME = "gb-balancing";
 
     public GbBalancing {
+      requireRange("algorithmVersion", algorithmVersion, 1, LATEST_ALGORITHM_VERSION);
       requireRange(
           "provisional_system_price", provisionalSystemPrice, -Money.MAX_PRICE, Money.MAX_PRICE);
       requireRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
     }
   }
 
+  int algorithmVersion();
+
   int attributionGraceS();
+
+  /** Returns whether bookings survive newer instructions, and instructions can be cancelled. */
+  default boolean hasSpanRule() {
+    return algorithmVersion() >= 2;
+  }
 
   /** Returns the name and version of the algorithm. */
   default String version() {
     return switch (this) {
-      case PayAsInstructed _ -> PayAsInstructed.VERSION;
-      case GbBalancing _ -> GbBalancing.VERSION;
+      case PayAsInstructed _ -> PayAsInstructed.NAME + "/" + algorithmVersion();
+      case GbBalancing _ -> GbBalancing.NAME + "/" + algorithmVersion();
     };
   }
 
@@ -94,26 +110,36 @@ public sealed interface Ruleset {
     }
   }
 
+  /** Returns the ruleset of a new cluster. */
   static Ruleset createDefault(int assessmentWindowSeconds) {
+    return createDefault(1, assessmentWindowSeconds);
+  }
+
+  static Ruleset createDefault(int algorithmVersion, int assessmentWindowSeconds) {
     return new PayAsInstructed(
-        assessmentWindowSeconds, 200, 15_000_000, DEFAULT_ATTRIBUTION_GRACE_SECONDS);
+        algorithmVersion,
+        assessmentWindowSeconds,
+        200,
+        15_000_000,
+        DEFAULT_ATTRIBUTION_GRACE_SECONDS);
   }
 
   /** Like {@link #parse}, but accepts only the result of {@link #toCanonicalJson}. */
   static Ruleset parseCanonical(byte[] json) {
     try {
       long[] values =
-          Pattern.compile(":\"?(-?[0-9]+)")
+          Pattern.compile("[:/]\"?(-?[0-9]+)")
               .matcher(new String(json, StandardCharsets.US_ASCII))
               .results()
-              .limit(4)
+              .limit(5)
               .mapToLong(match -> Long.parseLong(match.group(1)))
               .toArray();
       Ruleset candidate =
           switch (values.length) {
-            case 4 ->
-                new PayAsInstructed((int) values[0], (int) values[3], values[2], (int) values[1]);
-            case 2 -> new GbBalancing(values[1], (int) values[0]);
+            case 5 ->
+                new PayAsInstructed(
+                    (int) values[0], (int) values[1], (int) values[4], values[3], (int) values[2]);
+            case 3 -> new GbBalancing((int) values[0], values[2], (int) values[1]);
             default -> null;
           };
       if (candidate != null && Arrays.equals(candidate.toCanonicalJson(), json)) {
@@ -136,8 +162,9 @@ public sealed interface Ruleset {
     checkMembers("a ruleset", document, List.of("algorithm", "parameters"));
     JsonNode parameters = document.path("parameters");
     String algorithm = document.path("algorithm").asText();
+    int algorithmVersion = algorithm.endsWith("/1") ? 1 : 2;
     return switch (algorithm) {
-      case PayAsInstructed.VERSION -> {
+      case PayAsInstructed.NAME + "/1", PayAsInstructed.NAME + "/2" -> {
         checkMembers(
             "parameters",
             parameters,
@@ -147,15 +174,17 @@ public sealed interface Ruleset {
                 "non_delivery_price",
                 "tolerance_bp"));
         yield new PayAsInstructed(
+            algorithmVersion,
             getInt(parameters, "assessment_window_s"),
             getInt(parameters, "tolerance_bp"),
             getLong(parameters, "non_delivery_price"),
             getInt(parameters, "attribution_grace_s"));
       }
-      case GbBalancing.VERSION -> {
+      case GbBalancing.NAME + "/1", GbBalancing.NAME + "/2" -> {
         checkMembers(
             "parameters", parameters, List.of("attribution_grace_s", "provisional_system_price"));
         yield new GbBalancing(
+            algorithmVersion,
             getLong(parameters, "provisional_system_price"),
             getInt(parameters, "attribution_grace_s"));
       }
@@ -163,9 +192,9 @@ public sealed interface Ruleset {
           throw new IllegalArgumentException(
               String.format(
                   Locale.ROOT,
-                  "algorithm must be %s or %s, but was %s",
-                  PayAsInstructed.VERSION,
-                  GbBalancing.VERSION,
+                  "algorithm must be %s/2, %s/2 or version 1 of either, but was %s",
+                  PayAsInstructed.NAME,
+                  GbBalancing.NAME,
                   document.path("algorithm")));
     };
   }

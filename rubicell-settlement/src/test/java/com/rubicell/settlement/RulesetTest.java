@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.settlement.statement.CanonicalJson;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,7 +22,7 @@ class RulesetTest {
             "attribution_grace_s": 30, "assessment_window_s": 60 },
           "algorithm": "pay-as-instructed/1" }
         """;
-    assertEquals(Ruleset.createDefault(60), Ruleset.parse(json.getBytes(UTF_8)));
+    assertEquals(Ruleset.createDefault(1, 60), Ruleset.parse(json.getBytes(UTF_8)));
   }
 
   @ParameterizedTest
@@ -35,11 +36,12 @@ class RulesetTest {
       :200|:200,"tolerance_bp":0|Duplicate field 'tolerance_bp'
       tolerance_bp|tolerance|non_delivery_price, tolerance]
       :30|:121|attribution_grace_s must be from 0 to 120
+      /1|/3|but was "pay-as-instructed/3"
       }}|}|malformed JSON
       """)
   void namesTheInvalidMember(String original, String replacement, String expectedMessagePart) {
     byte[] json =
-        new String(Ruleset.createDefault(60).toCanonicalJson(), UTF_8)
+        new String(Ruleset.createDefault(1, 60).toCanonicalJson(), UTF_8)
             .replace(original, replacement)
             .getBytes(UTF_8);
     String message =
@@ -53,11 +55,16 @@ class RulesetTest {
 
   @Test
   void parsesOnlyCanonicalJsonAsCanonical() {
-    record Document(String algorithm, Ruleset parameters) {}
     for (Ruleset ruleset :
-        List.of(Ruleset.createDefault(60), new Ruleset.GbBalancing(-Money.MAX_PRICE, 7))) {
+        List.of(
+            Ruleset.createDefault(1, 60),
+            Ruleset.createDefault(2, 60),
+            new Ruleset.GbBalancing(2, 1, 0),
+            new Ruleset.GbBalancing(1, -Money.MAX_PRICE, 7))) {
       byte[] json = ruleset.toCanonicalJson();
-      assertArrayEquals(CanonicalJson.encodeValue(new Document(ruleset.version(), ruleset)), json);
+      assertArrayEquals(
+          CanonicalJson.encodeValue(CanonicalJson.decodeValue(json, TreeMap.class)), json);
+      assertEquals(ruleset, Ruleset.parse(json));
       assertEquals(ruleset, Ruleset.parseCanonical(json));
       byte[] spacedJson = new String(json, UTF_8).replace(",", ", ").getBytes(UTF_8);
       assertEquals(
@@ -69,7 +76,7 @@ class RulesetTest {
 
   @Test
   void refusesAWindowThatDoesNotDivideThePeriod() {
-    Ruleset ruleset = Ruleset.createDefault(60);
+    Ruleset ruleset = Ruleset.createDefault(1, 60);
     assertThrows(IllegalArgumentException.class, () -> ruleset.checkPeriodSeconds(90));
   }
 }

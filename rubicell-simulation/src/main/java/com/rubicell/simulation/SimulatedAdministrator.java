@@ -57,7 +57,7 @@ final class SimulatedAdministrator {
     String regionId = context.drawElement(cluster.regionIds);
     Ruleset ruleset =
         context.drawElement(
-            List.of(Ruleset.createDefault(1), new Ruleset.GbBalancing(5_000_000, 2)));
+            List.of(Ruleset.createDefault(1, 1), new Ruleset.GbBalancing(1, 5_000_000, 2)));
     switch (context.getRandom().nextInt(10)) {
       case 0 -> importRows(List.of(createRow(cluster.addBattery(), regionId)));
       case 1, 8 -> importRows(List.of(createRow(battery, regionId)));

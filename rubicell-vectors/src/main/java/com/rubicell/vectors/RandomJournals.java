@@ -133,8 +133,9 @@ public final class RandomJournals {
   private Ruleset createRuleset() {
     int graceSeconds = selectValue(List.of(0, 1, 30, Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS));
     return random.nextInt(3) == 0
-        ? new Ruleset.GbBalancing(drawPrice(), graceSeconds)
+        ? new Ruleset.GbBalancing(1, drawPrice(), graceSeconds)
         : new Ruleset.PayAsInstructed(
+            1,
             periodSeconds / selectValue(List.of(1, 2, 6)),
             selectValue(List.of(0, 200, 9000, 10_000)),
             Math.abs(drawPrice()),

@@ -34,7 +34,7 @@ public final class WorkedExamples {
   }
 
   public static void writePayAsInstructed(Consumer<Entry> consumer) {
-    SyntheticJournals journals = startJournals(Ruleset.createDefault(60), consumer);
+    SyntheticJournals journals = startJournals(Ruleset.createDefault(1, 60), consumer);
     journals.advanceTime(START_MILLIS);
     long firstIndex = journals.appendConstantInstruction("A", 0, 6_000_000, 600, 16_000_000);
     journals.advanceTime(START_MILLIS + 150_500);
@@ -52,7 +52,8 @@ public final class WorkedExamples {
   }
 
   public static void writeGbBalancing(Consumer<Entry> consumer) {
-    SyntheticJournals journals = startJournals(new Ruleset.GbBalancing(10_000_000, 30), consumer);
+    SyntheticJournals journals =
+        startJournals(new Ruleset.GbBalancing(1, 10_000_000, 30), consumer);
     journals.appendEntry(
         new BidOfferPrices(
             CALLER, PERIOD, List.of(new BidOfferPrices.RegionPrices(0, 12_000_000, 8_000_000))));

@@ -41,9 +41,9 @@ class ForgeryTest {
   private static final int PERIOD_SECONDS = 60;
   private static final long PERIOD = 30_000_000;
   private static final long PRICE = 400_000_000;
-  private static final Ruleset AGREED_RULESET = Ruleset.createDefault(PERIOD_SECONDS);
+  private static final Ruleset AGREED_RULESET = Ruleset.createDefault(1, PERIOD_SECONDS);
   private static final Ruleset LENIENT_RULESET =
-      new Ruleset.PayAsInstructed(PERIOD_SECONDS, 10_000, 0, 30);
+      new Ruleset.PayAsInstructed(1, PERIOD_SECONDS, 10_000, 0, 30);
   private static final SigningKey API_KEY = SigningKey.generate(new SecureRandom());
 
   private static final long START_MILLIS = PERIOD * PERIOD_SECONDS * 1000;

@@ -96,7 +96,7 @@ class PublishedVolumesTest {
     var journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, 1800, START_SECOND, 1),
-            new Ruleset.GbBalancing(0, 30),
+            new Ruleset.GbBalancing(1, 0, 30),
             settler::appendEntry);
     regionIds.forEach(unit -> journals.enrolBatteries(unit, 0, 1, START_SECOND));
     var market = new MarketCsv(SyntheticJournals.CALLER, 1800, FIRST_PERIOD, regionIds);

@@ -67,7 +67,7 @@ class SettlementCasesTest {
   @Test
   void attributesReadingsWhoseBatteryIndexesDoNotAscend() throws IOException {
     SyntheticJournals journals =
-        WorkedExamples.startJournals(Ruleset.createDefault(60), settler::appendEntry);
+        WorkedExamples.startJournals(Ruleset.createDefault(1, 60), settler::appendEntry);
     journals.enrolBatteries("other", 0, 1, 0);
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD));
     long instructionIndex = journals.appendConstantInstruction("first", 0, 1000, 60, 0);
@@ -111,7 +111,8 @@ class SettlementCasesTest {
   @Test
   void correctsAnUndeliveredBidWhenTheSystemPriceArrives() throws IOException {
     SyntheticJournals journals =
-        WorkedExamples.startJournals(new Ruleset.GbBalancing(10_000_000, 30), settler::appendEntry);
+        WorkedExamples.startJournals(
+            new Ruleset.GbBalancing(1, 10_000_000, 30), settler::appendEntry);
     journals.appendEntry(
         new BidOfferPrices(CALLER, PERIOD, List.of(new RegionPrices(0, 0, 4_000_000))));
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD));
@@ -143,7 +144,7 @@ class SettlementCasesTest {
     var journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, 1800, startSecond, 1),
-            Ruleset.createDefault(60),
+            Ruleset.createDefault(1, 60),
             settler::appendEntry);
     journals.enrolBatteries("north", 0, 1, startSecond);
     for (int i = 0; i < periodCount + 2; i++) {
@@ -223,7 +224,7 @@ class SettlementCasesTest {
   @Test
   void defersCorrectionsOfPeriodsOverADayOldAndKeepsTheirRuleset() throws IOException {
     SyntheticJournals journals = startPeriod();
-    journals.appendRuleset(PERIOD + 1, new Ruleset.GbBalancing(0, 30));
+    journals.appendRuleset(PERIOD + 1, new Ruleset.GbBalancing(1, 0, 30));
     journals.sealPeriods(PERIOD + 47);
     for (int second = 0; second < 3; second++) {
       appendReadings(journals, PERIOD, second, second + 1, 1, 0);
@@ -234,7 +235,7 @@ class SettlementCasesTest {
     assertEquals(
         List.of(1L, 2L, 5L), revisions.stream().map(revision -> revision.seal().number()).toList());
     assertEquals(3, revisions.getLast().readings().counted());
-    assertEquals(Ruleset.PayAsInstructed.VERSION, revisions.getLast().ruleset().version());
+    assertEquals("pay-as-instructed/1", revisions.getLast().ruleset().version());
   }
 
   @Test
@@ -258,7 +259,7 @@ class SettlementCasesTest {
 
   private SyntheticJournals startPeriod() {
     SyntheticJournals journals =
-        WorkedExamples.startJournals(Ruleset.createDefault(60), settler::appendEntry);
+        WorkedExamples.startJournals(Ruleset.createDefault(1, 60), settler::appendEntry);
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD));
     return journals;
   }

@@ -93,7 +93,7 @@ class UnsealedReplayTest {
     var journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, PERIOD_SECONDS, FIRST_PERIOD * PERIOD_SECONDS, 2),
-            new Ruleset.PayAsInstructed(60, 200, 15_000_000, random.nextInt(1, 20)),
+            new Ruleset.PayAsInstructed(1, 60, 200, 15_000_000, random.nextInt(1, 20)),
             entries::add);
     int batteryCount = 0;
     for (int second = 0; second <= PERIOD_COUNT * PERIOD_SECONDS + CLOSE_GRACE_SECONDS; second++) {

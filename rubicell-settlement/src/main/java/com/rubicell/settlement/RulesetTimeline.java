@@ -1,0 +1,85 @@
+package com.rubicell.settlement;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The ruleset of each period. Once a period has a version 2 algorithm, it and all later periods
+ * keep one, because version 1 cannot settle the bookings that are accepted from then on.
+ */
+public final class RulesetTimeline {
+  private final NavigableMap<Long, Ruleset> rulesetByPeriod = new TreeMap<>();
+
+  public RulesetTimeline copy() {
+    var copy = new RulesetTimeline();
+    copy.rulesetByPeriod.putAll(rulesetByPeriod);
+    return copy;
+  }
+
+  public boolean isEmpty() {
+    return rulesetByPeriod.isEmpty();
+  }
+
+  public Optional<Ruleset> findRuleset(long period) {
+    return Optional.ofNullable(rulesetByPeriod.floorEntry(period)).map(Map.Entry::getValue);
+  }
+
+  /** Returns the first period with a version 2 algorithm, or {@link Long#MAX_VALUE}. */
+  public long getFirstSpanRulePeriod() {
+    for (Map.Entry<Long, Ruleset> entry : rulesetByPeriod.entrySet()) {
+      if (entry.getValue().hasSpanRule()) {
+        return entry.getKey();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns whether any period, past or future, has a version 2 algorithm. */
+  public boolean hasSpanRule() {
+    return !isEmpty() && rulesetByPeriod.lastEntry().getValue().hasSpanRule();
+  }
+
+  /**
+   * Adds a ruleset, replacing one with the same {@code effectivePeriod}.
+   *
+   * @throws IllegalArgumentException if that returns to version 1. The instance is then invalid.
+   */
+  public void addRuleset(long effectivePeriod, Ruleset ruleset) {
+    long firstSpanRulePeriod = getFirstSpanRulePeriod();
+    rulesetByPeriod.put(effectivePeriod, ruleset);
+    checkSpanRuleFrom(Math.min(firstSpanRulePeriod, getFirstSpanRulePeriod()));
+  }
+
+  /** Removes the ruleset with that {@code effectivePeriod}, and throws like {@link #addRuleset}. */
+  public void removeRuleset(long effectivePeriod) {
+    long firstSpanRulePeriod = getFirstSpanRulePeriod();
+    if (rulesetByPeriod.lowerKey(effectivePeriod) == null
+        || rulesetByPeriod.remove(effectivePeriod) == null) {
+      throw new IllegalArgumentException(
+          "no ruleset after the first has the effective period " + effectivePeriod);
+    }
+    checkSpanRuleFrom(firstSpanRulePeriod);
+  }
+
+  private void checkSpanRuleFrom(long firstPeriod) {
+    if (firstPeriod == Long.MAX_VALUE) {
+      return;
+    }
+    rulesetByPeriod
+        .tailMap(rulesetByPeriod.floorKey(firstPeriod))
+        .forEach(
+            (period, ruleset) -> {
+              if (!ruleset.hasSpanRule()) {
+                throw new IllegalArgumentException(
+                    "a cluster cannot return to a /1 algorithm: a /2 algorithm applies from period "
+                        + firstPeriod
+                        + ", but period "
+                        + Math.max(period, firstPeriod)
+                        + " would have "
+                        + ruleset.version());
+              }
+            });
+  }
+}

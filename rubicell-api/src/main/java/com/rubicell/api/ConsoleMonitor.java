@@ -7,6 +7,7 @@ import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
@@ -43,6 +44,7 @@ public final class ConsoleMonitor {
   private static final int BATTERIES_PER_TICK = 250_000;
 
   /** Asks an api node for its {@link LatencyReport}. */
+  @MessageId(50)
   public record LatencyProbe() implements Message {}
 
   /**
@@ -50,6 +52,7 @@ public final class ConsoleMonitor {
    *
    * @param cumulativeCounts the number within each of {@code boundsMillis}, then the total
    */
+  @MessageId(51)
   public record LatencyReport(long[] boundsMillis, long[] cumulativeCounts) implements Message {}
 
   /**

@@ -3,6 +3,7 @@ package com.rubicell.consensus;
 import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeRole;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -19,15 +20,18 @@ public final class ClientMessages {
   private ClientMessages() {}
 
   /** Registers the sender for {@link LeaderNotice}s for a few seconds. */
+  @MessageId(150)
   public record LeaderWatch(int journalId) implements Message {}
 
   /** States that the sender leads {@code term}, or has stopped leading it. */
+  @MessageId(151)
   public record LeaderNotice(int journalId, long term, boolean leading) implements Message {}
 
   /**
    * Tells api nodes that the sender campaigns in {@code term} with a majority of pre-votes, so that
    * they can resend their instructions during the election.
    */
+  @MessageId(152)
   public record CandidateNotice(long term) implements Message {}
 
   /**
@@ -35,6 +39,7 @@ public final class ClientMessages {
    *
    * @param payloadTypes the entry types whose payloads are sent; all types if absent
    */
+  @MessageId(153)
   public record SubscriptionPoll(
       int journalId,
       long subscriptionId,
@@ -48,6 +53,7 @@ public final class ClientMessages {
    *
    * @param serving false if the subscriber should poll another replica
    */
+  @MessageId(154)
   public record SubscriptionEntries(
       long subscriptionId,
       long pollNumber,

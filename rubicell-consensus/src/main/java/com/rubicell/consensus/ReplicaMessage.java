@@ -3,6 +3,7 @@ package com.rubicell.consensus;
 import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import java.util.List;
 
 /** A message between the replicas of one journal. */
@@ -17,6 +18,7 @@ public sealed interface ReplicaMessage extends Message {
   record SenderState(long term, long[] incarnations, long wallClockMillis) {}
 
   /** Keeps the wall clocks of all replicas known to each other. */
+  @MessageId(100)
   record ReplicaClockSample(SenderState sender) implements ReplicaMessage {}
 
   /**
@@ -24,6 +26,7 @@ public sealed interface ReplicaMessage extends Message {
    *
    * @param leader the index of the leader that it had last heard from in time, or -1
    */
+  @MessageId(101)
   record ReplicaKeepalive(SenderState sender, int leader) implements ReplicaMessage {
     @Override
     public Lane getLane() {
@@ -32,20 +35,25 @@ public sealed interface ReplicaMessage extends Message {
   }
 
   /** Either round of a recovery. In round two, the crash vector holds the new incarnation. */
+  @MessageId(102)
   record RecoveryRequest(SenderState sender, long nonce) implements ReplicaMessage {}
 
   /** Sent once the crash vector of the request is durable. */
+  @MessageId(103)
   record RecoveryResponse(SenderState sender, long nonce, LogPosition lastPosition)
       implements ReplicaMessage {}
 
   /** Asks for a vote in the sender's term or, with {@code preVote}, for support for the next. */
+  @MessageId(104)
   record VoteRequest(SenderState sender, long nonce, boolean preVote, LogPosition lastPosition)
       implements ReplicaMessage {}
 
   /** Grants the request that carried {@code nonce}. A refusal is not sent. */
+  @MessageId(105)
   record VoteGrant(SenderState sender, long nonce) implements ReplicaMessage {}
 
   /** Asserts leadership. A {@code round} of 0 only announces a commit and needs no response. */
+  @MessageId(106)
   record LeaderHeartbeat(SenderState sender, long round, long lastIndex, long commitIndex)
       implements ReplicaMessage {}
 
@@ -54,13 +62,16 @@ public sealed interface ReplicaMessage extends Message {
    *
    * @param matchIndex the highest index that is durable and equal to the leader's entry
    */
+  @MessageId(107)
   record FollowerProgress(SenderState sender, long round, long matchIndex, boolean diskLow)
       implements ReplicaMessage {}
 
   /** Tells a follower to start an election at once, because the leader has stepped down. */
+  @MessageId(108)
   record LeadershipOffer(SenderState sender) implements ReplicaMessage {}
 
   /** Asks for an {@link EntryBatch} from {@code firstIndex}, committed or not. */
+  @MessageId(109)
   record EntryBatchRequest(SenderState sender, long nonce, long firstIndex)
       implements ReplicaMessage {}
 
@@ -70,6 +81,7 @@ public sealed interface ReplicaMessage extends Message {
    * @param nonce that of the request, or 0 if the leader pushed the entries
    * @param prefixDeleted whether the sender has deleted the predecessor of the first entry
    */
+  @MessageId(110)
   record EntryBatch(
       SenderState sender,
       long nonce,
@@ -85,9 +97,11 @@ public sealed interface ReplicaMessage extends Message {
   }
 
   /** Asks for committed entries from {@code firstIndex}, which is corrupt on the sender's disk. */
+  @MessageId(111)
   record EntryRepairRequest(SenderState sender, long firstIndex) implements ReplicaMessage {}
 
   /** Consecutive committed entries; none if the sender lacks the first or has deleted it. */
+  @MessageId(112)
   record EntryRepairResponse(SenderState sender, long firstAvailableIndex, List<Entry> entries)
       implements ReplicaMessage {
     @Override
@@ -97,13 +111,16 @@ public sealed interface ReplicaMessage extends Message {
   }
 
   /** Asks for a part of the receiver's current snapshot file. */
+  @MessageId(113)
   record SnapshotChunkRequest(SenderState sender, long nonce, int offset)
       implements ReplicaMessage {}
 
   /** Reports that the receiver's snapshot failed its checksum, so that it takes a new one. */
+  @MessageId(114)
   record SnapshotRejection(SenderState sender, long snapshotIndex) implements ReplicaMessage {}
 
   /** A part of the snapshot file for {@code snapshotIndex}, which has {@code fileBytes} bytes. */
+  @MessageId(115)
   record SnapshotChunk(
       SenderState sender, long nonce, long snapshotIndex, int fileBytes, byte[] bytes)
       implements ReplicaMessage {

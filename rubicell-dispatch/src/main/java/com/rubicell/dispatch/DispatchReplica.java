@@ -46,10 +46,10 @@ import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
-import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.RemovedIn;
+import com.rubicell.protocol.VersionedCodec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -62,7 +62,6 @@ import org.jspecify.annotations.Nullable;
  * protocols.
  */
 public final class DispatchReplica implements StateMachine {
-  private static final byte SNAPSHOT_VERSION = 1;
 
   private final Environment environment;
   private final ClusterSettings settings;
@@ -77,7 +76,10 @@ public final class DispatchReplica implements StateMachine {
   private long leaderTerm;
 
   private record Snapshot(
-      byte version, DispatchState.Snapshot state, DeliverySnapshot delivery, byte[] seals) {}
+      @RemovedIn(2) byte version,
+      DispatchState.Snapshot state,
+      DeliverySnapshot delivery,
+      byte[] seals) {}
 
   /** Creates a replica that runs on the node thread alone. */
   public DispatchReplica(
@@ -166,10 +168,10 @@ public final class DispatchReplica implements StateMachine {
 
   @Override
   public DeferredEncoding captureSnapshot() {
-    return RecordCodec.of(Snapshot.class)
+    return VersionedCodec.of(Snapshot.class)
         .encodeLater(
             new Snapshot(
-                SNAPSHOT_VERSION,
+                (byte) 0,
                 state.captureSnapshot(),
                 delivery.captureSnapshot(),
                 seals.captureSnapshot().get()));
@@ -177,11 +179,8 @@ public final class DispatchReplica implements StateMachine {
 
   @Override
   public void restoreSnapshot(EntryHeader lastHeader, byte[] bytes) {
-    if (bytes.length > 0 && bytes[0] != SNAPSHOT_VERSION) {
-      throw new FormatException(
-          "the dispatch snapshot version must be " + SNAPSHOT_VERSION + ", but was " + bytes[0]);
-    }
-    Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(bytes);
+
+    Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(bytes);
     state.restoreSnapshot(snapshot.state());
     delivery.restoreSnapshot(
         snapshot.delivery(),

@@ -11,7 +11,7 @@ import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.VersionedCodec;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -88,12 +88,12 @@ public final class MeteringStateMachine implements StateMachine {
   public DeferredEncoding captureSnapshot() {
     ReadingSet readings = committedReadings.createCopy();
     byte[] periods = periodIndex.encode();
-    return () -> RecordCodec.of(Snapshot.class).encode(new Snapshot(readings.encode(), periods));
+    return () -> VersionedCodec.of(Snapshot.class).encode(new Snapshot(readings.encode(), periods));
   }
 
   @Override
   public void restoreSnapshot(EntryHeader lastHeader, byte[] snapshotBytes) {
-    Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(snapshotBytes);
+    Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(snapshotBytes);
     committedReadings = ReadingSet.decode(snapshot.readings());
     periodIndex = PeriodIndex.decode(snapshot.periods());
     lastAppliedHeader = lastHeader;

@@ -4,6 +4,7 @@ import com.rubicell.model.column.RadixSort;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 
 /**
  * Validated readings of one shard, from a gateway to the shard's leader. Sending it again is
@@ -12,6 +13,7 @@ import com.rubicell.protocol.Message;
  * @param uploadId unique across the gateway's restarts, so that a delayed answer to an earlier
  *     process acknowledges nothing
  */
+@MessageId(303)
 public record ReadingUpload(
     long uploadId,
     boolean backlog,

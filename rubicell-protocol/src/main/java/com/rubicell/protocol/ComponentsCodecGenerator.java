@@ -12,6 +12,7 @@ import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
@@ -36,9 +37,12 @@ final class ComponentsCodecGenerator {
   private final ClassDesc recordClass;
   private final RecordComponent[] components;
   private final ClassDesc[] componentClasses;
+  private final ValueCodec[] componentCodecs;
 
-  private ComponentsCodecGenerator(Class<?> type, RecordComponent[] components) {
+  private ComponentsCodecGenerator(
+      Class<?> type, RecordComponent[] components, ValueCodec[] componentCodecs) {
     this.components = components;
+    this.componentCodecs = componentCodecs;
     recordClass = describeClass(type);
     componentClasses = new ClassDesc[components.length];
     for (int i = 0; i < components.length; i++) {
@@ -52,7 +56,7 @@ final class ComponentsCodecGenerator {
         ClassFile.of()
             .build(
                 ClassDesc.of(type.getName().concat("$Codec")),
-                new ComponentsCodecGenerator(type, components)::buildClass);
+                new ComponentsCodecGenerator(type, components, componentCodecs)::buildClass);
     try {
       return (ValueCodec)
           MethodHandles.privateLookupIn(type, MethodHandles.lookup())
@@ -86,6 +90,9 @@ final class ComponentsCodecGenerator {
   private void buildComputeSize(CodeBuilder code) {
     code.lconst_0();
     for (int i = 0; i < components.length; i++) {
+      if (isAbsent(i)) {
+        continue;
+      }
       if (componentClasses[i].isPrimitive()) {
         code.loadConstant(PrimitiveCodec.computeFixedSize(components[i].getType()));
       } else {
@@ -98,6 +105,9 @@ final class ComponentsCodecGenerator {
 
   private void buildWrite(CodeBuilder code) {
     for (int i = 0; i < components.length; i++) {
+      if (isAbsent(i)) {
+        continue;
+      }
       if (componentClasses[i].isPrimitive()) {
         loadComponent(code, i)
             .aload(2)
@@ -114,7 +124,9 @@ final class ComponentsCodecGenerator {
     code.new_(recordClass).dup();
     for (int i = 0; i < components.length; i++) {
       ClassDesc componentClass = componentClasses[i];
-      if (componentClass.isPrimitive()) {
+      if (componentClass.isPrimitive() && isAbsent(i)) {
+        code.iconst_0().conversion(TypeKind.INT, TypeKind.from(componentClass).asLoadable());
+      } else if (componentClass.isPrimitive()) {
         String name = componentClass.displayName();
         code.aload(1)
             .invokestatic(
@@ -138,6 +150,10 @@ final class ComponentsCodecGenerator {
             MethodTypeDesc.of(describeClass(FormatException.class), CD_Exception))
         .athrow()
         .exceptionCatch(start, handler, handler, CD_Exception);
+  }
+
+  private boolean isAbsent(int index) {
+    return componentCodecs[index] instanceof ValueCodecs.AbsentCodec;
   }
 
   private static CodeBuilder loadCodec(CodeBuilder code, int index) {

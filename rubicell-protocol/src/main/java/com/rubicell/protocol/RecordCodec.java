@@ -3,8 +3,8 @@ package com.rubicell.protocol;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * The canonical binary encoding of records, used for node messages, snapshots and entry payloads.
@@ -14,29 +14,57 @@ import java.util.List;
  * with a 32-bit count. An optional is a boolean and, if that is 1, the value. A sealed interface is
  * the position of the subtype in the {@code permits} clause in one byte, then the subtype. A {@link
  * Digest} is its 32 bytes. Each value has exactly one encoding. Recursive types are refused, which
- * bounds the nesting of any input.
+ * bounds the nesting of any input. {@link Since} and {@link RemovedIn} select the components and
+ * alternatives of each {@link FormatVersion}.
  */
 public final class RecordCodec<T> {
-  private static final ClassValue<RecordCodec<?>> CODECS =
+  /** The codecs of each type, indexed by version and created on first use. */
+  private static final ClassValue<AtomicReferenceArray<RecordCodec<?>>> CODECS =
       new ClassValue<>() {
         @Override
-        protected RecordCodec<?> computeValue(Class<?> type) {
-          return new RecordCodec<>(type);
+        protected AtomicReferenceArray<RecordCodec<?>> computeValue(Class<?> type) {
+          return new AtomicReferenceArray<>(FormatVersion.LATEST + 1);
         }
       };
 
   private final Class<T> type;
   private final ValueCodec codec;
 
-  private RecordCodec(Class<T> type) {
+  private RecordCodec(Class<T> type, int version) {
     this.type = type;
-    this.codec = ValueCodecs.createCodec(type, List.of());
+    this.codec = new ValueCodecs(version).createCodec(type, List.of());
   }
 
-  /** Returns the shared, thread-safe codec of a record or a sealed interface of records. */
-  @SuppressWarnings("unchecked")
+  /** Returns the codec of {@link FormatVersion#LATEST}. */
   public static <T> RecordCodec<T> of(Class<T> type) {
-    return (RecordCodec<T>) CODECS.get(type);
+    return of(type, FormatVersion.LATEST);
+  }
+
+  /**
+   * Returns the shared, thread-safe codec of a record or a sealed interface of records.
+   *
+   * @throws FormatException if this release does not know {@code version}
+   */
+  @SuppressWarnings("unchecked")
+  public static <T> RecordCodec<T> of(Class<T> type, int version) {
+    if (version < FormatVersion.FIRST || version > FormatVersion.LATEST) {
+      throw new FormatException(
+          "the format version of "
+              + type.getSimpleName()
+              + " must be from "
+              + FormatVersion.FIRST
+              + " to "
+              + FormatVersion.LATEST
+              + ", but was "
+              + version);
+    }
+    AtomicReferenceArray<RecordCodec<?>> codecs = CODECS.get(type);
+    RecordCodec<?> codec = codecs.get(version);
+    if (codec == null) {
+      codec = new RecordCodec<>(type, version);
+      codecs.set(version, codec);
+    }
+    return (RecordCodec<T>) codec;
   }
 
   public byte[] encode(T value) {
@@ -50,21 +78,8 @@ public final class RecordCodec<T> {
     codec.write(value, output.order(ByteOrder.LITTLE_ENDIAN));
   }
 
-  /** Returns an encoding whose parts share the large byte arrays of {@code value}. */
-  public DeferredEncoding encodeLater(T value) {
-    return new DeferredEncoding() {
-      @Override
-      public byte[] get() {
-        return encode(value);
-      }
-
-      @Override
-      public List<byte[]> getParts() {
-        List<byte[]> parts = new ArrayList<>();
-        codec.addParts(value, parts);
-        return parts;
-      }
-    };
+  void addParts(T value, List<byte[]> parts) {
+    codec.addParts(value, parts);
   }
 
   public int computeSize(T value) {

@@ -1,5 +1,6 @@
 package com.rubicell.protocol;
 
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -10,11 +11,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Derives the codec of a composite type from its declaration. */
+/** Derives the codec of a composite type in one format version from its declaration. */
 final class ValueCodecs {
-  private ValueCodecs() {}
+  /** An upper bound on the encoded size of a zero value, in which every count is 0. */
+  private static final int MAX_ZERO_VALUE_BYTES = 4096;
 
-  static ValueCodec createCodec(Type type, List<Type> enclosingTypes) {
+  private final int version;
+
+  ValueCodecs(int version) {
+    this.version = version;
+  }
+
+  ValueCodec createCodec(Type type, List<Type> enclosingTypes) {
     if (enclosingTypes.contains(type)) {
       throw new IllegalArgumentException("RecordCodec does not support the recursive type " + type);
     }
@@ -26,8 +34,9 @@ final class ValueCodecs {
           new OptionalCodec(createCodec(generic.getActualTypeArguments()[0], path));
       case Class<?> raw when PrimitiveCodec.BY_TYPE.containsKey(raw) ->
           Objects.requireNonNull(PrimitiveCodec.BY_TYPE.get(raw));
-      case Class<?> raw when raw.isEnum() ->
-          new EnumCodec(raw.getSimpleName(), raw.getEnumConstants());
+      case Class<?> raw when raw.isEnum() -> createEnumCodec(raw);
+      case Class<?> raw when getSinceVersion(raw) > version ->
+          new UnsupportedCodec(raw.getSimpleName(), getSinceVersion(raw), version);
       case Class<?> raw when raw.isRecord() -> createComponentsCodec(raw, path);
       case Class<?> raw when raw.isSealed() ->
           new SealedCodec(
@@ -42,13 +51,85 @@ final class ValueCodecs {
     };
   }
 
-  private static ValueCodec createComponentsCodec(Class<?> type, List<Type> path) {
+  private ValueCodec createComponentsCodec(Class<?> type, List<Type> path) {
     RecordComponent[] components = type.getRecordComponents();
     ValueCodec[] codecs = new ValueCodec[components.length];
     for (int i = 0; i < components.length; i++) {
-      codecs[i] = createCodec(components[i].getGenericType(), path);
+      Type componentType = components[i].getGenericType();
+      RemovedIn removal = components[i].getAnnotation(RemovedIn.class);
+      boolean isAbsent =
+          version < getSinceVersion(components[i])
+              || (removal != null && version >= removal.value());
+      codecs[i] =
+          isAbsent
+              ? new AbsentCodec(createZeroValue(componentType, path))
+              : createCodec(componentType, path);
     }
     return ComponentsCodecGenerator.generateCodec(type, components, codecs);
+  }
+
+  private ValueCodec createEnumCodec(Class<?> type) {
+    Object[] constants = type.getEnumConstants();
+    int[] sinceVersions = new int[constants.length];
+    for (int i = 0; i < constants.length; i++) {
+      try {
+        sinceVersions[i] = getSinceVersion(type.getField(((Enum<?>) constants[i]).name()));
+      } catch (NoSuchFieldException e) {
+        throw new IllegalStateException(type + " has no field for " + constants[i], e);
+      }
+    }
+    return new EnumCodec(type.getSimpleName(), constants, sinceVersions, version);
+  }
+
+  private static int getSinceVersion(AnnotatedElement element) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null ? FormatVersion.FIRST : since.value();
+  }
+
+  private static Object createZeroValue(Type type, List<Type> path) {
+    try {
+      return new ValueCodecs(FormatVersion.LATEST)
+          .createCodec(type, path)
+          .read(ByteBuffer.allocate(MAX_ZERO_VALUE_BYTES));
+    } catch (FormatException e) {
+      throw new IllegalArgumentException(
+          type + " in " + path.getLast() + " rejects its zero value; use Optional", e);
+    }
+  }
+
+  /** A component that the version does not have. */
+  record AbsentCodec(Object zeroValue) implements ValueCodec {
+    @Override
+    public long computeSize(Object value) {
+      return 0;
+    }
+
+    @Override
+    public void write(Object value, ByteBuffer output) {}
+
+    @Override
+    public Object read(ByteBuffer input) {
+      return zeroValue;
+    }
+  }
+
+  /** A type that the version does not have. */
+  private record UnsupportedCodec(String typeName, int sinceVersion, int version)
+      implements ValueCodec {
+    @Override
+    public long computeSize(Object value) {
+      throw new UnsupportedVersionException(typeName, sinceVersion, version);
+    }
+
+    @Override
+    public void write(Object value, ByteBuffer output) {
+      throw new UnsupportedVersionException(typeName, sinceVersion, version);
+    }
+
+    @Override
+    public Object read(ByteBuffer input) {
+      throw new UnsupportedVersionException(typeName, sinceVersion, version);
+    }
   }
 
   private record ListCodec(ValueCodec elementCodec) implements ValueCodec {
@@ -110,9 +191,11 @@ final class ValueCodecs {
     }
   }
 
-  private record EnumCodec(String typeName, Object[] constants) implements ValueCodec {
+  private record EnumCodec(String typeName, Object[] constants, int[] sinceVersions, int version)
+      implements ValueCodec {
     @Override
     public long computeSize(Object value) {
+      requireSupported(((Enum<?>) value).ordinal());
       return 1;
     }
 
@@ -123,7 +206,16 @@ final class ValueCodecs {
 
     @Override
     public Object read(ByteBuffer input) {
-      return constants[ValueCodec.readChoice(input, constants.length, typeName)];
+      int ordinal = ValueCodec.readChoice(input, constants.length, typeName);
+      requireSupported(ordinal);
+      return constants[ordinal];
+    }
+
+    private void requireSupported(int ordinal) {
+      if (sinceVersions[ordinal] > version) {
+        throw new UnsupportedVersionException(
+            typeName + "." + constants[ordinal], sinceVersions[ordinal], version);
+      }
     }
   }
 

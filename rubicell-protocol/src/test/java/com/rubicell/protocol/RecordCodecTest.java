@@ -115,7 +115,7 @@ class RecordCodecTest {
             List.of(
                 new Page(1, Optional.of("first"), new long[] {1, -2}, largeArray),
                 new Page(2, Optional.empty(), new long[0], new byte[] {3})));
-    RecordCodec<Book> codec = RecordCodec.of(Book.class);
+    VersionedCodec<Book> codec = VersionedCodec.of(Book.class);
     List<byte[]> parts = codec.encodeLater(book).getParts();
 
     var concatenation = new ByteArrayOutputStream();

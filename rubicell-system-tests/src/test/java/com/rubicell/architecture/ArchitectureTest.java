@@ -2,12 +2,18 @@ package com.rubicell.architecture;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +79,18 @@ class ArchitectureTest {
           .dependOnClassesThat()
           .resideInAnyPackage(toPackages(MODULE_ORDER.subList(i + 1, MODULE_ORDER.size())))
           .check(CLASSES);
+    }
+  }
+
+  @Test
+  void everyMessageHasItsOwnId() {
+    Map<Short, String> namesById = new HashMap<>();
+    for (JavaClass type : CLASSES) {
+      if (type.isRecord() && type.isAssignableTo(Message.class)) {
+        assertTrue(type.isAnnotatedWith(MessageId.class), type.getName() + " has no @MessageId");
+        short id = type.getAnnotationOfType(MessageId.class).value();
+        assertNull(namesById.put(id, type.getName()), type.getName() + " reuses the id " + id);
+      }
     }
   }
 

@@ -2,39 +2,77 @@ package com.rubicell.transport;
 
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
 import io.netty.buffer.ByteBuf;
 
-/** The first message on a node link, from the node that connected. */
+/**
+ * The first message in each direction of a node link. The version range stays first in every format
+ * version, so that any release can name the range of a peer that it refuses.
+ */
+@MessageId(1)
 record LinkHello(
-    int wireVersion, String clusterId, int epoch, NodeId source, NodeId destination, Lane lane)
+    int minVersion,
+    int maxVersion,
+    String clusterId,
+    int epoch,
+    NodeId source,
+    NodeId destination,
+    Lane lane)
     implements Message {
-  static final int WIRE_VERSION = 1;
-
   static LinkHello create(ClusterSettings settings, NodeId source, NodeId destination, Lane lane) {
     return new LinkHello(
-        WIRE_VERSION, settings.clusterId(), settings.epoch(), source, destination, lane);
+        FormatVersion.COMMON,
+        FormatVersion.LATEST,
+        settings.clusterId(),
+        settings.epoch(),
+        source,
+        destination,
+        lane);
   }
 
-  /** Decodes a frame, and checks that it is meant for this version, cluster, epoch and node. */
+  /** Decodes a frame, and checks its version range, cluster, epoch and destination. */
   static LinkHello decode(ByteBuf frame, ClusterSettings settings, NodeId localNode) {
-    frame.skipBytes(Integer.BYTES);
-    int wireVersion = frame.getIntLE(frame.readerIndex());
-    if (wireVersion != WIRE_VERSION) {
+    // Version 1 had a checksum of the class name instead of the message id and version.
+    boolean isFirstVersion = frame.readShort() != MessageRouter.getMessageId(LinkHello.class);
+    int frameVersion = frame.readShort();
+    int minVersion = isFirstVersion ? FormatVersion.FIRST : frame.getIntLE(frame.readerIndex());
+    int maxVersion =
+        isFirstVersion ? FormatVersion.FIRST : frame.getIntLE(frame.readerIndex() + Integer.BYTES);
+    if (minVersion > FormatVersion.LATEST || maxVersion < FormatVersion.COMMON) {
       throw new FormatException(
-          "the peer uses wire format version "
-              + wireVersion
-              + ", but this release supports only "
-              + WIRE_VERSION);
+          "the peer supports format versions "
+              + minVersion
+              + " to "
+              + maxVersion
+              + ", but this release supports "
+              + FormatVersion.COMMON
+              + " to "
+              + FormatVersion.LATEST);
     }
-    LinkHello hello = RecordCodec.of(LinkHello.class).decode(frame.nioBuffer());
-    LinkHello expected = create(settings, hello.source(), localNode, hello.lane());
-    if (!hello.equals(expected)) {
-      throw new FormatException("expected " + expected + ", but got " + hello);
+    LinkHello hello = RecordCodec.of(LinkHello.class, frameVersion).decode(frame.nioBuffer());
+    if (!hello.clusterId.equals(settings.clusterId())
+        || hello.epoch != settings.epoch()
+        || !hello.destination.equals(localNode)) {
+      throw new FormatException(
+          "expected clusterId "
+              + settings.clusterId()
+              + ", epoch "
+              + settings.epoch()
+              + " and destination "
+              + localNode
+              + ", but got "
+              + hello);
     }
     return hello;
+  }
+
+  /** Returns the newest version that both this release and the sender support. */
+  int selectVersion() {
+    return Math.min(maxVersion, FormatVersion.LATEST);
   }
 }

@@ -2,19 +2,19 @@ package com.rubicell.transport;
 
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageHandler;
+import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RecordCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,47 +23,57 @@ import org.slf4j.LoggerFactory;
  */
 final class MessageRouter {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageRouter.class);
-  private static final ClassValue<Integer> TYPE_IDS =
+  private static final ClassValue<Short> MESSAGE_IDS =
       new ClassValue<>() {
         @Override
-        protected Integer computeValue(Class<?> type) {
-          var checksum = new CRC32C();
-          checksum.update(type.getSimpleName().getBytes(StandardCharsets.UTF_8));
-          return (int) checksum.getValue();
+        protected Short computeValue(Class<?> type) {
+          MessageId id = type.getAnnotation(MessageId.class);
+          if (id == null) {
+            throw new IllegalArgumentException(type.getName() + " has no @MessageId");
+          }
+          return id.value();
         }
       };
 
   private record Route<M extends Message>(
-      Class<M> type,
-      RecordCodec<M> codec,
-      Set<NodeRole> allowedSources,
-      MessageHandler<M> handler) {
-    Runnable decodeDelivery(NodeId source, ByteBuffer body) {
+      Class<M> type, Set<NodeRole> allowedSources, MessageHandler<M> handler) {
+
+    Runnable decodeDelivery(NodeId source, int version, ByteBuffer body) {
       if (!allowedSources.contains(source.role())) {
         throw new FormatException(source + " may not send " + type.getSimpleName());
       }
-      M message = codec.decode(body);
+      M message = RecordCodec.of(type, version).decode(body);
       return () -> handler.handleMessage(source, message);
     }
   }
 
-  private final Map<Integer, Route<?>> routes = new ConcurrentHashMap<>();
+  private final Map<Short, Route<?>> routes = new ConcurrentHashMap<>();
+  private final Set<Short> loggedUnknownIds = ConcurrentHashMap.newKeySet();
+
+  static short getMessageId(Class<? extends Message> type) {
+    return MESSAGE_IDS.get(type);
+  }
 
   <M extends Message> void registerHandler(
       Class<M> type, Set<NodeRole> allowedSources, MessageHandler<M> handler) {
+    var _ = RecordCodec.of(type); // Generates the codec before the first message waits for it.
     Route<?> previous =
-        routes.putIfAbsent(
-            TYPE_IDS.get(type), new Route<>(type, RecordCodec.of(type), allowedSources, handler));
+        routes.putIfAbsent(getMessageId(type), new Route<>(type, allowedSources, handler));
     if (previous != null) {
       throw new IllegalStateException(
-          type.getName() + " has the type id of the registered " + previous.type().getName());
+          type.getName() + " has the message id of the registered " + previous.type().getName());
     }
   }
 
-  /** Returns a frame: its length, the CRC-32C of the type's simple name, and the record. */
-  @SuppressWarnings("unchecked")
+  /** Returns a frame that every peer can decode. */
   static ByteBuf encodeFrame(Message message) {
-    var codec = (RecordCodec<Message>) RecordCodec.of(message.getClass());
+    return encodeFrame(message, FormatVersion.COMMON);
+  }
+
+  /** Returns a frame: its length, the message id, {@code version} and the record. */
+  @SuppressWarnings("unchecked")
+  static ByteBuf encodeFrame(Message message, int version) {
+    var codec = (RecordCodec<Message>) RecordCodec.of(message.getClass(), version);
     int bodyBytes = codec.computeSize(message);
     if (bodyBytes > Environment.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
@@ -74,20 +84,29 @@ final class MessageRouter {
               + Environment.MAX_MESSAGE_BYTES);
     }
     ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(2 * Integer.BYTES + bodyBytes);
-    frame.writeInt(Integer.BYTES + bodyBytes).writeInt(TYPE_IDS.get(message.getClass()));
+    frame
+        .writeInt(Integer.BYTES + bodyBytes)
+        .writeShort(getMessageId(message.getClass()))
+        .writeShort(version);
     codec.encode(message, frame.nioBuffer(frame.writerIndex(), bodyBytes));
     return frame.writerIndex(frame.writerIndex() + bodyBytes);
   }
 
   /**
-   * Decodes a frame without its length, and returns the call of its handler. A type without a
-   * handler is ignored.
+   * Decodes a frame without its length, and returns the call of its handler. A message id without a
+   * handler is logged once, and its messages are dropped.
    */
   Runnable decodeDelivery(NodeId source, ByteBuf frame) {
-    int typeId = frame.readInt();
-    Route<?> route = routes.get(typeId);
-    return route == null
-        ? () -> LOGGER.debug("ignoring message type {} from {}", typeId, source)
-        : route.decodeDelivery(source, frame.nioBuffer());
+    short messageId = frame.readShort();
+    int version = frame.readShort();
+    Route<?> route = routes.get(messageId);
+    if (route != null) {
+      return route.decodeDelivery(source, version, frame.nioBuffer());
+    }
+    if (loggedUnknownIds.add(messageId)) {
+      LOGGER.warn(
+          "dropping messages with the unknown id {}, first received from {}", messageId, source);
+    }
+    return () -> {};
   }
 }

@@ -5,6 +5,7 @@ import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.UnsupportedVersionException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.Bootstrap;
@@ -67,6 +68,7 @@ final class PeerLinks {
   private final Executor blockingExecutor;
   private final BiConsumer<NodeId, ByteBuf> frameConsumer;
   private final Counter droppedFrames;
+  private final Counter unsupportedMessages;
   private final Map<LinkKey, Link> sendingLinks = new HashMap<>();
   private final Map<LinkKey, Long> reconnectDelaysMillis = new HashMap<>();
   private final Set<Link> openLinks = new HashSet<>();
@@ -93,6 +95,7 @@ final class PeerLinks {
     this.blockingExecutor = blockingExecutor;
     this.frameConsumer = frameConsumer;
     this.droppedFrames = meterRegistry.counter("rubicell.link.dropped.messages");
+    this.unsupportedMessages = meterRegistry.counter("rubicell.link.unsupported.messages");
     revocations.addListener(
         () -> eventLoop.execute(() -> List.copyOf(openLinks).forEach(Link::closeIfRevoked)));
   }
@@ -217,13 +220,25 @@ final class PeerLinks {
     return link;
   }
 
-  /** One connection. {@code key} is null on an accepted connection until its hello arrives. */
+  /** Logs at most one warning a second, since the causes repeat on every message or connection. */
+  private void logWarning(String format, Object peer, Throwable cause) {
+    if (System.nanoTime() - lastWarningNanos >= TimeUnit.SECONDS.toNanos(1)) {
+      lastWarningNanos = System.nanoTime();
+      LOGGER.warn(format, peer, cause.toString());
+    }
+  }
+
+  /**
+   * One connection, which is ready once the peer's hello has arrived. {@code key} is null on an
+   * accepted connection until then.
+   */
   private final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final ArrayDeque<Message> waitingMessages = new ArrayDeque<>();
     private @Nullable LinkKey key;
     private @Nullable Channel readyChannel;
     private @Nullable X509Certificate peerCertificate;
     private boolean isClosed;
+    private int formatVersion;
 
     Link(@Nullable LinkKey key) {
       this.key = key;
@@ -246,7 +261,14 @@ final class PeerLinks {
 
     void send(Message message) {
       if (readyChannel != null && readyChannel.isWritable()) {
-        readyChannel.write(MessageRouter.encodeFrame(message), readyChannel.voidPromise());
+        try {
+          readyChannel.write(
+              MessageRouter.encodeFrame(message, formatVersion), readyChannel.voidPromise());
+        } catch (UnsupportedVersionException e) {
+          unsupportedMessages.increment();
+          logWarning("dropping a message for {}: {}", Objects.requireNonNull(key).peer(), e);
+          return;
+        }
         if (isBatching) {
           unflushedChannels.add(readyChannel);
         } else {
@@ -263,15 +285,18 @@ final class PeerLinks {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      if (tlsProvider.isEmpty()) {
-        sendHello(context.channel());
+      if (tlsProvider.isEmpty() && key != null) {
+        sendHello(context.channel(), key);
       }
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
-        sendHello(context.channel());
+      if (event instanceof SslHandshakeCompletionEvent completion
+          && completion.isSuccess()
+          && key != null
+          && readyChannel == null) {
+        sendHello(context.channel(), key);
       }
     }
 
@@ -280,28 +305,23 @@ final class PeerLinks {
       if (isClosed) {
         return;
       }
-      if (key == null) {
-        LinkHello hello = LinkHello.decode(frame, configuration.get().getSettings(), localNode);
-        authenticatePeer(context.channel(), hello.source());
-        key = new LinkKey(hello.source(), hello.lane());
-        sendingLinks.put(key, this);
-        acceptListener.accept(key);
-      } else if (readyChannel != null) {
-        frameConsumer.accept(key.peer(), frame);
+      if (readyChannel == null) {
+        handleHello(
+            context.channel(),
+            LinkHello.decode(frame, configuration.get().getSettings(), localNode));
+      } else {
+        frameConsumer.accept(Objects.requireNonNull(key).peer(), frame);
       }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      // A reset is how a stopped peer looks. Other causes repeat on every reconnection, so they are
-      // rate-limited.
-      if (!(cause instanceof IOException)
-          && System.nanoTime() - lastWarningNanos >= TimeUnit.SECONDS.toNanos(1)) {
-        lastWarningNanos = System.nanoTime();
-        LOGGER.warn(
+      // A stopped peer causes a connection reset, which needs no warning.
+      if (!(cause instanceof IOException)) {
+        logWarning(
             "closing the link with {}: {}",
             key == null ? context.channel().remoteAddress() : key.peer(),
-            cause.toString());
+            cause);
       }
       discardLink();
       context.close();
@@ -341,18 +361,30 @@ final class PeerLinks {
       }
     }
 
-    private void sendHello(Channel channel) {
-      LinkKey outboundKey = key;
-      if (outboundKey == null || readyChannel != null) {
-        return;
-      }
-      authenticatePeer(channel, outboundKey.peer());
-      send(
+    private void sendHello(Channel channel, LinkKey linkKey) {
+      authenticatePeer(channel, linkKey.peer());
+      LinkHello hello =
           LinkHello.create(
-              configuration.get().getSettings(),
-              localNode,
-              outboundKey.peer(),
-              outboundKey.lane()));
+              configuration.get().getSettings(), localNode, linkKey.peer(), linkKey.lane());
+      channel.writeAndFlush(MessageRouter.encodeFrame(hello), channel.voidPromise());
+    }
+
+    private void handleHello(Channel channel, LinkHello hello) {
+      if (key == null) {
+        var acceptedKey = new LinkKey(hello.source(), hello.lane());
+        sendHello(channel, acceptedKey);
+        if (isClosed) {
+          return; // The write failed.
+        }
+        key = acceptedKey;
+        sendingLinks.put(acceptedKey, this);
+        acceptListener.accept(acceptedKey);
+      }
+      NodeId peer = key.peer();
+      formatVersion = hello.selectVersion();
+      readyChannel = channel;
+      reconnectDelaysMillis.keySet().removeIf(delayedKey -> delayedKey.peer().equals(peer));
+      openLinks.add(this);
       while (!waitingMessages.isEmpty()) {
         send(waitingMessages.remove());
       }
@@ -372,9 +404,6 @@ final class PeerLinks {
           throw new FormatException("the certificate of " + identity + " is revoked");
         }
       }
-      readyChannel = channel;
-      reconnectDelaysMillis.keySet().removeIf(delayedKey -> delayedKey.peer().equals(peer));
-      openLinks.add(this);
     }
   }
 }

@@ -2,6 +2,7 @@ package com.rubicell.transport;
 
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeRole;
 import java.util.Objects;
 import java.util.Set;
@@ -12,9 +13,11 @@ public final class StatusMessages {
   private StatusMessages() {}
 
   /** Requests a {@link StatusReport}. */
+  @MessageId(2)
   public record StatusProbe() implements Message {}
 
   /** Part of a {@link NodeStatus}. A node that is not a replica has an empty role and term 0. */
+  @MessageId(3)
   public record StatusReport(boolean ready, String replicaRole, long term) implements Message {}
 
   static void registerResponder(Environment environment, Supplier<NodeStatus> statusSource) {

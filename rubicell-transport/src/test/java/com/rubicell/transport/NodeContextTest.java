@@ -6,12 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -41,8 +45,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs nodes in this process and connects to them over loopback. */
 @Timeout(120)
 class NodeContextTest {
+  @MessageId(30000)
   record Echo(byte[] payload) implements Message {}
 
+  @MessageId(30001)
   record BulkEcho(int length) implements Message {
     @Override
     public Lane getLane() {
@@ -50,6 +56,7 @@ class NodeContextTest {
     }
   }
 
+  @MessageId(30002)
   record ReplicaOnly() implements Message {}
 
   private static final NodeId SERVER = NodeId.parse("api-0");
@@ -170,21 +177,45 @@ class NodeContextTest {
     assertFalse(
         isAnswered(
             credentials,
-            new LinkHello(2, "test", 1, CLIENT, SERVER, Lane.CONTROL),
+            new LinkHello(FormatVersion.LATEST + 1, 100, "test", 1, CLIENT, SERVER, Lane.CONTROL),
             new Echo(new byte[0])));
     assertFalse(
         isAnswered(
             credentials,
-            new LinkHello(1, "test", 2, CLIENT, SERVER, Lane.CONTROL),
+            new LinkHello(
+                FormatVersion.COMMON,
+                FormatVersion.LATEST,
+                "test",
+                2,
+                CLIENT,
+                SERVER,
+                Lane.CONTROL),
             new Echo(new byte[0])));
     assertTrue(isAnswered(credentials, createHello(), new Echo(new byte[0])));
+  }
+
+  @Test
+  void servesANewerReleaseAndSurvivesItsUnknownMessages() throws Exception {
+    assertTrue(
+        isAnswered(
+            issueCredentials(AccessRole.NODE, CLIENT.toString()),
+            new LinkHello(
+                FormatVersion.COMMON,
+                FormatVersion.LATEST + 1,
+                "test",
+                1,
+                CLIENT,
+                SERVER,
+                Lane.CONTROL),
+            new BulkEcho(1),
+            new Echo(new byte[0])));
   }
 
   @Test
   void closesTheLinkOfARevokedCertificate() throws Exception {
     Credentials credentials = issueCredentials(AccessRole.NODE, CLIENT.toString());
     try (Socket socket = sendMessages(credentials, createHello(), new Echo(new byte[0]))) {
-      assertEquals(12, socket.getInputStream().readNBytes(12).length);
+      assertTrue(readHelloAndAnswer(socket));
       server.getRevocations().revoke(credentials.certificate().getSerialNumber().toString(16));
       assertEquals(-1, socket.getInputStream().read());
     }
@@ -282,7 +313,7 @@ class NodeContextTest {
 
   private boolean isAnswered(Credentials credentials, Message... messages) throws IOException {
     try (Socket socket = sendMessages(credentials, messages)) {
-      return socket.getInputStream().read() >= 0;
+      return readHelloAndAnswer(socket);
     } catch (SSLException | SocketException e) {
       return false;
     }
@@ -300,6 +331,17 @@ class NodeContextTest {
       return client.send(
           HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.noBody()).build(),
           HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static boolean readHelloAndAnswer(Socket socket) throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    try {
+      input.skipNBytes(input.readInt());
+      input.skipNBytes(input.readInt());
+      return true;
+    } catch (EOFException e) {
+      return false;
     }
   }
 }

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import java.util.BitSet;
 import java.util.List;
 
@@ -15,6 +16,7 @@ import java.util.List;
  * @param oldestInFlight for each region that has one, the oldest superseded entry with a setpoint
  *     that is neither confirmed nor past its deadline, or that the gateway may still send
  */
+@MessageId(250)
 public record BarrierReport(
     long incarnation,
     long sequence,

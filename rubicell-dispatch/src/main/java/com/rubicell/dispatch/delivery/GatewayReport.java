@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  * @param regions one element for each region that the gateway knows, by region index
  * @param appliedIndex in later regions, the gateway sent no setpoint of an entry up to this one
  */
+@MessageId(253)
 public record GatewayReport(
     long incarnation,
     long feedId,

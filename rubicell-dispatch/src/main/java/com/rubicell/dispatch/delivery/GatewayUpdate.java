@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,6 +13,7 @@ import java.util.Optional;
  * @param feedId increases whenever a leader starts to serve the gateway without its earlier reports
  * @param sequence orders the updates of one {@code feedId}
  */
+@MessageId(254)
 public record GatewayUpdate(
     long incarnation,
     long feedId,

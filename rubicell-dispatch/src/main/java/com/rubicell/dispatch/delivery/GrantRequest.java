@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 
 /**
  * Asks the leader for a grant, and for registration if the incarnation is not registered.
@@ -9,6 +10,7 @@ import com.rubicell.protocol.Message;
  * @param hasGap whether the gateway missed an update, so the leader must resend from {@code
  *     appliedIndex}
  */
+@MessageId(255)
 public record GrantRequest(
     long requestMillis, long appliedIndex, boolean hasGap, BarrierReport barrierReport)
     implements Message {}

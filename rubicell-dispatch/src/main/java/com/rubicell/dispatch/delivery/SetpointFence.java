@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 
 /**
  * Announces instructions that the leader of {@code term} has appended but not yet committed, so
@@ -9,5 +10,6 @@ import com.rubicell.protocol.Message;
  * @param regionIndexes the regions in which the instructions after {@code previousIndex}, up to
  *     {@code index}, supersede older setpoints
  */
+@MessageId(256)
 public record SetpointFence(long term, long previousIndex, long index, int[] regionIndexes)
     implements Message {}

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.request;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 import java.util.List;
 
 /** The messages between {@link DispatchClient} and the dispatch leader. */
@@ -12,18 +13,22 @@ public final class DispatchMessages {
    * A request. {@code requestId} is the same in each retransmission. {@code term} is that of the
    * leader or candidate that it is sent to; a leader of another term drops a command.
    */
+  @MessageId(200)
   public record DispatchCall(long requestId, long term, DispatchRequest request)
       implements Message {}
 
   /** The answer to the call with {@code requestId}. */
+  @MessageId(201)
   public record DispatchAnswer(long requestId, DispatchReply reply) implements Message {}
 
   /** Asks the leader whether it takes requests. */
+  @MessageId(202)
   public record AdmissionProbe(int knownRevocationCount) implements Message {}
 
   /**
    * Answers a probe, with the revoked serial numbers from position {@code firstRevocationIndex}.
    */
+  @MessageId(203)
   public record AdmissionReport(
       long term, Admission admission, int firstRevocationIndex, List<String> revokedSerialNumbers)
       implements Message {}

@@ -19,6 +19,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.VersionedCodec;
 import com.rubicell.settlement.CarriedState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,12 +129,12 @@ public final class SealCoordinator implements StateMachine {
   public DeferredEncoding captureSnapshot() {
     var snapshot =
         new Snapshot(lastSeal, revisionRequestIndex, periodIndex.encode(), carriedState.encode());
-    return () -> RecordCodec.of(Snapshot.class).encode(snapshot);
+    return () -> VersionedCodec.of(Snapshot.class).encode(snapshot);
   }
 
   @Override
   public void restoreSnapshot(EntryHeader lastHeader, byte[] snapshotBytes) {
-    Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(snapshotBytes);
+    Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(snapshotBytes);
     lastSeal = snapshot.lastSeal();
     revisionRequestIndex = snapshot.revisionRequestIndex();
     periodIndex = PeriodIndex.decode(snapshot.periods());

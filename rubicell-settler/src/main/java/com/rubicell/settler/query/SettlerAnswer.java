@@ -4,8 +4,10 @@ import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementPage;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 
 /** A settler's response to a {@link SettlerQuery}. */
+@MessageId(401)
 public record SettlerAnswer(long requestId, Body body) implements Message {
   /** The kinds of response. */
   public sealed interface Body

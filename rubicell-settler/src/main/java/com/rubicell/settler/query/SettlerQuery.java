@@ -3,8 +3,10 @@ package com.rubicell.settler.query;
 import com.rubicell.model.statement.RelativePaths;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
 
 /** A read request to a settler. The sender repeats it until a {@link SettlerAnswer} arrives. */
+@MessageId(400)
 public record SettlerQuery(long requestId, Body body) implements Message {
   /** Limits how long one answer occupies the node thread of an api node. */
   static final int MAX_CHUNK_BYTES = 512 << 10;

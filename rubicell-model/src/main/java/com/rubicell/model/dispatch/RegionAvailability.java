@@ -1,9 +1,9 @@
 package com.rubicell.model.dispatch;
 
 /**
- * Gives region offset {@code offsets[i]} the state {@code states[i]}: 0 offline (the initial
- * state), 1 slow link, 2 not delivering, or 16 + level, where level is min(15, 16 x charge /
- * capacity).
+ * Gives region offset {@code offsets[i]} the unsigned state {@code states[i]}. A state below 16
+ * names the reason why the battery is unavailable, and the initial one is offline. Any other is 16
+ * x link class + charge level, where the level is min(15, 16 x charge / capacity).
  */
 public record RegionAvailability(int regionIndex, int[] offsets, byte[] states) {
   public static final byte OFFLINE = 0;
@@ -15,7 +15,48 @@ public record RegionAvailability(int regionIndex, int[] offsets, byte[] states) 
 
   public static final int CHARGE_LEVEL_COUNT = 16;
 
+  /** The link class of a battery whose gateway cannot send. It still counts as capacity. */
+  public static final int AVOIDED_LINK_CLASS = 1;
+
+  /** The link class of an unmeasured link, or of one on which setpoints often expire. */
+  public static final int MARGINAL_LINK_CLASS = 2;
+
+  /** A higher link class is a shorter or steadier link. */
+  public static final int LINK_CLASS_COUNT = 16;
+
   public RegionAvailability {
     Fields.requireEqual("states.length", states.length, offsets.length);
+  }
+
+  public static byte createState(int linkClass, int chargeLevel) {
+    return (byte) (linkClass * CHARGE_LEVEL_COUNT + chargeLevel);
+  }
+
+  public static boolean isAvailable(byte state) {
+    return getLinkClass(state) > 0;
+  }
+
+  /** Returns the link class, or 0 if the battery is unavailable. */
+  public static int getLinkClass(byte state) {
+    return Byte.toUnsignedInt(state) / CHARGE_LEVEL_COUNT;
+  }
+
+  public static int getChargeLevel(byte state) {
+    return state & (CHARGE_LEVEL_COUNT - 1);
+  }
+
+  /** Returns {@link #AVAILABLE} for every available state, and any other state unchanged. */
+  public static byte getCategory(byte state) {
+    return isAvailable(state) ? AVAILABLE : state;
+  }
+
+  /** Returns the state that a battery has while its gateway cannot send. */
+  public static byte markAvoided(byte state) {
+    return isAvailable(state) ? createState(AVOIDED_LINK_CLASS, getChargeLevel(state)) : state;
+  }
+
+  /** Returns the state that counts when two gateways report one battery. */
+  public static byte selectBetter(byte firstState, byte secondState) {
+    return Byte.compareUnsigned(firstState, secondState) >= 0 ? firstState : secondState;
   }
 }

@@ -21,6 +21,7 @@ import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
@@ -31,6 +32,7 @@ import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.model.dispatch.Overtake;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusedAttempts;
@@ -41,6 +43,7 @@ import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.protocol.ClusterSettings;
@@ -264,6 +267,9 @@ public final class DispatchReplica implements StateMachine {
                       - InstructionProcessor.MAX_AGE_MILLIS
                       - InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
       case RefusedAttempts _,
+          SpanInstruction _,
+          Cancellation _,
+          Overtake _,
           RulesetEntry _,
           Baseline _,
           BidOfferPrices _,

@@ -40,7 +40,10 @@ public sealed interface DispatchEntry
         Revocation,
         ShardAddition,
         RevisionRequest,
-        FleetImportEnd {
+        FleetImportEnd,
+        SpanInstruction,
+        Cancellation,
+        Overtake {
 
   /** Returns the type number for the entry's header. */
   default int getType() {
@@ -50,6 +53,11 @@ public sealed interface DispatchEntry
   /** Returns the period for the entry's header. Only market entries have one. */
   default long getHeaderPeriod() {
     return EntryHeader.NO_PERIOD;
+  }
+
+  /** Returns the instruction that this entry accepts, under either rule. */
+  default Optional<Instruction> findInstruction() {
+    return Optional.empty();
   }
 
   default byte[] encode() {

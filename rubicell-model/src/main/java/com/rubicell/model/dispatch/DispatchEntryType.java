@@ -35,7 +35,10 @@ public enum DispatchEntryType {
   REVOCATION(39, Revocation.class),
   SHARD_ADDITION(40, ShardAddition.class),
   REVISION_REQUEST(41, RevisionRequest.class),
-  FLEET_IMPORT_END(42, FleetImportEnd.class);
+  FLEET_IMPORT_END(42, FleetImportEnd.class),
+  SPAN_INSTRUCTION(43, SpanInstruction.class),
+  CANCELLATION(44, Cancellation.class),
+  OVERTAKE(45, Overtake.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

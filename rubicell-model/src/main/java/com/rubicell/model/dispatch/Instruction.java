@@ -49,6 +49,16 @@ public record Instruction(
     }
   }
 
+  @Override
+  public Optional<Instruction> findInstruction() {
+    return Optional.of(this);
+  }
+
+  /** Returns the span in each region at acceptance. */
+  public Span getSpan() {
+    return new Span(startMillis, getEndMillis());
+  }
+
   public long getEndMillis() {
     return startMillis + pointOffsetsMillis[pointOffsetsMillis.length - 1];
   }

@@ -21,7 +21,11 @@ public record InstructionRequest(
     long price,
     Optional<Long> startAtMillis,
     int[] pointOffsetsMillis,
-    long[] totalWatts) {
+    long[] totalWatts)
+    implements OperatorRequest {
+  /** A cease is 0 W for this long. */
+  public static final int CEASE_DURATION_MILLIS = 1000;
+
   public static final int MAX_POINT_COUNT = 8;
   public static final int MAX_REGION_COUNT = 1024;
   public static final int MAX_DURATION_MILLIS = 86_400_000;
@@ -80,11 +84,20 @@ public record InstructionRequest(
         new long[] {watts, watts});
   }
 
+  public ProfilePoints getPoints() {
+    return new ProfilePoints(pointOffsetsMillis, totalWatts);
+  }
+
+  public boolean isCease() {
+    return getPoints().isCease();
+  }
+
   public int getDurationMillis() {
     return pointOffsetsMillis[pointOffsetsMillis.length - 1];
   }
 
   /** Returns the SHA-256 of this record's {@link RecordCodec} encoding. */
+  @Override
   public Digest computeDigest() {
     return Digest.compute(RecordCodec.of(InstructionRequest.class).encode(this));
   }

@@ -7,6 +7,7 @@ import com.rubicell.metering.UploadListener;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.PayloadDecoder;
 import com.rubicell.model.battery.ReportHandler;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.protocol.FormatException;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
@@ -96,7 +97,12 @@ final class ReportProcessor implements ReportHandler, UploadListener {
   }
 
   @Override
-  public void handleStatus(int slot, long bootId, long uptimeMillis, int stateOfChargeWattHours) {
+  public void handleStatus(
+      int slot,
+      long bootId,
+      long uptimeMillis,
+      int stateOfChargeWattHours,
+      StatusExtension extension) {
     Device device = getSource().getDevice();
     BatterySession session = device.findSession(slot);
     // A battery that cannot receive setpoints must not count as available.

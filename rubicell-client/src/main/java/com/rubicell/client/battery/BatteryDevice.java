@@ -2,8 +2,10 @@ package com.rubicell.client.battery;
 
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
 
 /**
  * A battery that a {@link BatteryClient} serves. Methods are called on the client's event loop.
@@ -23,6 +25,19 @@ public interface BatteryDevice {
 
   /** Returns whether the battery extended its lease. */
   boolean renewLease(LeaseRenewal renewal);
+
+  /** Returns the battery's present power limits and the optional features that it implements. */
+  default StatusExtension getStatusExtension() {
+    return StatusExtension.NONE;
+  }
+
+  /**
+   * Returns whether the battery continued its setpoint. Only one that declares the feature is
+   * asked.
+   */
+  default boolean continueSetpoint(Continuation continuation) {
+    return false;
+  }
 
   /**
    * Passes the readings of completed seconds to {@link BatteryClient#addReading}. Called once a

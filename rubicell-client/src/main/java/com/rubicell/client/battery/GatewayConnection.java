@@ -2,6 +2,7 @@ package com.rubicell.client.battery;
 
 import com.rubicell.model.battery.CommandHandler;
 import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.model.battery.PayloadDecoder;
@@ -205,7 +206,21 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   @Override
   public void handleRenewal(int slot, LeaseRenewal renewal) {
-    if (devices.get(slot).renewLease(renewal)) {
+    answerRenewal(slot, renewal, renewal.setpointIndex(), devices.get(slot).renewLease(renewal));
+  }
+
+  @Override
+  public void handleContinuation(int slot, Continuation continuation) {
+    answerRenewal(
+        slot,
+        continuation.renewal(),
+        continuation.nextSetpointIndex(),
+        devices.get(slot).continueSetpoint(continuation));
+  }
+
+  private void answerRenewal(
+      int slot, LeaseRenewal renewal, long setpointIndex, boolean isHonoured) {
+    if (isHonoured) {
       // A probe or a time record is no response: a gateway that is cut off still sends those.
       silentSeconds = 0;
     } else {
@@ -213,7 +228,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
           .writeConfirmation(
               slot,
               renewal.bootId(),
-              renewal.setpointIndex(),
+              setpointIndex,
               renewal.holdUntilUptimeMillis(),
               ConfirmationResult.EXPIRED);
     }
@@ -360,7 +375,11 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     BatteryDevice device = devices.get(slot);
     prepareRecord()
         .writeStatus(
-            slot, device.getBootId(), device.getUptimeMillis(), device.getStateOfChargeWattHours());
+            slot,
+            device.getBootId(),
+            device.getUptimeMillis(),
+            device.getStateOfChargeWattHours(),
+            device.getStatusExtension());
   }
 
   private void requestAttachment(int slot) {

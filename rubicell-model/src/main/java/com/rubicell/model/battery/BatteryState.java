@@ -51,14 +51,34 @@ public final class BatteryState {
    * @return false if the battery must answer {@link ConfirmationResult#EXPIRED}
    */
   public boolean renewLease(LeaseRenewal renewal, long uptimeMillis) {
-    if (renewal.bootId() != bootId
-        || renewal.epoch() != setpoint.epoch()
-        || renewal.setpointIndex() != setpoint.setpointIndex()
-        || !isActive(uptimeMillis)) {
+    if (!isFollowing(renewal, uptimeMillis)) {
       return false;
     }
-    stopUptimeMillis =
-        Math.clamp(renewal.holdUntilUptimeMillis(), uptimeMillis, computeEndUptimeMillis(setpoint));
+    moveLeaseEnd(renewal, uptimeMillis);
+    return true;
+  }
+
+  /**
+   * Renews the active setpoint and gives it the indexes and the end of {@code continuation}, if its
+   * remaining power is constant and its index rises.
+   *
+   * @return false if the battery must answer {@link ConfirmationResult#EXPIRED}
+   */
+  public boolean continueSetpoint(Continuation continuation, long uptimeMillis) {
+    LeaseRenewal renewal = continuation.renewal();
+    if (!isFollowing(renewal, uptimeMillis)
+        || continuation.nextSetpointIndex() <= setpoint.setpointIndex()
+        || !isConstantFrom(uptimeMillis)) {
+      return false;
+    }
+    int watts = getPowerWatts(uptimeMillis);
+    setpoint.setSource(
+        renewal.epoch(), continuation.nextSetpointIndex(), continuation.instructionIndex());
+    setpoint.setTimes(bootId, uptimeMillis, uptimeMillis, renewal.holdUntilUptimeMillis());
+    setpoint.setPoint(0, 0, watts);
+    setpoint.setPoint(
+        1, Math.clamp(continuation.endUptimeMillis() - uptimeMillis, 0, Integer.MAX_VALUE), watts);
+    moveLeaseEnd(renewal, uptimeMillis);
     return true;
   }
 
@@ -111,6 +131,28 @@ public final class BatteryState {
       }
     }
     return doubledEnergy / 2;
+  }
+
+  private boolean isFollowing(LeaseRenewal renewal, long uptimeMillis) {
+    return renewal.bootId() == bootId
+        && renewal.epoch() == setpoint.epoch()
+        && renewal.setpointIndex() == setpoint.setpointIndex()
+        && isActive(uptimeMillis);
+  }
+
+  private void moveLeaseEnd(LeaseRenewal renewal, long uptimeMillis) {
+    stopUptimeMillis =
+        Math.clamp(renewal.holdUntilUptimeMillis(), uptimeMillis, computeEndUptimeMillis(setpoint));
+  }
+
+  private boolean isConstantFrom(long uptimeMillis) {
+    for (int point = 1; point < setpoint.pointCount(); point++) {
+      if (setpoint.startUptimeMillis() + setpoint.pointOffsetMillis(point) > uptimeMillis
+          && setpoint.pointWatts(point) != setpoint.pointWatts(point - 1)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static long computeEndUptimeMillis(SetpointView setpoint) {

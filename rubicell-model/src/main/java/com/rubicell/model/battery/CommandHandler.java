@@ -7,6 +7,8 @@ public interface CommandHandler {
 
   void handleRenewal(int slot, LeaseRenewal renewal);
 
+  void handleContinuation(int slot, Continuation continuation);
+
   /** Journal time, which defines the seconds that readings name. */
   void handleTime(long unixMillis);
 

@@ -22,11 +22,16 @@ public final class CommandWriter extends PayloadWriter {
 
   public void writeRenewal(int slot, LeaseRenewal renewal) {
     fields.beginRecordForSlot(RecordType.RENEWAL, slot);
-    writeLease(
-        renewal.bootId(),
-        renewal.epoch(),
-        renewal.setpointIndex(),
-        renewal.holdUntilUptimeMillis());
+    writeLease(renewal);
+    fields.endRecord();
+  }
+
+  public void writeContinuation(int slot, Continuation continuation) {
+    fields.beginRecordForSlot(RecordType.CONTINUATION, slot);
+    writeLease(continuation.renewal());
+    fields.writeInteger("next_setpoint_index", Long.BYTES, continuation.nextSetpointIndex());
+    fields.writeInteger("instruction_index", Long.BYTES, continuation.instructionIndex());
+    fields.writeInteger("end_ms", Long.BYTES, continuation.endUptimeMillis());
     fields.endRecord();
   }
 
@@ -64,6 +69,14 @@ public final class CommandWriter extends PayloadWriter {
     fields.beginRecord(RecordType.ERROR);
     fields.writeText("message", message);
     fields.endRecord();
+  }
+
+  private void writeLease(LeaseRenewal renewal) {
+    writeLease(
+        renewal.bootId(),
+        renewal.epoch(),
+        renewal.setpointIndex(),
+        renewal.holdUntilUptimeMillis());
   }
 
   private void writeLease(long bootId, int epoch, long setpointIndex, long holdUntilUptimeMillis) {

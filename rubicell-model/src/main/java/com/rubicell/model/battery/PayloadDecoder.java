@@ -21,7 +21,7 @@ public final class PayloadDecoder {
     while (fields.hasRecord()) {
       RecordType type = fields.beginRecord();
       switch (type) {
-        case STATUS -> decodeStatus(fields, handler);
+        case STATUS, EXTENDED_STATUS -> decodeStatus(type, fields, handler);
         case READING -> decodeReading(fields, handler);
         case CONFIRMATION -> decodeConfirmation(fields, handler);
         case CREDIT_REQUEST -> handler.handleCreditRequest(decodeReadingCount(fields));
@@ -52,6 +52,7 @@ public final class PayloadDecoder {
           fields.endRecord();
           handler.handleRenewal(slot, renewal);
         }
+        case CONTINUATION -> decodeContinuation(fields, handler);
         case TIME -> {
           long unixMillis = fields.readNonNegativeLong("unix_ms");
           fields.endRecord();
@@ -70,13 +71,20 @@ public final class PayloadDecoder {
     }
   }
 
-  private static void decodeStatus(FieldReader fields, ReportHandler handler) {
+  private static void decodeStatus(RecordType type, FieldReader fields, ReportHandler handler) {
     int slot = fields.readSlot();
     long bootId = fields.readBootId();
     long uptimeMillis = fields.readNonNegativeLong("uptime_ms");
     int stateOfChargeWattHours = fields.readNonNegativeInt("soc_wh");
+    StatusExtension extension =
+        type == RecordType.STATUS
+            ? StatusExtension.NONE
+            : new StatusExtension(
+                fields.readNonNegativeInt("max_charge_w"),
+                fields.readNonNegativeInt("max_discharge_w"),
+                fields.readNonNegativeInt("features"));
     fields.endRecord();
-    handler.handleStatus(slot, bootId, uptimeMillis, stateOfChargeWattHours);
+    handler.handleStatus(slot, bootId, uptimeMillis, stateOfChargeWattHours, extension);
   }
 
   private static void decodeReading(FieldReader fields, ReportHandler handler) {
@@ -120,6 +128,18 @@ public final class PayloadDecoder {
     fields.readProfile(setpoint);
     fields.endRecord();
     handler.handleSetpoint(slot, setpoint);
+  }
+
+  private static void decodeContinuation(FieldReader fields, CommandHandler handler) {
+    int slot = fields.readSlot();
+    var continuation =
+        new Continuation(
+            readLease(fields),
+            fields.readNonNegativeLong("next_setpoint_index"),
+            fields.readNonNegativeLong("instruction_index"),
+            fields.readSignedLong("end_ms"));
+    fields.endRecord();
+    handler.handleContinuation(slot, continuation);
   }
 
   private static LeaseRenewal readLease(FieldReader fields) {

@@ -6,7 +6,12 @@ package com.rubicell.model.battery;
  */
 public interface ReportHandler {
   /** The battery is online. {@code uptimeMillis} was read just before the message was sent. */
-  void handleStatus(int slot, long bootId, long uptimeMillis, int stateOfChargeWattHours);
+  void handleStatus(
+      int slot,
+      long bootId,
+      long uptimeMillis,
+      int stateOfChargeWattHours,
+      StatusExtension extension);
 
   /** The energy exported in a Unix second, and the last instruction followed in it or 0. */
   void handleReading(int slot, long second, int energyJoules, long instructionIndex);

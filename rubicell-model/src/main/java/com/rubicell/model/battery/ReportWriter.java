@@ -7,10 +7,25 @@ public final class ReportWriter extends PayloadWriter {
   }
 
   public void writeStatus(int slot, long bootId, long uptimeMillis, int stateOfChargeWattHours) {
-    fields.beginRecordForSlot(RecordType.STATUS, slot);
+    writeStatus(slot, bootId, uptimeMillis, stateOfChargeWattHours, StatusExtension.NONE);
+  }
+
+  public void writeStatus(
+      int slot,
+      long bootId,
+      long uptimeMillis,
+      int stateOfChargeWattHours,
+      StatusExtension extension) {
+    boolean isExtended = !extension.equals(StatusExtension.NONE);
+    fields.beginRecordForSlot(isExtended ? RecordType.EXTENDED_STATUS : RecordType.STATUS, slot);
     fields.writeInteger("boot_id", Long.BYTES, bootId);
     fields.writeInteger("uptime_ms", Long.BYTES, uptimeMillis);
     fields.writeInteger("soc_wh", Integer.BYTES, stateOfChargeWattHours);
+    if (isExtended) {
+      fields.writeInteger("max_charge_w", Integer.BYTES, extension.maxChargeWatts());
+      fields.writeInteger("max_discharge_w", Integer.BYTES, extension.maxDischargeWatts());
+      fields.writeInteger("features", Integer.BYTES, extension.features());
+    }
     fields.endRecord();
   }
 

@@ -68,6 +68,40 @@ final class BatteryStateTest {
   }
 
   @Test
+  void continuationMovesIndexesAndEndButNotPower() {
+    battery.applySetpoint(createSetpoint(1, 7, 5000), 0);
+    assertTrue(battery.continueSetpoint(createContinuation(7, 9), 10_000));
+    assertEquals(5000, battery.getPowerWatts(24_000));
+    assertEquals(8, battery.getInstructionIndex(24_000));
+    assertEquals(25_000, battery.getStopUptimeMillis());
+    assertEquals(5_000_000, battery.computeEnergyMillijoules(10_000, 11_000));
+    assertFalse(battery.renewLease(new LeaseRenewal(BOOT_ID, 1, 7, 99_000), 20_000));
+    assertTrue(battery.renewLease(new LeaseRenewal(BOOT_ID, 1, 9, 99_000), 20_000));
+    assertEquals(80_000, battery.getStopUptimeMillis());
+  }
+
+  @Test
+  void continuationNeedsTheNamedActiveConstantSetpointAndAHigherIndex() {
+    assertFalse(battery.continueSetpoint(createContinuation(0, 9), 0));
+    battery.applySetpoint(createSetpoint(1, 7, 5000), 0);
+    assertFalse(battery.continueSetpoint(createContinuation(6, 9), 1000));
+    assertFalse(battery.continueSetpoint(createContinuation(7, 7), 1000));
+    assertFalse(battery.continueSetpoint(createContinuation(7, 9), 15_000));
+    assertEquals(0, battery.getPowerWatts(15_000));
+
+    var ramping = new BatteryState(BOOT_ID);
+    MutableSetpoint ramp = createSetpoint(1, 7, 5000);
+    ramp.setPoint(1, 60_000, 1000);
+    ramping.applySetpoint(ramp, 0);
+    assertFalse(ramping.continueSetpoint(createContinuation(7, 9), 1000));
+  }
+
+  private static Continuation createContinuation(long setpointIndex, long nextSetpointIndex) {
+    return new Continuation(
+        new LeaseRenewal(BOOT_ID, 1, setpointIndex, 25_000), nextSetpointIndex, 8, 80_000);
+  }
+
+  @Test
   void integratesRampFromApplicationToLeaseExpiry() {
     MutableSetpoint ramp = createSetpoint(1, 7, 0);
     ramp.setPoint(1, 1000, -2000);

@@ -27,6 +27,7 @@ class PayloadTest {
   void decodesEveryReportRecord(PayloadFormat format) {
     var writer = new ReportWriter(format);
     writer.writeStatus(16_383, Long.MIN_VALUE, 5, 7000);
+    writer.writeStatus(4, 1, 6, 7001, new StatusExtension(1800, 0, 3));
     writer.writeReading(1, 4_000_000_000L, -3000, 1L << 40);
     writer.writeConfirmation(2, -1, 9, -4, ConfirmationResult.STALE);
     writer.writeCreditRequest(1200);
@@ -38,7 +39,8 @@ class PayloadTest {
 
     assertEquals(
         List.of(
-            "handleStatus[16383, -9223372036854775808, 5, 7000]",
+            "handleStatus[16383, -9223372036854775808, 5, 7000, " + StatusExtension.NONE + "]",
+            "handleStatus[4, 1, 6, 7001, " + new StatusExtension(1800, 0, 3) + "]",
             "handleReading[1, 4000000000, -3000, 1099511627776]",
             "handleConfirmation[2, -1, 9, -4, STALE]",
             "handleCreditRequest[1200]",
@@ -53,6 +55,7 @@ class PayloadTest {
     var renewal = new LeaseRenewal(-7, 2, 42, 9000);
     CommandWriter writer = encodeSetpoint(format, createDocumentedSetpoint());
     writer.writeRenewal(1, renewal);
+    writer.writeContinuation(5, new Continuation(renewal, 44, 43, 70_000));
     writer.writeTime(1_800_000_000_123L);
     writer.writeCredit(2000);
     writer.writeAttached(2);
@@ -72,6 +75,7 @@ class PayloadTest {
     assertEquals(
         List.of(
             "handleRenewal[1, " + renewal + "]",
+            "handleContinuation[5, " + new Continuation(renewal, 44, 43, 70_000) + "]",
             "handleTime[1800000000123]",
             "handleCredit[2000]",
             "handleAttached[2]",

@@ -6,6 +6,7 @@ import com.rubicell.model.battery.PayloadDecoder;
 import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.ReportHandler;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.transport.mqtt.ByteStream;
@@ -147,7 +148,12 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   }
 
   @Override
-  public void handleStatus(int slot, long bootId, long uptimeMillis, int stateOfChargeWattHours) {
+  public void handleStatus(
+      int slot,
+      long bootId,
+      long uptimeMillis,
+      int stateOfChargeWattHours,
+      StatusExtension extension) {
     addEvent(
         slot, new DeviceEvent.Status(bootId, uptimeMillis, ScriptedGateway.getMonotonicMillis()));
   }

@@ -1,0 +1,25 @@
+package com.rubicell.model.battery;
+
+/**
+ * The optional part of a battery's status.
+ *
+ * @param maxChargeWatts the most that the battery can import now; its rating still applies
+ * @param maxDischargeWatts the most that it can export now
+ * @param features a set of bits. A gateway ignores those that it does not know.
+ */
+public record StatusExtension(int maxChargeWatts, int maxDischargeWatts, int features) {
+  /** The feature bit of a battery that accepts a {@link Continuation}. */
+  public static final int CONTINUATION_FEATURE = 1;
+
+  /** What a status without the extension means. */
+  public static final StatusExtension NONE =
+      new StatusExtension(Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
+
+  /** The extension of a battery that accepts continuations and declares no limit. */
+  public static final StatusExtension CONTINUATIONS_ONLY =
+      new StatusExtension(Integer.MAX_VALUE, Integer.MAX_VALUE, CONTINUATION_FEATURE);
+
+  public boolean acceptsContinuations() {
+    return (features & CONTINUATION_FEATURE) != 0;
+  }
+}

@@ -67,6 +67,7 @@ public final class DispatchAccess {
     sendCommands(
         request,
         commands,
+        JsonNodeFactory.instance.objectNode(),
         rejected ->
             request.sendProblem(
                 createRejection(
@@ -83,21 +84,21 @@ public final class DispatchAccess {
   }
 
   /**
-   * As {@link #sendCommands(ApiRequest, Iterator)}, but leaves the answer to a rejection to {@code
-   * rejectionHandler}.
+   * As {@link #sendCommands(ApiRequest, Iterator)}, but adds the result to {@code json}, and leaves
+   * the answer to a rejection to {@code rejectionHandler}.
    */
   void sendCommands(
       ApiRequest request,
       Iterator<? extends DispatchRequest.Command> commands,
+      ObjectNode json,
       Consumer<DispatchReply.Rejected> rejectionHandler) {
     DispatchRequest.Command command = commands.next();
     Consumer<DispatchReply.CommandResult> resultHandler =
         result -> {
-          ObjectNode json = JsonNodeFactory.instance.objectNode();
           switch (result) {
             case DispatchReply.Rejected rejected -> rejectionHandler.accept(rejected);
             case DispatchReply.Committed _ when commands.hasNext() ->
-                sendCommands(request, commands, rejectionHandler);
+                sendCommands(request, commands, json, rejectionHandler);
             case DispatchReply.Committed committed ->
                 request.sendJson(
                     200,

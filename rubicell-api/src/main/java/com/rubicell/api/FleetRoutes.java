@@ -77,13 +77,18 @@ public final class FleetRoutes {
           "allow_changes must be true or false, but was '" + allowChangesText + "'");
     }
     boolean allowChanges = Boolean.parseBoolean(allowChangesText);
+    ObjectNode answer = JsonNodeFactory.instance.objectNode();
     request
         .getRouting()
         .vertx()
         .executeBlocking(
             () -> {
+              List<FleetRow> fileRows = FleetCsv.parse("fleet", request.getBody());
+              FleetCsv.listIgnoredColumns(request.getBody())
+                  .forEach(answer.putArray("ignored_columns")::add);
+              FleetCsv.listWarnings(fileRows).forEach(answer.putArray("warnings")::add);
               List<FleetImportPart.Row> rows =
-                  FleetCsv.parse("fleet", request.getBody()).stream()
+                  fileRows.stream()
                       .map(FleetRoutes::convertRow)
                       // Neighbouring indexes in one region make reading batches smaller.
                       .sorted(Comparator.comparing(FleetImportPart.Row::regionId))
@@ -111,16 +116,17 @@ public final class FleetRoutes {
                               parts.get(index)))
                   .toList();
             })
-        .onSuccess(parts -> stageParts(request, parts))
+        .onSuccess(parts -> stageParts(request, parts, answer))
         .onFailure(request.getRouting()::fail);
   }
 
-  private void stageParts(ApiRequest request, List<FleetImportPart> parts) {
+  private void stageParts(ApiRequest request, List<FleetImportPart> parts, ObjectNode answer) {
     Iterator<DispatchRequest.Append> commands =
         parts.stream().map(DispatchRequest.Append::new).iterator();
     access.sendCommands(
         request,
         commands,
+        answer,
         rejected ->
             collectConflicts(
                 request, commands, rejected.detail(), new ArrayList<>(rejected.batteryErrors())));

@@ -143,12 +143,20 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [row_count, enrolled_count, changed_count, moved_count]
+                required: [row_count, enrolled_count, changed_count, moved_count, ignored_columns, warnings]
                 properties:
                   row_count: {type: integer}
                   enrolled_count: {type: integer}
                   changed_count: {type: integer}
                   moved_count: {type: integer}
+                  ignored_columns:
+                    type: array
+                    description: The columns of the file that had no effect.
+                    items: {type: string}
+                  warnings:
+                    type: array
+                    description: Imported values that are probably in the wrong unit.
+                    items: {type: string}
         default: {$ref: "#/components/responses/Problem"}
   /v1/fleet/exclude:
     post:

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.FleetCsv;
+import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
@@ -39,14 +40,18 @@ public final class FleetCommand {
           @Nullable Instant enrolledFrom,
       @Parameters(paramLabel = "FILE") Path file)
       throws IOException {
+    byte[] content = CsvReader.readBytes(file);
     if (isDryRun) {
+      List<FleetRow> rows = FleetCsv.parse(file.toString(), content);
       var normalizedRows = new StringBuilder();
-      FleetCsv.write(FleetCsv.read(file), normalizedRows);
+      FleetCsv.write(rows, normalizedRows);
       System.out.print(normalizedRows);
+      FleetCsv.listIgnoredColumns(content)
+          .forEach(column -> System.err.println("ignored column: " + column));
+      FleetCsv.listWarnings(rows).forEach(warning -> System.err.println("warning: " + warning));
       return 0;
     }
     // The file is sent unchanged, so that the lines named in errors are its own.
-    byte[] content = CsvReader.readBytes(file);
     String path =
         "/v1/fleet?allow_changes="
             + allowsChanges

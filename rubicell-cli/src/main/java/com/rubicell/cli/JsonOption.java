@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
@@ -17,7 +18,14 @@ final class JsonOption {
     }
   }
 
+  /** Prints a line for each field, or for each element of a field that is an array. */
   static void printFields(JsonNode object) {
-    object.forEachEntry((name, value) -> System.out.printf("%-18s %s%n", name, value.asText()));
+    object.forEachEntry(
+        (name, value) -> {
+          for (JsonNode element : value.isArray() ? value : List.of(value)) {
+            System.out.printf(
+                "%-18s %s%n", name, element.isValueNode() ? element.asText() : element);
+          }
+        });
   }
 }

@@ -135,15 +135,20 @@ final class Fleet {
     return !plannedChanges.isEmpty() && plannedChanges.getFirst().effectivePeriod() <= period;
   }
 
-  /** Puts the oldest planned change into effect, and returns its batteries. */
+  /**
+   * Puts the oldest planned change into effect, and returns its batteries. A retired battery never
+   * moves.
+   */
   int[] applyDueChange(long entryIndex) {
     PlannedChange change = plannedChanges.removeFirst();
     for (int i = 0; i < change.batteryIndexes().length; i++) {
       int index = change.batteryIndexes()[i];
       int regionIndex = change.regionIndexes()[i];
       Battery battery = getBattery(index);
-      if (regionIndex == Battery.NO_REGION) {
-        putBattery(index, battery.withRetirement(change.effectivePeriod()));
+      if (regionIndex == Battery.NO_REGION || battery.retired()) {
+        putBattery(
+            index,
+            battery.withPlannedRegion(Battery.NO_REGION).withRetirement(change.effectivePeriod()));
       } else if (regionIndex != battery.regionIndex()) {
         getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
         putBattery(

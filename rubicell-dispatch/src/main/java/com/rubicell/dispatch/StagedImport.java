@@ -74,6 +74,8 @@ final class StagedImport {
       int index = fleet.findBatteryIndex(row.batteryId());
       if (index < 0) {
         newRows.add(row);
+      } else if (fleet.getBattery(index).plannedRegionIndex() == Battery.NO_REGION) {
+        // The battery was retired after this row was staged, so the row has no effect.
       } else if (!fleet.getBattery(index).rating().equals(row.rating())) {
         changedRows.add(row);
       } else if (fleet.getBattery(index).plannedRegionIndex()

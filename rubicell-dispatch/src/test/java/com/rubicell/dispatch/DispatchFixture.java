@@ -75,7 +75,10 @@ final class DispatchFixture implements BatterySink {
   private final Map<String, AttachedBattery> batteryById = new TreeMap<>();
 
   record Replica(
-      SimulatedEnvironment environment, JournalReplica journal, DispatchReplica stateMachine) {}
+      SimulatedEnvironment environment,
+      JournalReplica journal,
+      DispatchReplica stateMachine,
+      SimulatedDisk disk) {}
 
   private record AttachedBattery(
       BatteryState state, BatterySession session, Cancellable statusTask) {}
@@ -129,7 +132,13 @@ final class DispatchFixture implements BatterySink {
             environment, SETTINGS, ReplicaOptions.createSmall(SETTINGS, JournalIds.DISPATCH), disk);
     var stateMachine = new DispatchReplica(environment, SETTINGS, journal);
     journal.start(stateMachine);
-    replicas.put(nodeId, new Replica(environment, journal, stateMachine));
+    replicas.put(nodeId, new Replica(environment, journal, stateMachine, disk));
+  }
+
+  void restartReplica(Replica replica) {
+    replica.environment().crash();
+    startReplica(replica.environment().getNodeId(), replica.disk());
+    runForMillis(1_000);
   }
 
   List<Replica> getReplicas() {

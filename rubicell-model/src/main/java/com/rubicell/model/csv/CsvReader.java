@@ -81,6 +81,13 @@ public final class CsvReader {
     return values;
   }
 
+  /** Returns the columns of a valid file that are not among {@code usedColumns}. */
+  public static List<String> listIgnoredColumns(
+      byte[] content, List<String> requiredColumns, List<String> usedColumns) {
+    return CsvTable.findTable("", new String(content, UTF_8), requiredColumns)
+        .listColumnsExcept(usedColumns);
+  }
+
   private static void checkSize(String sourceName, long byteCount) {
     if (byteCount > MAX_FILE_BYTES) {
       throw new CsvException(

@@ -24,6 +24,7 @@ final class CsvTable {
   private final String text;
   private final char separator;
   private final long headerRecordNumber;
+  private final List<String> headerTexts;
   private final List<String> columnNames;
   private final Map<String, Integer> columnIndexes = new HashMap<>();
   private final Map<ColumnQuery, Boolean> queryResults = new HashMap<>();
@@ -32,6 +33,7 @@ final class CsvTable {
     this.text = text;
     this.separator = separator;
     headerRecordNumber = header.getRecordNumber();
+    headerTexts = header.toList();
     columnNames = header.stream().map(CsvTable::normalizeName).toList();
   }
 
@@ -87,6 +89,15 @@ final class CsvTable {
 
   int getColumnCount() {
     return columnNames.size();
+  }
+
+  /** Returns the header's own spelling of each named column that is not in {@code columns}. */
+  List<String> listColumnsExcept(List<String> columns) {
+    List<String> names = columns.stream().map(CsvTable::normalizeName).toList();
+    return headerTexts.stream()
+        .map(text -> text.replace("\uFEFF", "").strip())
+        .filter(text -> !text.isEmpty() && !names.contains(normalizeName(text)))
+        .toList();
   }
 
   /** Returns the index of {@code column}, or -1 if the header lacks it. */

@@ -1,5 +1,6 @@
 package com.rubicell.model.csv;
 
+import com.rubicell.model.dispatch.BatteryRating;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -26,7 +27,14 @@ public final class FleetCsv {
           "link_rtt_ms",
           "hub_id");
   private static final List<String> REQUIRED_COLUMNS = COLUMNS.subList(0, 5);
+  private static final List<String> SIMULATOR_COLUMNS = List.of("initial_soc_wh", "link_rtt_ms");
   private static final int MAX_ROUND_TRIP_MILLIS = 60_000;
+
+  /** No grid inverter is this small, and household and depot limits in kilowatts are below it. */
+  private static final int MIN_RATED_WATTS = 100;
+
+  /** With its capacity in kilowatt-hours, a battery of up to ten hours empties within this. */
+  private static final int MIN_PLAUSIBLE_DURATION_SECONDS = 36;
 
   private final Set<String> batteryIds = new HashSet<>();
   private final Map<String, String> regionIdsByLowerCase = new HashMap<>();
@@ -41,6 +49,39 @@ public final class FleetCsv {
   /** Parses a fleet file, or throws a {@link CsvException} that lists its invalid rows. */
   public static List<FleetRow> parse(String sourceName, byte[] content) {
     return CsvReader.parse(sourceName, content, REQUIRED_COLUMNS, new FleetCsv()::parseRow);
+  }
+
+  /** Returns the columns of a valid fleet file that have no effect on an import. */
+  public static List<String> listIgnoredColumns(byte[] content) {
+    return CsvReader.listIgnoredColumns(
+        content,
+        REQUIRED_COLUMNS,
+        COLUMNS.stream().filter(column -> !SIMULATOR_COLUMNS.contains(column)).toList());
+  }
+
+  /** Describes values that are valid for a test rig, but more likely to be in the wrong unit. */
+  public static List<String> listWarnings(List<FleetRow> rows) {
+    List<FleetRow> suspectRows =
+        rows.stream()
+            .filter(
+                row ->
+                    row.capacityWattHours() * 3600L
+                        <= (long) row.maxDischargeWatts() * MIN_PLAUSIBLE_DURATION_SECONDS)
+            .toList();
+    if (suspectRows.isEmpty()) {
+      return List.of();
+    }
+    FleetRow first = suspectRows.getFirst();
+    return List.of(
+        "capacity_wh is in watt-hours, but seems to hold kilowatt-hours in "
+            + suspectRows.size()
+            + " of the rows; "
+            + first.batteryId()
+            + " has "
+            + first.capacityWattHours()
+            + " Wh for "
+            + first.maxDischargeWatts()
+            + " W");
   }
 
   /** Writes {@code rows} in normalized form, with all columns. */
@@ -71,12 +112,20 @@ public final class FleetCsv {
       throw row.createError(
           "region_id", "must have the same letter case as \"" + regionId + "\" above");
     }
-    int capacity = row.getInt("capacity_wh", 1, Integer.MAX_VALUE);
+    int chargeWatts = row.getInt("max_charge_w", 0, BatteryRating.MAX_VALUE);
+    int dischargeWatts = row.getInt("max_discharge_w", 0, BatteryRating.MAX_VALUE);
+    int ratedWatts = Math.max(chargeWatts, dischargeWatts);
+    if (ratedWatts > 0 && ratedWatts < MIN_RATED_WATTS) {
+      throw row.createError(
+          ratedWatts == chargeWatts ? "max_charge_w" : "max_discharge_w",
+          "is in watts, not kilowatts, and must be 0 or at least " + MIN_RATED_WATTS);
+    }
+    int capacity = row.getInt("capacity_wh", 1, BatteryRating.MAX_VALUE);
     return new FleetRow(
         batteryId,
         regionId,
-        row.getInt("max_charge_w", 0, Integer.MAX_VALUE),
-        row.getInt("max_discharge_w", 0, Integer.MAX_VALUE),
+        chargeWatts,
+        dischargeWatts,
         capacity,
         row.hasValue("initial_soc_wh") ? row.getInt("initial_soc_wh", 0, capacity) : capacity / 2,
         row.hasValue("link_rtt_ms") ? row.getInt("link_rtt_ms", 0, MAX_ROUND_TRIP_MILLIS) : 0,

@@ -37,6 +37,29 @@ final class CsvReaderTest {
   }
 
   @Test
+  void refusesKilowattsUnderWattColumns() {
+    assertError(
+        () -> FleetCsv.parse("fleet.csv", (HEADER + "b,north,5,5,10").getBytes(UTF_8)),
+        "line 2: max_charge_w is in watts, not kilowatts");
+  }
+
+  @Test
+  void warnsOfKilowattHoursUnderTheWattHourColumn() {
+    byte[] content = (HEADER + ROW + "b-2,north,0,5000,13").getBytes(UTF_8);
+    assertEquals(
+        List.of(
+            "capacity_wh is in watt-hours, but seems to hold kilowatt-hours in 1 of the rows; b-2 has 13 Wh for 5000 W"),
+        FleetCsv.listWarnings(FleetCsv.parse("fleet.csv", content)));
+  }
+
+  @Test
+  void listsIgnoredColumnsAsTheHeaderSpellsThem() {
+    String header = "\uFEFFPost code,Hub ID,," + HEADER.strip() + ",Backup (%)\n";
+    assertEquals(
+        List.of("Post code", "Backup (%)"), FleetCsv.listIgnoredColumns(header.getBytes(UTF_8)));
+  }
+
+  @Test
   void reportsEveryInvalidRowByLine() {
     String text =
         HEADER
@@ -105,7 +128,8 @@ final class CsvReaderTest {
     new CsvWriter(output, List.of("text", "number")).writeRow("=1+1", -2);
     assertEquals("text,number\n'=1+1,-2\n", output.toString());
 
-    List<FleetRow> fleet = List.of(new FleetRow("-A1", "north", 1, 2, 4, 3, 5, Optional.of("hub")));
+    List<FleetRow> fleet =
+        List.of(new FleetRow("-A1", "north", 100, 200, 4, 3, 5, Optional.of("hub")));
     StringBuilder fleetOutput = new StringBuilder();
     FleetCsv.write(fleet, fleetOutput);
     assertEquals(fleet, parseFleet(fleetOutput.toString()));

@@ -40,6 +40,11 @@ final class BatteryClasses {
   private final IntArrayList importLimitWatts = IntArrayList.of(0);
   private final IntArrayList capacityWattHours = IntArrayList.of(0);
 
+  /** The sums of {@link #getUsableJoules} over all offsets. */
+  private long exportableJoules;
+
+  private long importableJoules;
+
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
   void extendTo(int offsetCount) {
     while (classByOffset.size() < offsetCount) {
@@ -74,7 +79,9 @@ final class BatteryClasses {
         ratingIndex == NO_CAPACITY || state < RegionAvailability.AVAILABLE
             ? NO_CAPACITY
             : addMember(ratingIndex * LEVEL_COUNT + state - RegionAvailability.AVAILABLE);
+    addToEnergySums(offset, -1);
     int previousClass = classByOffset.set(offset, classIndex);
+    addToEnergySums(offset, 1);
     if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
       classByKey.remove(keyByClass.getInt(previousClass));
       capacityWattHours.set(previousClass, 0);
@@ -116,6 +123,31 @@ final class BatteryClasses {
         classByOffset.elements(),
         classByOffset.size(),
         totalWatts);
+  }
+
+  /** Returns the battery's power limit, or 0 if it has no capacity. */
+  int getLimitWatts(int offset, Direction direction) {
+    return (direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts)
+        .getInt(classByOffset.getInt(offset));
+  }
+
+  /**
+   * Returns the energy that the battery can move, from the unfavourable end of its charge level.
+   */
+  long getUsableJoules(int offset, Direction direction) {
+    int classIndex = classByOffset.getInt(offset);
+    int level = keyByClass.getInt(classIndex) % LEVEL_COUNT;
+    long usableLevels = direction == Direction.EXPORT ? level : LEVEL_COUNT - 1 - level;
+    return usableLevels * capacityWattHours.getInt(classIndex) * 3600 / LEVEL_COUNT;
+  }
+
+  long sumUsableJoules(Direction direction) {
+    return direction == Direction.EXPORT ? exportableJoules : importableJoules;
+  }
+
+  private void addToEnergySums(int offset, int sign) {
+    exportableJoules += sign * getUsableJoules(offset, Direction.EXPORT);
+    importableJoules += sign * getUsableJoules(offset, Direction.IMPORT);
   }
 
   private int addMember(int key) {

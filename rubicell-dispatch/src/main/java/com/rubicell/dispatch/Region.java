@@ -99,6 +99,21 @@ final class Region {
     changeCount++;
   }
 
+  /** Returns the battery's power limit, or 0 if it has no capacity. */
+  int getLimitWatts(int offset, Direction direction) {
+    return classes.getLimitWatts(offset, direction);
+  }
+
+  /** Returns the energy that the battery can move, or 0 if it has no capacity. */
+  long getUsableJoules(int offset, Direction direction) {
+    return classes.getUsableJoules(offset, direction);
+  }
+
+  /** Returns the sum of {@link #getUsableJoules} over all offsets, in constant time. */
+  long sumUsableJoules(Direction direction) {
+    return classes.sumUsableJoules(direction);
+  }
+
   Capacity computeCapacity(Direction direction, long durationMillis) {
     return classes.computeCapacity(direction, durationMillis);
   }

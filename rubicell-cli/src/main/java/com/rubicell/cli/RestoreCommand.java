@@ -3,12 +3,14 @@ package com.rubicell.cli;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.node.cluster.ClusterDirectory;
-import com.rubicell.node.cluster.ClusterRestorer;
+import com.rubicell.node.restore.ClusterRestorer;
+import com.rubicell.node.restore.RestoreReport;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code restore} command. */
-@Command(description = "Rebuild a stopped cluster from its archive, under a new epoch.")
+@Command(
+    description =
+        "Rebuild a stopped cluster from its archive and surviving disks, under a new epoch.")
 public final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -44,10 +48,13 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The new epoch (default: the configured one plus 1).")
   private @Nullable Integer epoch;
 
-  @Option(
-      names = "--dry-run",
-      description = "Check the archived journals and report, but change nothing.")
+  @Option(names = "--dry-run", description = "Check the journals and report, but change nothing.")
   private boolean isDryRun;
+
+  @Option(
+      names = "--accept-gaps",
+      description = "Continue without committed entries of which no intact copy exists.")
+  private boolean acceptsGaps;
 
   @Option(names = "--json", description = "Print the report as JSON.")
   private boolean printsJson;
@@ -55,7 +62,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterRestorer restorer = createRestorer(ClusterDirectory.open(clusterDirectory));
-    ClusterRestorer.Report report = isDryRun ? restorer.checkArchive() : restorer.restoreCluster();
+    RestoreReport report = isDryRun ? restorer.checkRestore() : restorer.restoreCluster();
     PrintWriter output = spec.commandLine().getOut();
     if (printsJson) {
       output.println(new String(StatementJson.encodeValue(report), StandardCharsets.UTF_8));
@@ -69,29 +76,94 @@ public final class RestoreCommand implements Callable<Integer> {
     return new ClusterRestorer(
         cluster,
         epoch == null ? cluster.configuration().getSettings().epoch() + 1 : epoch,
-        archive.openHistory(cluster),
-        receiptsFile == null ? List.of() : TrustInputs.readReceipts(receiptsFile));
+        archive.openArchive(cluster),
+        receiptsFile == null ? List.of() : TrustInputs.readReceipts(receiptsFile),
+        acceptsGaps);
   }
 
-  private void printReport(ClusterRestorer.Report report, PrintWriter output) {
+  private void printReport(RestoreReport report, PrintWriter output) {
     output.printf(
-        "%s seals 1 to %s, with statements up to period %s, as epoch %s.%nNot recovered:%n",
+        "%s %s as epoch %s.%nEvery instruction and booking ends at %s.%n",
         isDryRun ? "Would restore" : "Restored",
-        report.lastSeal(),
-        report.lastPeriod(),
-        report.epoch());
-    for (ClusterRestorer.JournalEnd end : report.journals()) {
-      output.printf(
-          "  %s after entry %s%s%n",
-          end.journalId() == JournalIds.DISPATCH
-              ? "instructions, fleet changes, rulesets, prices and revocations"
-              : "readings of metering shard " + (end.journalId() - 1),
-          end.lastIndex(),
-          end.lastTime().isEmpty() ? "" : " (" + end.lastTime() + ")");
+        report.lastSeal() == 0
+            ? "a cluster without statements"
+            : "seals 1 to "
+                + report.lastSeal()
+                + ", with statements up to period "
+                + report.lastPeriod()
+                + ",",
+        report.epoch(),
+        report.idleFrom());
+    var recovered = new ArrayList<String>();
+    var uncertain = new ArrayList<String>();
+    var lost = new ArrayList<String>();
+    for (RestoreReport.Journal journal : report.journals()) {
+      boolean isDispatch = journal.journalId() == JournalIds.DISPATCH;
+      String name =
+          isDispatch ? "the dispatch journal" : "metering shard " + (journal.journalId() - 1);
+      String end =
+          "entry "
+              + journal.lastIndex()
+              + (journal.lastTime().isEmpty() ? "" : " (" + journal.lastTime() + ")");
+      recovered.add(
+          name
+              + (journal.complete() ? ", complete," : "")
+              + " up to "
+              + end
+              + (journal.sources().isEmpty()
+                  ? ""
+                  : " from " + String.join(", ", journal.sources())));
+      if (journal.commitIndex() < journal.lastIndex()) {
+        uncertain.add(describeEntries(journal.commitIndex() + 1, journal.lastIndex(), name));
+      }
+      journal
+          .gaps()
+          .forEach(gap -> lost.add(describeEntries(gap.firstIndex(), gap.lastIndex(), name)));
+      if (!journal.complete()) {
+        lost.add(
+            (isDispatch
+                    ? "any instructions, fleet changes, rulesets, prices and revocations"
+                    : "any readings of " + name)
+                + " after "
+                + end);
+      }
+      if (journal.discardedReadingCount() > 0) {
+        lost.add(
+            journal.discardedReadingCount()
+                + " readings of "
+                + name
+                + " from batteries whose enrolment is lost");
+      }
     }
-    output.printf(
-        "  statements and checkpoints after seal %s; they will be issued again and may differ%n",
-        report.lastSeal());
-    report.lostInstructionIds().forEach(id -> output.println("  acknowledged instruction " + id));
+    report.uncertainInstructionIds().forEach(id -> uncertain.add("instruction " + id));
+    if (!lost.isEmpty()) {
+      lost.add(
+          "statements and checkpoints after seal "
+              + report.lastSeal()
+              + "; they will be issued again and may differ");
+    }
+    report
+        .annulledSeals()
+        .forEach(seal -> lost.add("seal " + seal + ", which covers lost readings"));
+    report.lostInstructionIds().forEach(id -> lost.add("acknowledged instruction " + id));
+    printSection("Recovered", recovered, output);
+    printSection("Kept, but not known to have been acknowledged", uncertain, output);
+    printSection(
+        "Instructions kept with another entry hash than in their receipts",
+        report.rehashedInstructionIds(),
+        output);
+    printSection("Not recovered", lost, output);
+    printSection("Disks not used", report.ignoredDisks(), output);
+  }
+
+  private static String describeEntries(long firstIndex, long lastIndex, String journalName) {
+    return "entries " + firstIndex + " to " + lastIndex + " of " + journalName;
+  }
+
+  private static void printSection(String title, List<String> lines, PrintWriter output) {
+    if (!lines.isEmpty()) {
+      output.println(title + ":");
+      lines.forEach(line -> output.println("  " + line));
+    }
   }
 }

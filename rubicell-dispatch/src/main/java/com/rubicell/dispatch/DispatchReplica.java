@@ -58,6 +58,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,6 +131,19 @@ public final class DispatchReplica implements StateMachine {
   /** Returns the number of batteries ever enrolled. */
   public int getBatteryCount() {
     return state.getFleet().getBatteryCount();
+  }
+
+  /** Returns the number of region offsets in each region. */
+  public int[] listRegionSizes() {
+    return IntStream.range(0, state.getRegionCount()).map(state::getBatteryCount).toArray();
+  }
+
+  public int getShardCount() {
+    return state.getShardCount();
+  }
+
+  public int getEpoch() {
+    return state.getRegistry().getEpoch();
   }
 
   @Override

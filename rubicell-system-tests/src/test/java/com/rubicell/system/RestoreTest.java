@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.attestation.Receipt;
 import com.rubicell.client.operator.ApiResponse;
+import com.rubicell.client.operator.OperatorClient;
+import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.StatementDigest;
@@ -17,13 +19,17 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.settler.archive.Directories;
 import com.rubicell.testkit.ExternalPrograms;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.BundleReplay;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -54,32 +60,30 @@ class RestoreTest {
       assertEvictedPeriodIsExportedAndCorrected(fixture, oldStatement);
       assertFailure("is running", TestCluster.runCommand(cluster, "restore"));
 
+      assertSurvivingDisksLoseNothing(fixture);
+
+      Receipt archivedReceipt = submitLongInstructions(fixture, "archived");
+      waitUntilArchived(fixture);
       cluster.getSettings().getSettlers().forEach(cluster::killNode);
       Receipt lostReceipt = fixture.dispatchInstruction();
-      cluster.getNodes().stream()
-          .filter(node -> node.role() != NodeRole.SETTLER)
-          .forEach(cluster::killNode);
+      killNodesExceptSettlers(cluster);
+      for (NodeId node : cluster.getNodes()) {
+        Directories.deleteRecursively(cluster.getDirectory().getDataDirectory(node));
+      }
       String enrolments =
           TestCluster.runCommand(cluster, "journal", "history", "--type=enrolment")
               .requireSuccess();
       assertEquals(2, enrolments.lines().count(), enrolments);
       assertTrue(enrolments.contains("\"caller\":\"administrator:administrator\""), enrolments);
-      assertDamagedArchiveIsRefused(cluster, oldStatement);
-      JsonNode report =
-          new ObjectMapper()
-              .readTree(
-                  TestCluster.runCommand(
-                          cluster, "restore", "--json", "--receipts", fixture.receiptsFile)
-                      .requireSuccess());
+      assertDamagedArchiveNeedsAcceptance(fixture, oldStatement);
+      JsonNode report = runRestore(fixture);
 
-      assertEquals(2, report.path("epoch").asInt());
+      assertEquals(3, report.path("epoch").asInt());
       assertEquals(
           List.of(lostReceipt.instructionId()),
           report.path("lost_instruction_ids").valueStream().map(JsonNode::asText).toList());
 
-      cluster.reloadConfiguration();
-      cluster.start();
-      cluster.waitUntilReady(Duration.ofMinutes(2));
+      startAndAssertIdle(fixture, report, archivedReceipt);
       fixture.dispatchAndWaitForDelivery();
       Path bundles = fixture.exportBundles("--all");
       fixture
@@ -91,6 +95,115 @@ class RestoreTest {
       List<Long> restoredSeals =
           LongStream.rangeClosed(1, report.path("last_seal").asLong()).boxed().toList();
       assertTrue(listSealsWithJournaledDigests(bundles).containsAll(restoredSeals));
+    }
+  }
+
+  /** Loses a majority of each journal while the archive is behind. */
+  private static void assertSurvivingDisksLoseNothing(SettlingCluster fixture) throws Exception {
+    LocalCluster cluster = fixture.cluster;
+    cluster.getSettings().getSettlers().forEach(cluster::killNode);
+    TestCluster.runCommand(cluster, "fleet", "exclude", "late").requireSuccess();
+    Receipt receipt = submitLongInstructions(fixture, "unarchived");
+    List<NodeId> survivors = List.of(cluster.findLeader(0), cluster.findLeader(1));
+    long readingsIndex =
+        fixture.waitForStatus(survivors.getLast(), "commit_index", JsonNode::isNumber).asLong();
+    killNodesExceptSettlers(cluster);
+    for (NodeId node : cluster.getNodes()) {
+      if (!survivors.contains(node) && node.role() != NodeRole.SETTLER) {
+        Directories.deleteRecursively(cluster.getDirectory().getDataDirectory(node));
+      }
+    }
+
+    JsonNode report = runRestore(fixture);
+
+    assertTrue(report.path("lost_instruction_ids").isEmpty(), report.toString());
+    assertTrue(report.at("/journals/1/last_index").asLong() >= readingsIndex, report.toString());
+    startAndAssertIdle(fixture, report, receipt);
+    assertTrue(fixture.apiClient.getJson("/v1/batteries/late").get("excluded").asBoolean());
+  }
+
+  /** Submits an instruction of an hour and a booking, and returns the receipt of the former. */
+  private static Receipt submitLongInstructions(SettlingCluster fixture, String instructionId)
+      throws Exception {
+    fixture.dispatchInstruction();
+    OperatorInstruction instruction =
+        OperatorInstruction.createConstant(
+            instructionId, Instant.now(), List.of("north"), BigDecimal.valueOf(4000), 3000, 3600);
+    Receipt receipt =
+        new OperatorClient(fixture.apiClient).submit(instruction).get().findReceipt().orElseThrow();
+    TestCluster.runCommand(
+            fixture.cluster,
+            "dispatch",
+            "send",
+            "--regions=north",
+            "--power-w=2000",
+            "--duration-s=600",
+            "--price-per-mwh=4000",
+            "--start-at=" + Instant.now().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS))
+        .requireSuccess();
+    return receipt;
+  }
+
+  private static void waitUntilArchived(SettlingCluster fixture) throws Exception {
+    long period = Instant.now().getEpochSecond() / SettlingCluster.PERIOD_SECONDS;
+    long sealNumber = waitForStatement(fixture, period).seal();
+    fixture.waitForStatus(
+        fixture.cluster.getSettings().getSettlers().getFirst(),
+        "archived_seal",
+        seal -> seal.asLong() >= sealNumber);
+  }
+
+  private static StatementSummary waitForStatement(SettlingCluster fixture, long period)
+      throws Exception {
+    return SettlingCluster.waitForValue(
+        "a statement of period " + period,
+        () -> fixture.statements.listStatements(period, period).stream().findFirst());
+  }
+
+  private static void killNodesExceptSettlers(LocalCluster cluster) {
+    cluster.getNodes().stream()
+        .filter(node -> node.role() != NodeRole.SETTLER)
+        .forEach(cluster::killNode);
+  }
+
+  private static JsonNode runRestore(SettlingCluster fixture, Object... options) throws Exception {
+    Object[] arguments =
+        Stream.concat(
+                Stream.of("restore", "--json", "--receipts", fixture.receiptsFile),
+                Stream.of(options))
+            .toArray();
+    return new ObjectMapper()
+        .readTree(TestCluster.runCommand(fixture.cluster, arguments).requireSuccess());
+  }
+
+  /** Asserts that the instruction of {@code receipt} is kept, and nothing is sent or billed. */
+  private static void startAndAssertIdle(SettlingCluster fixture, JsonNode report, Receipt receipt)
+      throws Exception {
+    fixture.cluster.reloadConfiguration();
+    fixture.cluster.start();
+    fixture.cluster.waitUntilReady(Duration.ofMinutes(2));
+    long lastPeriod = Instant.now().getEpochSecond() / SettlingCluster.PERIOD_SECONDS;
+    waitForStatement(fixture, lastPeriod);
+
+    assertEquals(
+        receipt.entryHash().toHex(),
+        fixture
+            .apiClient
+            .getJson("/v1/instructions/" + receipt.instructionId())
+            .get("entry_hash")
+            .asText());
+    assertEquals(
+        List.of("0", "0"),
+        fixture.apiClient.getJson("/v1/regions").path("regions").findValuesAsText("instructed_w"));
+    long idlePeriod =
+        Instant.parse(report.path("idle_from").asText()).getEpochSecond()
+            / SettlingCluster.PERIOD_SECONDS;
+    assertTrue(idlePeriod < lastPeriod);
+    for (long period = idlePeriod + 1; period <= lastPeriod; period++) {
+      JsonNode statement = new ObjectMapper().readTree(fixture.statements.getStatement(period, 0));
+      assertTrue(
+          statement.findValuesAsText("instructed_j").stream().allMatch("0"::equals),
+          statement.toString());
     }
   }
 
@@ -165,8 +278,9 @@ class RestoreTest {
     cluster.startNode(settlers.getLast());
   }
 
-  private static void assertDamagedArchiveIsRefused(
-      LocalCluster cluster, StatementSummary statement) throws Exception {
+  private static void assertDamagedArchiveNeedsAcceptance(
+      SettlingCluster fixture, StatementSummary statement) throws Exception {
+    LocalCluster cluster = fixture.cluster;
     Path root = cluster.getDirectory().root();
     Path file =
         root.resolve("archive")
@@ -176,7 +290,9 @@ class RestoreTest {
     Files.write(file, bytes);
     assertFailure(
         "journal 1 of seal " + statement.seal(), TestCluster.runCommand(cluster, "restore"));
-    assertEquals(1, ClusterDirectory.open(root).configuration().getSettings().epoch());
+    assertEquals(
+        1, runRestore(fixture, "--accept-gaps", "--dry-run").at("/journals/1/gaps").size());
+    assertEquals(2, ClusterDirectory.open(root).configuration().getSettings().epoch());
     bytes[0] ^= 1;
     Files.write(file, bytes);
   }

@@ -140,7 +140,7 @@ public final class ReplicaDirectory {
     return new LoadedLog(metadata, segments, tail);
   }
 
-  private static LogTail readTail(Disk disk, EntryBoundary base) {
+  static LogTail readTail(Disk disk, EntryBoundary base) {
     LogTail tail = new LogTail(base);
     SegmentCursor cursor = new SegmentCursor(disk, base.segmentIndex(), base.endOffset());
     while (true) {

@@ -1,6 +1,7 @@
 package com.rubicell.consensus.storage;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.FormatException;
 
@@ -29,8 +30,8 @@ public final class ReplicaSeeder {
     writer = new SegmentWriter(disk);
   }
 
-  /** Starts the log at the last entry of {@code snapshot}, which must be the first one added. */
-  public void startAtSnapshot(Snapshot snapshot) {
+  /** Adds the state after an entry of the log. */
+  public void addSnapshot(Snapshot snapshot) {
     if (!SnapshotFiles.saveSnapshot(disk, snapshot, 0)) {
       throw new IllegalStateException(
           "cannot create "
@@ -39,9 +40,11 @@ public final class ReplicaSeeder {
               + snapshot.state().length
               + " bytes");
     }
-    anchor =
-        new LogAnchor(
-            snapshot.lastHeader().index(), EntryBoundary.createBefore(snapshot.lastHeader()));
+  }
+
+  /** Starts the log at {@code header}, which must be added next. Earlier entries are dropped. */
+  public void startLogAt(EntryHeader header) {
+    anchor = new LogAnchor(header.index(), EntryBoundary.createBefore(header));
   }
 
   /** Adds the next committed entry. */

@@ -25,6 +25,11 @@ public final class SnapshotFiles {
   public static Optional<Snapshot> loadSnapshot(Disk disk) {
     disk.delete(TEMPORARY_FILE);
     disk.syncDirectory();
+    return readSnapshot(disk);
+  }
+
+  /** Returns the newest intact snapshot, and modifies nothing. */
+  public static Optional<Snapshot> readSnapshot(Disk disk) {
     return FILE_NAME.listIndexes(disk).descendingSet().stream()
         .map(FILE_NAME::formatName)
         .flatMap(

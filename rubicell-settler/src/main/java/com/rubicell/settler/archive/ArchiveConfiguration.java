@@ -35,8 +35,7 @@ public record ArchiveConfiguration(
    */
   public Archive createArchive(Path baseDirectory) {
     if (credentialsFile == null) {
-      return new DirectoryArchive(
-          baseDirectory.resolve(Objects.requireNonNullElse(directory, "archive")));
+      return new DirectoryArchive(resolveDirectory(baseDirectory));
     }
     Path credentials = baseDirectory.resolve(credentialsFile);
     if (!Files.isReadable(credentials)) {
@@ -49,6 +48,11 @@ public record ArchiveConfiguration(
         Objects.requireNonNull(bucket),
         Objects.requireNonNullElse(prefix, ""),
         credentials);
+  }
+
+  /** Returns the directory that holds the archive unless a bucket does. */
+  public Path resolveDirectory(Path baseDirectory) {
+    return baseDirectory.resolve(Objects.requireNonNullElse(directory, "archive")).normalize();
   }
 
   private static void requireKey(String key, @Nullable String value, String pattern) {

@@ -15,6 +15,12 @@ public final class ManifestFiles {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_BYTES = 256 << 20;
 
+  /** How far beyond a missing manifest to look for evidence that it was lost, not unwritten. */
+  private static final int GAP_SEARCH_COUNT = 64;
+
+  /** Seven years of half-hour periods. */
+  private static final long MAX_SEARCH_STEP = 1 << 17;
+
   record Version(int formatVersion) {}
 
   /**
@@ -60,20 +66,32 @@ public final class ManifestFiles {
 
   /**
    * Returns the number of the last seal in {@code source}, or 0. Manifests are stored in order, so
-   * an exponential search needs no permission to list a bucket.
+   * a binary search needs no permission to list a bucket.
    */
   public static long findLastSealNumber(FileSource source) throws IOException {
-    long step = 1;
-    while (hasManifest(source, step)) {
-      step *= 2;
-    }
-    long lastSealNumber = step / 2;
-    for (step /= 4; step > 0; step /= 2) {
-      if (hasManifest(source, lastSealNumber + step)) {
-        lastSealNumber += step;
+    long lastSealNumber = 0;
+    long next = 1;
+    while (next <= lastSealNumber + GAP_SEARCH_COUNT) {
+      if (hasManifest(source, next)) {
+        lastSealNumber = findEndOfRun(source, next);
+        next = lastSealNumber;
       }
+      next++;
     }
     return lastSealNumber;
+  }
+
+  /**
+   * Returns a seal from {@code firstSealNumber} that has a manifest while its successor has none.
+   */
+  private static long findEndOfRun(FileSource source, long firstSealNumber) throws IOException {
+    long sealNumber = firstSealNumber;
+    for (long step = MAX_SEARCH_STEP; step > 0; step /= 2) {
+      while (hasManifest(source, sealNumber + step)) {
+        sealNumber += step;
+      }
+    }
+    return sealNumber;
   }
 
   public static boolean hasManifest(FileSource source, long sealNumber) throws IOException {

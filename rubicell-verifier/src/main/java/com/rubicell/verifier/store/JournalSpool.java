@@ -18,17 +18,17 @@ import java.util.TreeMap;
 
 /** One journal's entries after the last completed cut, with the payloads separated by period. */
 final class JournalSpool {
-  private final Path spoolDirectory;
+  private final Path storeDirectory;
   private final int journalId;
   private final SpoolFile headers;
   private final Map<Long, SpoolFile> payloadsByPeriod = new TreeMap<>();
   private long cutIndex;
   private long lastIndex;
 
-  JournalSpool(Path spoolDirectory, int journalId, long cutIndex) {
-    this.spoolDirectory = spoolDirectory;
+  JournalSpool(Path storeDirectory, int journalId, long cutIndex) {
+    this.storeDirectory = storeDirectory;
     this.journalId = journalId;
-    this.headers = new SpoolFile(spoolDirectory.resolve(journalId + ".headers"));
+    this.headers = new SpoolFile(storeDirectory.resolve(SpoolPaths.getHeadersPath(journalId)));
     this.cutIndex = cutIndex;
     this.lastIndex = cutIndex;
   }
@@ -66,8 +66,7 @@ final class JournalSpool {
   }
 
   /** Moves the entries up to {@code newCutIndex} into the seal's files, and returns their paths. */
-  List<String> moveRange(long newCutIndex, long sealNumber, Path storeDirectory)
-      throws IOException {
+  List<String> moveRange(long newCutIndex, long sealNumber) throws IOException {
     if (newCutIndex == cutIndex) {
       return List.of();
     }
@@ -95,7 +94,8 @@ final class JournalSpool {
 
   /** Copies the entries after the cut, up to {@code endIndex}, as headers followed by payloads. */
   void copyEntries(long endIndex, Path destination) throws IOException {
-    Path temporaryFile = spoolDirectory.resolve(journalId + ".entries");
+    Path temporaryFile =
+        storeDirectory.resolve(SpoolPaths.DIRECTORY).resolve(journalId + ".entries");
     try (var entries =
             new RangeReader(headers.openStream(), period -> getPayloads(period).openStream());
         OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile))) {
@@ -110,6 +110,7 @@ final class JournalSpool {
 
   SpoolFile getPayloads(long period) {
     return payloadsByPeriod.computeIfAbsent(
-        period, _ -> new SpoolFile(spoolDirectory.resolve(journalId + "." + period + ".payloads")));
+        period,
+        _ -> new SpoolFile(storeDirectory.resolve(SpoolPaths.getPayloadsPath(journalId, period))));
   }
 }

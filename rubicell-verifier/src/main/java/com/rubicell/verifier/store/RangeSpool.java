@@ -28,7 +28,6 @@ public final class RangeSpool {
   private record PendingSeal(Seal seal, long entryIndex) {}
 
   private final Path storeDirectory;
-  private final Path spoolDirectory;
   private final List<JournalSpool> journals = new ArrayList<>();
   private final Map<Long, PendingSeal> pendingSeals = new TreeMap<>();
   private long lastSealNumber;
@@ -40,7 +39,7 @@ public final class RangeSpool {
   public RangeSpool(Path storeDirectory, long lastSealNumber, List<Long> cutIndexes)
       throws IOException {
     this.storeDirectory = storeDirectory;
-    this.spoolDirectory = Files.createDirectories(storeDirectory.resolve("spool"));
+    Path spoolDirectory = Files.createDirectories(storeDirectory.resolve(SpoolPaths.DIRECTORY));
     this.lastSealNumber = lastSealNumber;
     try (DirectoryStream<Path> files = Files.newDirectoryStream(spoolDirectory)) {
       for (Path file : files) {
@@ -48,7 +47,7 @@ public final class RangeSpool {
       }
     }
     for (long cutIndex : cutIndexes) {
-      journals.add(new JournalSpool(spoolDirectory, journals.size(), cutIndex));
+      journals.add(new JournalSpool(storeDirectory, journals.size(), cutIndex));
     }
   }
 
@@ -100,8 +99,7 @@ public final class RangeSpool {
     Path sealFile = storeDirectory.resolve(paths.getFirst());
     Files.createDirectories(sealFile.getParent());
     for (Cut cut : next.seal().cuts()) {
-      paths.addAll(
-          getJournal(cut.journalId()).moveRange(cut.index(), lastSealNumber, storeDirectory));
+      paths.addAll(getJournal(cut.journalId()).moveRange(cut.index(), lastSealNumber));
     }
     getJournal(JournalIds.DISPATCH).copyEntries(next.entryIndex(), sealFile);
     return Optional.of(new SealedRange(next.seal(), paths));
@@ -109,7 +107,7 @@ public final class RangeSpool {
 
   private JournalSpool getJournal(int journalId) {
     while (journals.size() <= journalId) {
-      journals.add(new JournalSpool(spoolDirectory, journals.size(), 0));
+      journals.add(new JournalSpool(storeDirectory, journals.size(), 0));
     }
     return journals.get(journalId);
   }

@@ -1,30 +1,27 @@
-package com.rubicell.node.cluster;
+package com.rubicell.node.restore;
 
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.StateMachine;
+import com.rubicell.consensus.storage.Snapshot;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.journal.Entry;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.protocol.ClusterSettings;
-import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.Environment;
-import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.Simulation;
 import java.time.Duration;
 
-/** Applies a journal from index 1 to the state machine of a simulated replica that has no peers. */
+/** Applies a journal to the state machine of a simulated replica that has no peers. */
 final class SnapshotBuilder {
   private final Simulation simulation = new Simulation(0);
   private final StateMachine stateMachine;
-  private Digest lastHash = Digest.ZERO;
 
-  SnapshotBuilder(ClusterSettings settings, NodeId nodeId) {
-    int journalId = JournalIds.forReplica(nodeId);
+  SnapshotBuilder(ClusterSettings settings, int journalId) {
+    NodeId nodeId = JournalIds.getReplicas(settings, journalId).getFirst();
     Environment environment = simulation.startNode(nodeId);
     var disk = new SimulatedDisk(simulation);
     disk.attach(environment);
@@ -38,18 +35,16 @@ final class SnapshotBuilder {
     journal.start(stateMachine);
   }
 
+  void restoreSnapshot(Snapshot snapshot) {
+    stateMachine.restoreSnapshot(snapshot.lastHeader(), snapshot.state());
+  }
+
+  /** Returns the state machine, which must be that of the dispatch journal. */
+  DispatchReplica getDispatchReplica() {
+    return (DispatchReplica) stateMachine;
+  }
+
   void applyEntry(Entry entry) {
-    EntryHeader header = entry.header();
-    if (!header.previousHash().equals(lastHash) || !entry.isPayloadIntact()) {
-      throw new FormatException(
-          "entry "
-              + header.index()
-              + " of journal "
-              + header.journalId()
-              + " is altered or does not follow hash "
-              + lastHash);
-    }
-    lastHash = header.computeHash();
     stateMachine.applyEntry(entry);
     // The state machine's timers release what it holds for recent entries.
     simulation.runFor(Duration.ofMillis(1));

@@ -1,0 +1,279 @@
+package com.rubicell.node.restore;
+
+import com.rubicell.attestation.Receipt;
+import com.rubicell.consensus.storage.EntryBoundary;
+import com.rubicell.consensus.storage.Snapshot;
+import com.rubicell.consensus.storage.SnapshotFiles;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.Cut;
+import com.rubicell.node.restore.RestoreReport.Gap;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settler.history.ArchivedHistory;
+import com.rubicell.settler.history.EntrySource;
+import com.rubicell.settler.history.JournalMerger;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The longest valid log that the surviving copies of one journal give together. Its <em>tail</em>
+ * is the entries after the last signed seal.
+ */
+final class RecoveredJournal {
+  private final int journalId;
+  private final ArchivedHistory history;
+  private final List<SurvivingReplica> replicas;
+  private final Cut signedEnd;
+
+  /** The hashes of the signed end and of the tail. */
+  private final NavigableMap<Long, Digest> hashByIndex = new TreeMap<>();
+
+  private final NavigableMap<Long, Gap> gapByLastIndex = new TreeMap<>();
+  private final Set<String> sourceNames = new TreeSet<>();
+  private Optional<EntryHeader> lastHeader = Optional.empty();
+  private long commitIndex;
+
+  RecoveredJournal(int journalId, ArchivedHistory history, List<SurvivingReplica> replicas) {
+    this.journalId = journalId;
+    this.history = history;
+    this.replicas = replicas;
+    signedEnd = history.getSignedEnd(journalId);
+    hashByIndex.put(signedEnd.index(), signedEnd.hash());
+  }
+
+  /**
+   * Determines the tail, and passes its entries to {@code consumer}. Readings are independent of
+   * each other, so a shard continues after a gap. The dispatch journal ends before one.
+   */
+  void scanTail(Consumer<Entry> consumer) throws IOException {
+    JournalMerger merger = openMerger();
+    long recordedCommitIndex =
+        replicas.stream()
+            .mapToLong(replica -> replica.log().getCommitBoundary().index())
+            .max()
+            .orElse(0);
+    for (long index = signedEnd.index() + 1; ; index++) {
+      Optional<Entry> entry = merger.readEntry(index);
+      if (entry.isPresent()) {
+        hashByIndex.put(index, entry.get().header().computeHash());
+        lastHeader = Optional.of(entry.get().header());
+        consumer.accept(entry.get());
+      } else if (index > recordedCommitIndex) {
+        break;
+      } else if (journalId == JournalIds.DISPATCH) {
+        addGap(index, recordedCommitIndex);
+        break;
+      } else {
+        addGap(index, index);
+      }
+    }
+    commitIndex = Math.max(signedEnd.index(), merger.getCommitIndex());
+    for (SurvivingReplica replica : replicas) {
+      requireSameHistory(replica);
+    }
+  }
+
+  /**
+   * Passes the entries from {@code firstIndex} to {@code consumer}. A missing entry up to {@code
+   * snapshotIndex} is not needed for the state, and is not a gap.
+   */
+  void readEntries(long firstIndex, long snapshotIndex, Consumer<Entry> consumer)
+      throws IOException {
+    JournalMerger merger = openMerger();
+    for (long index = firstIndex; index <= getLastIndex(); index++) {
+      Optional<Entry> entry = merger.readEntry(index);
+      Optional<Digest> hash = entry.map(present -> present.header().computeHash());
+      boolean hasKnownHash =
+          index > signedEnd.index() || (index == signedEnd.index() && entry.isPresent());
+      if (hasKnownHash && !hash.equals(Optional.ofNullable(hashByIndex.get(index)))) {
+        throw new IOException(
+            history.describeEntry(journalId, index)
+                + " must have the hash "
+                + hashByIndex.get(index)
+                + ", but has "
+                + hash.orElse(null));
+      }
+      if (entry.isPresent()) {
+        lastHeader = Optional.of(entry.get().header());
+        consumer.accept(entry.get());
+      } else if (index > snapshotIndex && index <= signedEnd.index()) {
+        if (journalId == JournalIds.DISPATCH) {
+          throw createSignedGapError(
+              history.describeEntry(journalId, index),
+              history.findSealBefore(journalId, index) + 1);
+        }
+        addGap(index, index);
+      }
+    }
+    sourceNames.addAll(merger.listUsedSources());
+  }
+
+  static IOException createSignedGapError(String missingData, long sealNumber) {
+    return new IOException(
+        "no intact copy of "
+            + missingData
+            + " exists, and the journal cannot continue without it. To restore up to seal "
+            + (sealNumber - 1)
+            + " and issue all later statements again, move the manifests and files of seal "
+            + sealNumber
+            + " and later out of the archive and the settlers' data directories");
+  }
+
+  /** Returns the newest snapshot of this chain whose index is at most {@code maxIndex}. */
+  Optional<Snapshot> findSnapshot(long maxIndex) {
+    return replicas.stream()
+        .filter(replica -> replica.log().getCommitBoundary().index() >= signedEnd.index())
+        .flatMap(replica -> SnapshotFiles.readSnapshot(replica.disk()).stream())
+        .filter(snapshot -> isUsableSnapshot(snapshot.lastHeader(), maxIndex))
+        .max(Comparator.comparingLong(snapshot -> snapshot.lastHeader().index()));
+  }
+
+  private boolean isUsableSnapshot(EntryHeader header, long maxIndex) {
+    return header.index() <= maxIndex
+        && (header.index() < signedEnd.index()
+            || hasTailEntry(header.index(), header.computeHash()));
+  }
+
+  /** Returns the receipts that name no entry of this journal, in their given order. */
+  List<Receipt> listUnmatchedReceipts(List<Receipt> receipts) {
+    JournalMerger merger = openMerger();
+    var hashes = new HashSet<Digest>();
+    receipts.stream()
+        .mapToLong(Receipt::index)
+        .filter(index -> index < signedEnd.index())
+        .sorted()
+        .distinct()
+        .forEach(
+            index ->
+                merger
+                    .readEntry(index)
+                    .ifPresent(entry -> hashes.add(entry.header().computeHash())));
+    return receipts.stream()
+        .filter(
+            receipt ->
+                !hashes.contains(receipt.entryHash())
+                    && !hasTailEntry(receipt.index(), receipt.entryHash()))
+        .toList();
+  }
+
+  /** Returns whether the tail has every entry up to {@code cut}. */
+  boolean reachesCut(Cut cut) {
+    return hasTailEntry(cut.index(), cut.hash()) && cut.index() <= getLastContiguousIndex();
+  }
+
+  /** Returns the last index before the first gap of the tail. */
+  long getLastContiguousIndex() {
+    Map.Entry<Long, Gap> gap = gapByLastIndex.higherEntry(signedEnd.index());
+    return gap == null ? getLastIndex() : gap.getValue().firstIndex() - 1;
+  }
+
+  /** Returns whether the replicas of {@code epoch} include a member of every majority. */
+  boolean intersectsEveryMajority(int replicaCount, int epoch) {
+    return replicas.stream()
+                .filter(
+                    replica ->
+                        replica.epoch() == epoch
+                            && !replica.log().getMetadata().voterState().blank())
+                .count()
+            >= replicaCount - replicaCount / 2
+        && gapByLastIndex.higherEntry(getLastIndex()) == null;
+  }
+
+  int getJournalId() {
+    return journalId;
+  }
+
+  List<SurvivingReplica> getReplicas() {
+    return replicas;
+  }
+
+  Cut getSignedEnd() {
+    return signedEnd;
+  }
+
+  long getLastIndex() {
+    return hashByIndex.lastKey();
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /** Returns the time of the last entry that was read, or 0. */
+  long getLastTimeMillis() {
+    return lastHeader.map(EntryHeader::timeMillis).orElse(0L);
+  }
+
+  RestoreReport.Journal createReport(
+      boolean isComplete, long snapshotIndex, long discardedReadingCount) {
+    return new RestoreReport.Journal(
+        journalId,
+        getLastIndex(),
+        lastHeader
+            .filter(header -> header.index() == getLastIndex())
+            .map(header -> Instant.ofEpochMilli(header.timeMillis()).toString())
+            .orElse(""),
+        commitIndex,
+        isComplete,
+        snapshotIndex,
+        List.copyOf(sourceNames),
+        List.copyOf(gapByLastIndex.values()),
+        discardedReadingCount);
+  }
+
+  private boolean hasTailEntry(long index, Digest hash) {
+    return hash.equals(hashByIndex.get(index));
+  }
+
+  private void addGap(long firstIndex, long lastIndex) {
+    Gap adjacentGap = gapByLastIndex.remove(firstIndex - 1);
+    gapByLastIndex.put(
+        lastIndex, new Gap(adjacentGap == null ? firstIndex : adjacentGap.firstIndex(), lastIndex));
+  }
+
+  /** Committed entries never conflict within one cluster, so the operator must choose. */
+  private void requireSameHistory(SurvivingReplica replica) throws IOException {
+    EntryBoundary committed = replica.log().getCommitBoundary();
+    boolean followsSignedEnd =
+        replica
+            .openCommittedEntries()
+            .reader()
+            .apply(signedEnd.index() + 1)
+            .map(entry -> entry.header().previousHash().equals(signedEnd.hash()))
+            .orElse(true);
+    if (!followsSignedEnd
+        || !hashByIndex
+            .getOrDefault(committed.index(), committed.hash())
+            .equals(committed.hash())) {
+      throw new IOException(
+          "the committed entries in "
+              + replica.dataDirectory()
+              + " conflict with the other copies of journal "
+              + journalId
+              + "; move aside the data that belongs to another cluster");
+    }
+  }
+
+  /** Signed entries take precedence, then committed ones, then the most up-to-date log. */
+  private JournalMerger openMerger() {
+    List<EntrySource> stores = history.openSources(journalId);
+    var sources = new ArrayList<EntrySource>();
+    stores.forEach(store -> sources.add(store.limitToRange(1, signedEnd.index())));
+    replicas.forEach(replica -> sources.add(replica.openCommittedEntries()));
+    stores.forEach(store -> sources.add(store.limitToRange(signedEnd.index() + 1, Long.MAX_VALUE)));
+    replicas.forEach(replica -> sources.add(replica.openUncertainEntries()));
+    return new JournalMerger(sources, hashByIndex);
+  }
+}

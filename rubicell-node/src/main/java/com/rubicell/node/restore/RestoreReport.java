@@ -1,0 +1,55 @@
+package com.rubicell.node.restore;
+
+import java.util.List;
+
+/**
+ * What a restore recovered, and what exists nowhere.
+ *
+ * @param lastSeal the last signed seal, or 0
+ * @param lastPeriod the last period that it closed, or -1
+ * @param idleFrom the journal time at which the restore ends every instruction
+ * @param lostInstructionIds the instructions of receipts that no surviving copy holds
+ * @param uncertainInstructionIds the instructions in the dispatch journal's uncertain tail
+ * @param annulledSeals unsigned seals that were removed, because they cover lost readings
+ * @param rehashedInstructionIds the instructions after the first annulled seal. They are kept, but
+ *     no longer have the entry hash of their receipts.
+ * @param ignoredDisks the reason for each replica whose data was not used
+ */
+public record RestoreReport(
+    int epoch,
+    long lastSeal,
+    long lastPeriod,
+    String idleFrom,
+    List<Journal> journals,
+    List<String> lostInstructionIds,
+    List<String> uncertainInstructionIds,
+    List<Long> annulledSeals,
+    List<String> rehashedInstructionIds,
+    List<String> ignoredDisks) {
+
+  /** Entries that no copy holds intact, although a later entry is known to be committed. */
+  public record Gap(long firstIndex, long lastIndex) {}
+
+  /**
+   * One recovered journal.
+   *
+   * @param lastTime the time of entry {@code lastIndex}; empty if that is unknown
+   * @param commitIndex the entries after this index are the uncertain tail. They are kept, because
+   *     they may have been acknowledged.
+   * @param complete whether enough replicas survived to show that no entry after {@code lastIndex}
+   *     was acknowledged
+   * @param snapshotIndex the index of the snapshot from which the journal was replayed, or 0
+   * @param sources the directories and archives that supplied entries
+   * @param discardedReadingCount readings of batteries whose enrolment exists nowhere
+   */
+  public record Journal(
+      int journalId,
+      long lastIndex,
+      String lastTime,
+      long commitIndex,
+      boolean complete,
+      long snapshotIndex,
+      List<String> sources,
+      List<Gap> gaps,
+      long discardedReadingCount) {}
+}

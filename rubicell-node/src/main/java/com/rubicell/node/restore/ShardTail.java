@@ -1,0 +1,85 @@
+package com.rubicell.node.restore;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.model.reading.ReadingBatchBuilder;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What the unsealed readings of a shard refer to in the dispatch journal, which may have lost more
+ * than the shard.
+ */
+final class ShardTail {
+  private final int periodSeconds;
+  private final ReadingBatch batch = new ReadingBatch();
+
+  /** Each entry that names a higher battery index than all before it. */
+  private final NavigableMap<Integer, Long> entryIndexByMaxBattery = new TreeMap<>();
+
+  private long maxInstructionIndex;
+  private long discardedReadingCount;
+
+  ShardTail(int periodSeconds) {
+    this.periodSeconds = periodSeconds;
+  }
+
+  void addEntry(Entry entry) {
+    if (entry.header().type() != ReadingBatch.ENTRY_TYPE) {
+      return;
+    }
+    batch.decode(entry.payload(), periodSeconds);
+    int maxBatteryIndex =
+        Arrays.stream(batch.getBatteryIndexes(), 0, batch.getReadingCount()).max().orElse(-1);
+    if (entryIndexByMaxBattery.ceilingKey(maxBatteryIndex) == null) {
+      entryIndexByMaxBattery.put(maxBatteryIndex, entry.header().index());
+    }
+    for (int group = 0; group < batch.getGroupCount(); group++) {
+      maxInstructionIndex = Math.max(maxInstructionIndex, batch.getInstructionIndex(group));
+    }
+  }
+
+  long getMaxInstructionIndex() {
+    return maxInstructionIndex;
+  }
+
+  /** Returns the index up to which every reading is of one of {@code batteryCount} batteries. */
+  long findLastEnrolledIndex(int batteryCount) {
+    Map.Entry<Integer, Long> entry = entryIndexByMaxBattery.ceilingEntry(batteryCount);
+    return entry == null ? Long.MAX_VALUE : entry.getValue() - 1;
+  }
+
+  /**
+   * Removes the readings of batteries whose enrolment is lost. Nothing tells whose they are: they
+   * would fail the replay, or be paid to the next battery that gets the index.
+   */
+  Entry removeUnenrolledReadings(Entry entry, int batteryCount) {
+    if (entry.header().type() != ReadingBatch.ENTRY_TYPE) {
+      return entry;
+    }
+    batch.decode(entry.payload(), periodSeconds);
+    var builder = new ReadingBatchBuilder();
+    for (int group = 0; group < batch.getGroupCount(); group++) {
+      for (int row = batch.getGroupStart(group); row < batch.getGroupEnd(group); row++) {
+        if (batch.getBatteryIndexes()[row] < batteryCount) {
+          builder.addReading(
+              batch.getBatteryIndexes()[row],
+              batch.getSecondOffsets()[row],
+              batch.getEnergyJoules()[row],
+              batch.getInstructionIndex(group));
+        }
+      }
+    }
+    discardedReadingCount += batch.getReadingCount() - builder.getReadingCount();
+    return builder.getReadingCount() == 0
+        ? JournalRebuilder.annulEntry(entry)
+        : JournalRebuilder.replacePayload(
+            entry, ReadingBatch.ENTRY_TYPE, entry.header().period(), builder.encode());
+  }
+
+  long getDiscardedReadingCount() {
+    return discardedReadingCount;
+  }
+}

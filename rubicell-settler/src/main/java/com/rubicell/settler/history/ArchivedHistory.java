@@ -1,0 +1,222 @@
+package com.rubicell.settler.history;
+
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.Cut;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ManifestFiles;
+import com.rubicell.settler.archive.SealManifest;
+import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.verifier.store.SpoolPaths;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The journals as archives and settlers' data directories hold them. These stores have one layout,
+ * and a file that is missing or damaged in one is read from another.
+ */
+public final class ArchivedHistory {
+  private final List<FileSource> stores;
+  private final TrustFile trustFile;
+  private final long lastManifestNumber;
+  private final long lastStoredSealNumber;
+  private final Optional<StoredSeal> lastSignedSeal;
+
+  public ArchivedHistory(List<FileSource> stores, TrustFile trustFile) throws IOException {
+    this.stores = stores;
+    this.trustFile = trustFile;
+    long sealNumber = 0;
+    for (FileSource store : stores) {
+      sealNumber = Math.max(sealNumber, ManifestFiles.findLastSealNumber(store));
+    }
+    lastManifestNumber = sealNumber;
+    lastSignedSeal = readLastSignedSeal();
+    while (findSeal(sealNumber + 1).isPresent()) {
+      sealNumber++;
+    }
+    lastStoredSealNumber = sealNumber;
+  }
+
+  /** Returns the last seal of which the manifest and the entry are intact, and a quorum signed. */
+  public Optional<StoredSeal> findLastSignedSeal() {
+    return lastSignedSeal;
+  }
+
+  /** Returns the number of the last seal that has a manifest, intact or not, or 0. */
+  public long getLastManifestNumber() {
+    return lastManifestNumber;
+  }
+
+  /** Returns the last entry of a journal that {@link #findLastSignedSeal} covers. */
+  public Cut getSignedEnd(int journalId) {
+    return lastSignedSeal
+        .map(seal -> seal.getEnd(journalId))
+        .orElse(new Cut(journalId, 0, Digest.ZERO));
+  }
+
+  /** Opens each store's copy of a journal: the sealed ranges, then what a settler had spooled. */
+  public List<EntrySource> openSources(int journalId) {
+    var sources = new ArrayList<EntrySource>();
+    for (FileSource store : stores) {
+      sources.add(
+          new EntrySource(store.toString(), true, new SealedRanges(store, journalId)::readEntry));
+      if (journalId == JournalIds.DISPATCH) {
+        Stream.concat(
+                lastSignedSeal.stream(), StoredSeal.readSeal(store, lastStoredSealNumber).stream())
+            .forEach(seal -> sources.add(new EntrySource(store.toString(), true, seal::findEntry)));
+      }
+    }
+    for (FileSource store : stores) {
+      StoredRange spool =
+          StoredRange.openRange(
+              store,
+              SpoolPaths.getHeadersPath(journalId),
+              period -> SpoolPaths.getPayloadsPath(journalId, period));
+      sources.add(new EntrySource(store.toString(), true, spool::readEntry));
+    }
+    return sources;
+  }
+
+  /**
+   * Returns a journal's entries from index 1 to {@link #getSignedEnd}. The iterator throws {@link
+   * UncheckedIOException} at missing or altered data.
+   */
+  public Iterator<Entry> readEntries(int journalId) throws IOException {
+    Cut end =
+        lastSignedSeal
+            .orElseThrow(() -> new IOException(this + " holds no complete seal"))
+            .getEnd(journalId);
+    var merger = new JournalMerger(openSources(journalId), Map.of());
+    return LongStream.rangeClosed(1, end.index())
+        .mapToObj(
+            index ->
+                merger
+                    .readEntry(index)
+                    .filter(
+                        entry ->
+                            index < end.index() || entry.header().computeHash().equals(end.hash()))
+                    .orElseThrow(
+                        () ->
+                            new UncheckedIOException(
+                                new IOException(
+                                    describeEntry(journalId, index)
+                                        + " is missing or damaged in "
+                                        + this))))
+        .iterator();
+  }
+
+  /** Names an entry, and the seal whose files should hold it. */
+  public String describeEntry(int journalId, long index) {
+    long sealNumber = findSealBefore(journalId, index) + 1;
+    return "entry "
+        + index
+        + " of journal "
+        + journalId
+        + (sealNumber > lastStoredSealNumber ? "" : " of seal " + sealNumber);
+  }
+
+  /** Returns the number of the last readable seal whose cut is below {@code index}, or 0. */
+  public long findSealBefore(int journalId, long index) {
+    long low = 0;
+    long high = lastStoredSealNumber;
+    while (low < high) {
+      long middle = (low + high + 1) / 2;
+      Optional<StoredSeal> seal = Optional.empty();
+      for (long number = middle; seal.isEmpty() && number <= high; number++) {
+        seal = findSeal(number);
+      }
+      if (seal.isPresent() && seal.get().getCut(journalId).index() < index) {
+        low = seal.get().seal().number();
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  private Optional<StoredSeal> findSeal(long sealNumber) {
+    return streamSealCopies(sealNumber).findFirst();
+  }
+
+  private Stream<StoredSeal> streamSealCopies(long sealNumber) {
+    return stores.stream().flatMap(store -> StoredSeal.readSeal(store, sealNumber).stream());
+  }
+
+  /** Fails if there are manifests and all are rejected, as those of another cluster are. */
+  private Optional<StoredSeal> readLastSignedSeal() throws IOException {
+    IOException firstError = null;
+    for (long sealNumber = lastManifestNumber; sealNumber > 0; sealNumber--) {
+      for (FileSource store : stores) {
+        try {
+          Optional<SealManifest> manifest =
+              ManifestFiles.readSignedManifest(store, sealNumber, trustFile);
+          if (manifest.isPresent()) {
+            Digest signedHash =
+                manifest.get().statements().getFirst().parseAttestation().claim().sealHash();
+            Optional<StoredSeal> seal =
+                streamSealCopies(sealNumber)
+                    .filter(copy -> copy.getHeader().computeHash().equals(signedHash))
+                    .findFirst();
+            if (seal.isPresent()) {
+              return seal;
+            }
+          }
+        } catch (IOException e) {
+          firstError = Objects.requireNonNullElse(firstError, e);
+        }
+      }
+    }
+    if (firstError != null) {
+      throw firstError;
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public String toString() {
+    return stores.stream().map(Object::toString).collect(Collectors.joining(", "));
+  }
+
+  /** One store's ranges of one journal, opened one at a time. */
+  private final class SealedRanges {
+    private final FileSource store;
+    private final int journalId;
+    private long sealNumber = -1;
+    private StoredRange range = StoredRange.EMPTY;
+
+    SealedRanges(FileSource store, int journalId) {
+      this.store = store;
+      this.journalId = journalId;
+    }
+
+    Optional<Entry> readEntry(long index) {
+      if (sealNumber < 0) {
+        sealNumber = findSealBefore(journalId, index);
+      }
+      while (range.getLastIndex() < index && sealNumber < lastStoredSealNumber) {
+        long number = ++sealNumber;
+        range.closeFiles();
+        range =
+            StoredRange.openRange(
+                store,
+                SealFiles.getHeadersPath(number, journalId),
+                period -> SealFiles.getPayloadsPath(number, journalId, period));
+        if (range.getLastIndex() > 0) {
+          findSeal(number).ifPresent(seal -> range = range.checkCut(seal.getCut(journalId)));
+        }
+      }
+      return range.readEntry(index);
+    }
+  }
+}

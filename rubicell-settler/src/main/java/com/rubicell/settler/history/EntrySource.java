@@ -1,0 +1,22 @@
+package com.rubicell.settler.history;
+
+import com.rubicell.journal.Entry;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/**
+ * A copy of part of one journal.
+ *
+ * @param isCommitted whether its entries are known to be committed
+ * @param reader returns the entry at an index, or empty if it is absent or unreadable. Indexes must
+ *     ascend from call to call.
+ */
+public record EntrySource(String name, boolean isCommitted, LongFunction<Optional<Entry>> reader) {
+  /** Returns the part of this source from {@code firstIndex} to {@code lastIndex}, inclusive. */
+  public EntrySource limitToRange(long firstIndex, long lastIndex) {
+    return new EntrySource(
+        name,
+        isCommitted,
+        index -> index < firstIndex || index > lastIndex ? Optional.empty() : reader.apply(index));
+  }
+}

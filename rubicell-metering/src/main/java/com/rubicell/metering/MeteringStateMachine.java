@@ -1,17 +1,21 @@
 package com.rubicell.metering;
 
 import com.rubicell.consensus.Admission;
+import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.consensus.StateMachine;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.disk.Disk;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.Since;
 import com.rubicell.protocol.VersionedCodec;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,23 +24,46 @@ import org.jspecify.annotations.Nullable;
  * leader can deduplicate at once. The leader also accepts uploads and answers cut requests.
  */
 public final class MeteringStateMachine implements StateMachine {
-  /** The encoded {@link ReadingSet} and {@link PeriodIndex}. */
-  public record Snapshot(byte[] readings, byte[] periods) {}
+  /** The encoded {@link ReadingSet} and {@link PeriodIndex}, and the paged-out intervals. */
+  public record Snapshot(byte[] readings, byte[] periods, @Since(2) List<IntervalFile> files) {}
 
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final int periodSeconds;
   private final ReadingBatch batch = new ReadingBatch();
-  private ReadingSet committedReadings = new ReadingSet();
+  private final IntervalStore store;
+  private final CommittedReadings committedReadings;
   private PeriodIndex periodIndex = new PeriodIndex();
   private @Nullable EntryHeader lastAppliedHeader;
   private @Nullable ShardLeader leader;
 
   public MeteringStateMachine(
-      Environment environment, ClusterSettings settings, ReplicatedJournal journal) {
+      Environment environment, ClusterSettings settings, JournalReplica journal) {
+    this(
+        environment, settings, journal, journal.getDisk(), CommittedReadings.DEFAULT_MAX_GAP_COUNT);
+  }
+
+  /** Creates a replica that pages intervals out to {@code disk} at {@code maxGapCount} gaps. */
+  public MeteringStateMachine(
+      Environment environment,
+      ClusterSettings settings,
+      ReplicatedJournal journal,
+      Disk disk,
+      int maxGapCount) {
     this.environment = environment;
     this.journal = journal;
     this.periodSeconds = settings.periodSeconds();
+    NodeId self = environment.getNodeId();
+    List<NodeId> peers =
+        settings.getMeteringReplicas(self.shard()).stream()
+            .filter(node -> !node.equals(self))
+            .toList();
+    this.store = new IntervalStore(environment, peers, disk);
+    this.committedReadings = new CommittedReadings(store, maxGapCount);
+    environment.registerHandler(
+        IntervalFileRequest.class,
+        Set.of(NodeRole.METERING, NodeRole.SETTLER),
+        this::handleFileRequest);
     environment.registerHandler(ReadingUpload.class, Set.of(NodeRole.GATEWAY), this::handleUpload);
     environment.registerHandler(
         CutRequest.class, Set.of(NodeRole.DISPATCH), this::handleCutRequest);
@@ -44,6 +71,26 @@ public final class MeteringStateMachine implements StateMachine {
         ArchivedPrefix.class,
         Set.of(NodeRole.DISPATCH),
         (_, prefix) -> journal.setArchivedIndex(prefix.lastIndex()));
+  }
+
+  /**
+   * Returns the names of the files in a replica's directory that belong to {@code snapshotBytes}.
+   * Each is immutable, and named after the SHA-256 of its content.
+   */
+  public static List<String> listSnapshotFiles(byte[] snapshotBytes) {
+    return VersionedCodec.of(Snapshot.class).decode(snapshotBytes).files().stream()
+        .map(IntervalFile::getName)
+        .toList();
+  }
+
+  /** Returns false while the replica is copying interval files from its peers. */
+  public boolean hasIntervalFiles() {
+    return store.isComplete();
+  }
+
+  /** Returns the number of interval files that no replica has. */
+  public int getLostFileCount() {
+    return store.getLostFileCount();
   }
 
   @Override
@@ -59,7 +106,11 @@ public final class MeteringStateMachine implements StateMachine {
     }
     periodIndex.addHeader(header);
     lastAppliedHeader = header;
+    boolean hasPagedOut = committedReadings.pageOutIfDue(header.index(), header.timeMillis());
     if (leader != null) {
+      if (hasPagedOut) {
+        leader.handlePageOut(header.index(), committedReadings.copyResidentSet());
+      }
       leader.handleEntryApplied(header.index());
     }
   }
@@ -72,29 +123,33 @@ public final class MeteringStateMachine implements StateMachine {
             environment,
             journal,
             periodSeconds,
-            committedReadings.createCopy(),
+            store,
+            committedReadings.copyResidentSet(),
             journal.getNextIndex() - 1);
   }
 
   @Override
   public void handleLeadershipLost() {
     if (leader != null) {
-      leader.cancelAppendTimer();
+      leader.endTerm();
       leader = null;
     }
   }
 
   @Override
   public DeferredEncoding captureSnapshot() {
-    ReadingSet readings = committedReadings.createCopy();
+    ReadingSet readings = committedReadings.copyResidentSet();
+    List<IntervalFile> files = store.getFiles();
     byte[] periods = periodIndex.encode();
-    return () -> VersionedCodec.of(Snapshot.class).encode(new Snapshot(readings.encode(), periods));
+    return () ->
+        VersionedCodec.of(Snapshot.class).encode(new Snapshot(readings.encode(), periods, files));
   }
 
   @Override
   public void restoreSnapshot(EntryHeader lastHeader, byte[] snapshotBytes) {
     Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(snapshotBytes);
-    committedReadings = ReadingSet.decode(snapshot.readings());
+    committedReadings.restoreState(lastHeader.timeMillis(), ReadingSet.decode(snapshot.readings()));
+    store.restoreFiles(snapshot.files());
     periodIndex = PeriodIndex.decode(snapshot.periods());
     lastAppliedHeader = lastHeader;
   }
@@ -104,6 +159,14 @@ public final class MeteringStateMachine implements StateMachine {
       environment.send(gateway, new UploadRejected(upload.uploadId(), Admission.NOT_LEADER));
     } else {
       leader.handleUpload(gateway, upload);
+    }
+  }
+
+  private void handleFileRequest(NodeId source, IntervalFileRequest request) {
+    if (lastAppliedHeader != null && lastAppliedHeader.index() >= request.minAppliedIndex()) {
+      store.readFile(
+          request.name(),
+          content -> environment.send(source, new IntervalFileResponse(request.name(), content)));
     }
   }
 

@@ -16,9 +16,7 @@ public enum ReadingRefusal {
   /** Its energy exceeds the battery's rated power by more than 10%. */
   EXCEEDS_RATING,
   /** Its instruction index is negative. */
-  INVALID_INSTRUCTION_INDEX,
-  /** The battery's later readings have so many gaps that this second is no longer tracked. */
-  TOO_MANY_GAPS;
+  INVALID_INSTRUCTION_INDEX;
 
   /** Returns the name used in replies to batteries, such as {@code in_future}. */
   public String getLabel() {

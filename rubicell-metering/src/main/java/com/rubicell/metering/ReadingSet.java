@@ -6,32 +6,25 @@ import com.rubicell.protocol.RecordCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A set of (battery, second) pairs, stored as intervals of seconds for each battery.
  *
- * <p>Each battery has one array: the number of used elements, the first tracked second, then the
+ * <p>Each battery has one array: the number of used elements, the first resident second, then the
  * strictly ascending bounds {@code start, end, start, end, ...} of its half-open intervals. Copies
  * share these arrays until one side writes, so a copy takes time proportional to the number of
  * batteries only, and may be read on another thread.
- *
- * <p>Memory is bounded by {@link #MAX_INTERVAL_COUNT} for each battery. Beyond it the oldest
- * interval is removed, and the seconds up to its end become {@link Result#UNTRACKED}: they are
- * neither counted again nor falsely acknowledged.
  */
 final class ReadingSet {
-  static final int MAX_INTERVAL_COUNT = 4096;
+  /** An insertion into an array of this size moves 256 KiB on average. */
+  private static final int MAX_ARRAY_SIZE = 1 << 16;
 
   private static final int SIZE = 0;
-  private static final int FIRST_TRACKED_SECOND = 1;
+  private static final int FIRST_RESIDENT_SECOND = 1;
   private static final int FIRST_BOUND = 2;
-
-  enum Result {
-    ADDED,
-    DUPLICATE,
-    UNTRACKED
-  }
+  private static final int SINGLE_INTERVAL_SIZE = FIRST_BOUND + 2;
 
   /** For each battery that has readings: its index, then the used elements of its array. */
   public record Snapshot(int formatVersion, long[] words) {
@@ -53,21 +46,37 @@ final class ReadingSet {
   /** The batteries whose array no copy shares. */
   private final BitSet exclusiveBatteries = new BitSet();
 
-  /** Adds a pair; {@code second} must not be negative. */
-  Result addReading(int batteryIndex, long second) {
+  private long gapCount;
+  private int oversizedBatteryCount;
+
+  /** Returns the number of intervals that are not the newest of their battery. */
+  long getGapCount() {
+    return gapCount;
+  }
+
+  /** Returns whether some battery has so many intervals that inserting one is slow. */
+  boolean hasOversizedBattery() {
+    return oversizedBatteryCount > 0;
+  }
+
+  /** Returns false if {@link #removeClosedIntervals} may have removed the pair. */
+  boolean isResident(int batteryIndex, long second) {
+    long[] array = batteryIndex < arrayByBattery.length ? arrayByBattery[batteryIndex] : null;
+    return array == null || second >= array[FIRST_RESIDENT_SECOND];
+  }
+
+  /** Adds a pair, and returns false if it was present. {@code second} must not be negative. */
+  boolean addReading(int batteryIndex, long second) {
     long[] array = getWritableArray(batteryIndex);
     int size = (int) array[SIZE];
     if (size > FIRST_BOUND && second == array[size - 1]) {
       array[size - 1]++;
-      return Result.ADDED;
-    }
-    if (second < array[FIRST_TRACKED_SECOND]) {
-      return Result.UNTRACKED;
+      return true;
     }
     // The position of the first bound above second. It is odd if that bound ends an interval.
     int position = Math.abs(Arrays.binarySearch(array, FIRST_BOUND, size, second) + 1);
     if (position % 2 == 1) {
-      return Result.DUPLICATE;
+      return false;
     }
     boolean extendsPrevious = position > FIRST_BOUND && array[position - 1] == second;
     boolean extendsNext = position < size && array[position] == second + 1;
@@ -80,12 +89,38 @@ final class ReadingSet {
     } else {
       insertInterval(batteryIndex, array, position, second);
     }
-    return Result.ADDED;
+    return true;
+  }
+
+  /**
+   * Removes all but each battery's newest interval, and passes their bounds to {@code consumer} as
+   * ascending {@link ReadingKeys}.
+   */
+  void removeClosedIntervals(LongConsumer consumer) {
+    for (int batteryIndex = 0; batteryIndex < arrayByBattery.length; batteryIndex++) {
+      long[] array = arrayByBattery[batteryIndex];
+      if (array != null && array[SIZE] > SINGLE_INTERVAL_SIZE) {
+        int newest = (int) array[SIZE] - 2;
+        for (int position = FIRST_BOUND; position < newest; position++) {
+          consumer.accept(ReadingKeys.createKey(batteryIndex, array[position]));
+        }
+        long firstResidentSecond = Math.max(array[FIRST_RESIDENT_SECOND], array[newest - 1]);
+        arrayByBattery[batteryIndex] =
+            new long[] {
+              SINGLE_INTERVAL_SIZE, firstResidentSecond, array[newest], array[newest + 1]
+            };
+        exclusiveBatteries.set(batteryIndex);
+      }
+    }
+    gapCount = 0;
+    oversizedBatteryCount = 0;
   }
 
   ReadingSet createCopy() {
     var copy = new ReadingSet();
     copy.arrayByBattery = arrayByBattery.clone();
+    copy.gapCount = gapCount;
+    copy.oversizedBatteryCount = oversizedBatteryCount;
     exclusiveBatteries.clear();
     return copy;
   }
@@ -104,7 +139,10 @@ final class ReadingSet {
   }
 
   static ReadingSet decode(byte[] bytes) {
-    long[] words = RecordCodec.of(Snapshot.class).decode(bytes).words();
+    return decodeWords(RecordCodec.of(Snapshot.class).decode(bytes).words());
+  }
+
+  static ReadingSet decodeWords(long[] words) {
     var set = new ReadingSet();
     int position = 0;
     while (position < words.length) {
@@ -117,6 +155,7 @@ final class ReadingSet {
       }
       set.ensureCapacity(batteryIndex);
       set.arrayByBattery[batteryIndex] = Arrays.copyOfRange(words, position, end);
+      set.recordResize(FIRST_BOUND, (int) size);
       position = end;
     }
     return set;
@@ -163,10 +202,14 @@ final class ReadingSet {
     array[position + 1] = second + 1;
     array[SIZE] += 2;
     arrayByBattery[batteryIndex] = array;
-    if (array[SIZE] > FIRST_BOUND + 2 * MAX_INTERVAL_COUNT) {
-      array[FIRST_TRACKED_SECOND] = array[FIRST_BOUND + 1];
-      removeBounds(batteryIndex, array, FIRST_BOUND);
-    }
+    recordResize(size, size + 2);
+  }
+
+  private void recordResize(int previousSize, int size) {
+    gapCount +=
+        (Math.max(size, SINGLE_INTERVAL_SIZE) - Math.max(previousSize, SINGLE_INTERVAL_SIZE)) / 2;
+    oversizedBatteryCount +=
+        (size >= MAX_ARRAY_SIZE ? 1 : 0) - (previousSize >= MAX_ARRAY_SIZE ? 1 : 0);
   }
 
   /** Removes two bounds, and releases the memory that a shuffled backlog needed temporarily. */
@@ -174,6 +217,7 @@ final class ReadingSet {
     int size = (int) array[SIZE] - 2;
     System.arraycopy(array, position + 2, array, position, size - position);
     array[SIZE] = size;
+    recordResize(size + 2, size);
     if (array.length >= 8 * size) {
       arrayByBattery[batteryIndex] = Arrays.copyOf(array, 2 * size);
     }

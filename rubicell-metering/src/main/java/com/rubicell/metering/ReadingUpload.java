@@ -24,8 +24,6 @@ public record ReadingUpload(
     implements Message {
   static final int MAX_READING_COUNT = 16_384;
 
-  private static final long MAX_SECOND = 1L << 40;
-
   public ReadingUpload {
     int readingCount = batteryIndexes.length;
     if (readingCount > MAX_READING_COUNT
@@ -47,7 +45,7 @@ public record ReadingUpload(
     for (int row = 0; row < readingCount; row++) {
       if ((batteryIndexes[row] | seconds[row] | instructionIndexes[row]) < 0
           || batteryIndexes[row] >= ReadingBatch.MAX_BATTERY_COUNT
-          || seconds[row] > MAX_SECOND) {
+          || seconds[row] > ReadingKeys.MAX_SECOND) {
         throw new IllegalArgumentException(
             "row "
                 + row
@@ -63,6 +61,10 @@ public record ReadingUpload(
 
   int getReadingCount() {
     return batteryIndexes.length;
+  }
+
+  long getKey(int row) {
+    return ReadingKeys.createKey(batteryIndexes[row], seconds[row]);
   }
 
   /**

@@ -175,17 +175,8 @@ public final class ReadingUploader {
       return;
     }
     BitSet duplicateRows = BitSet.valueOf(message.duplicateRows());
-    BitSet refusedRows = BitSet.valueOf(message.refusedRows());
     for (int row = 0; row < upload.slotByRow.length; row++) {
       int batteryIndex = upload.message.batteryIndexes()[row];
-      if (refusedRows.get(row)) {
-        refuseReading(
-            upload.slotByRow[row],
-            batteryIndex,
-            upload.message.seconds()[row],
-            ReadingRefusal.TOO_MANY_GAPS);
-        continue;
-      }
       if (duplicateRows.get(row)) {
         duplicateCount++;
         duplicateCounters.incrementCount(batteryIndex);

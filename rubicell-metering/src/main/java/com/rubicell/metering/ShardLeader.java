@@ -7,23 +7,29 @@ import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deduplicates and appends readings during one term of a shard's leader.
  *
- * <p>{@code acceptedReadings} holds exactly the readings that are committed, appended in this term
- * or in the open batch. It is discarded with the term, because a later leader may discard this
- * term's tail. An upload is answered only when everything accepted up to and including it is
- * committed, so a duplicate is never acknowledged before its original.
+ * <p>{@code acceptedReadings} and the {@link IntervalStore} together hold exactly the readings that
+ * are committed, appended in this term or in the open batch. The set is discarded with the term,
+ * because a later leader may discard this term's tail. An upload is answered only when everything
+ * accepted up to and including it is committed, so a duplicate is never acknowledged before its
+ * original.
  */
 final class ShardLeader {
   /** A longer delay gives denser battery indexes, and so fewer bytes for each reading. */
@@ -46,18 +52,27 @@ final class ShardLeader {
 
   private record Response(NodeId gateway, UploadCommitted message) {}
 
-  private record AppendedBatch(long lastIndex, int readingCount, List<Response> responses) {}
+  private record AppendedBatch(long lastIndex, long[] readingKeys, List<Response> responses) {}
+
+  private record UploadKey(NodeId gateway, long uploadId) {}
+
+  /** An upload whose {@code rows}, ascending by their {@code keys}, may be in the store. */
+  private record Search(
+      NodeId gateway, ReadingUpload upload, BitSet duplicateRows, int[] rows, long[] keys) {}
 
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final int periodSeconds;
   private final long startNanos;
-  private final ReadingSet acceptedReadings;
+  private final IntervalStore store;
   private final Long2ObjectMap<ReadingBatchBuilder> builderByPeriod =
       new Long2ObjectLinkedOpenHashMap<>();
   private final List<Response> openResponses = new ArrayList<>();
   private final Queue<AppendedBatch> appendedBatches = new ArrayDeque<>();
-  private int openReadingCount;
+  private final LongArrayList openKeys = new LongArrayList();
+  private final Set<UploadKey> uploadsInSearch = new HashSet<>();
+  private ReadingSet acceptedReadings;
+  private long pageOutIndex;
   private long uncommittedReadingCount;
   private long appliedIndex;
   private @Nullable Cancellable appendTimer;
@@ -67,6 +82,7 @@ final class ShardLeader {
       Environment environment,
       ReplicatedJournal journal,
       int periodSeconds,
+      IntervalStore store,
       ReadingSet acceptedReadings,
       long appliedIndex) {
     this.environment = environment;
@@ -74,10 +90,15 @@ final class ShardLeader {
     this.periodSeconds = periodSeconds;
     this.startNanos = environment.getMonotonicNanos();
     this.acceptedReadings = acceptedReadings;
+    this.store = store;
     this.appliedIndex = appliedIndex;
+    this.pageOutIndex = appliedIndex;
   }
 
   void handleUpload(NodeId gateway, ReadingUpload upload) {
+    if (uploadsInSearch.contains(new UploadKey(gateway, upload.uploadId()))) {
+      return;
+    }
     Admission admission =
         upload.backlog() && uncommittedReadingCount >= MAX_UNCOMMITTED_FOR_BACKLOG
             ? Admission.OVERLOADED
@@ -87,19 +108,91 @@ final class ShardLeader {
       return;
     }
     var duplicateRows = new BitSet();
-    var refusedRows = new BitSet();
+    var pagedRows = new IntArrayList();
     for (int row : upload.listRowsInProcessingOrder()) {
-      switch (acceptedReadings.addReading(upload.batteryIndexes()[row], upload.seconds()[row])) {
-        case ADDED -> addToBatch(upload, row);
-        case DUPLICATE -> duplicateRows.set(row);
-        case UNTRACKED -> refusedRows.set(row);
+      if (!acceptedReadings.isResident(upload.batteryIndexes()[row], upload.seconds()[row])) {
+        pagedRows.add(row);
+      } else if (!acceptReading(upload, row)) {
+        duplicateRows.set(row);
       }
     }
-    var response =
-        new UploadCommitted(
-            upload.uploadId(), duplicateRows.toLongArray(), refusedRows.toLongArray());
+    if (pagedRows.isEmpty()) {
+      queueResponse(gateway, upload, duplicateRows);
+    } else {
+      // The sort is stable, so the first copy of a reading stands.
+      pagedRows.sort(
+          (int left, int right) -> Long.compare(upload.getKey(left), upload.getKey(right)));
+      long[] keys = pagedRows.intStream().mapToLong(upload::getKey).toArray();
+      searchStore(new Search(gateway, upload, duplicateRows, pagedRows.toIntArray(), keys), 0);
+    }
+    appendWhenDue(upload);
+  }
+
+  /** Starts again from {@code committedReadings}, from which the entry paged intervals out. */
+  void handlePageOut(long entryIndex, ReadingSet committedReadings) {
+    pageOutIndex = entryIndex;
+    acceptedReadings = committedReadings;
+    LongStream.concat(
+            appendedBatches.stream().flatMapToLong(batch -> LongStream.of(batch.readingKeys())),
+            openKeys.longStream())
+        .forEach(
+            key ->
+                acceptedReadings.addReading(
+                    ReadingKeys.getBatteryIndex(key), ReadingKeys.getSecond(key)));
+  }
+
+  void handleEntryApplied(long index) {
+    appliedIndex = index;
+    sendCommittedResponses();
+  }
+
+  void endTerm() {
+    cancelAppendTimer();
+    uploadsInSearch.clear();
+  }
+
+  private void searchStore(Search search, long afterIndex) {
+    var uploadKey = new UploadKey(search.gateway(), search.upload().uploadId());
+    uploadsInSearch.add(uploadKey);
+    long searchedIndex = pageOutIndex;
+    store.searchKeys(
+        search.keys(),
+        afterIndex,
+        result -> {
+          if (uploadsInSearch.remove(uploadKey)) {
+            result.ifPresentOrElse(
+                foundPositions -> finishSearch(search, searchedIndex, foundPositions),
+                () ->
+                    environment.send(
+                        search.gateway(),
+                        new UploadRejected(uploadKey.uploadId(), Admission.OVERLOADED)));
+          }
+        });
+  }
+
+  private void finishSearch(Search search, long searchedIndex, BitSet foundPositions) {
+    BitSet duplicateRows = search.duplicateRows();
+    foundPositions.stream().forEach(position -> duplicateRows.set(search.rows()[position]));
+    if (searchedIndex < pageOutIndex) {
+      searchStore(search, searchedIndex);
+      return;
+    }
+    for (int row : search.rows()) {
+      if (!duplicateRows.get(row) && !acceptReading(search.upload(), row)) {
+        duplicateRows.set(row);
+      }
+    }
+    queueResponse(search.gateway(), search.upload(), duplicateRows);
+    appendWhenDue(search.upload());
+  }
+
+  private void queueResponse(NodeId gateway, ReadingUpload upload, BitSet duplicateRows) {
+    var response = new UploadCommitted(upload.uploadId(), duplicateRows.toLongArray());
     openResponses.add(new Response(gateway, response));
-    if (openReadingCount >= MAX_BATCH_READINGS) {
+  }
+
+  private void appendWhenDue(ReadingUpload upload) {
+    if (openKeys.size() >= MAX_BATCH_READINGS) {
       appendBatch();
     } else {
       boolean isCatchingUp = environment.getMonotonicNanos() - startNanos < CATCH_UP_NANOS;
@@ -108,20 +201,19 @@ final class ShardLeader {
     }
   }
 
-  void handleEntryApplied(long index) {
-    appliedIndex = index;
-    sendCommittedResponses();
-  }
-
-  void cancelAppendTimer() {
+  private void cancelAppendTimer() {
     if (appendTimer != null) {
       appendTimer.cancel();
       appendTimer = null;
     }
   }
 
-  private void addToBatch(ReadingUpload upload, int row) {
+  /** Adds a reading to the open batch, unless it is in {@code acceptedReadings}. */
+  private boolean acceptReading(ReadingUpload upload, int row) {
     long second = upload.seconds()[row];
+    if (!acceptedReadings.addReading(upload.batteryIndexes()[row], second)) {
+      return false;
+    }
     long period = second / periodSeconds;
     builderByPeriod
         .computeIfAbsent(period, (long _) -> new ReadingBatchBuilder())
@@ -130,8 +222,9 @@ final class ShardLeader {
             (int) (second - period * periodSeconds),
             upload.energyJoules()[row],
             upload.instructionIndexes()[row]);
-    openReadingCount++;
+    openKeys.add(upload.getKey(row));
     uncommittedReadingCount++;
+    return true;
   }
 
   private void scheduleAppend(long delayNanos) {
@@ -150,17 +243,17 @@ final class ShardLeader {
     }
     appendedBatches.add(
         new AppendedBatch(
-            journal.getNextIndex() - 1, openReadingCount, List.copyOf(openResponses)));
+            journal.getNextIndex() - 1, openKeys.toLongArray(), List.copyOf(openResponses)));
     builderByPeriod.clear();
     openResponses.clear();
-    openReadingCount = 0;
+    openKeys.clear();
     sendCommittedResponses();
   }
 
   private void sendCommittedResponses() {
     while (!appendedBatches.isEmpty() && appendedBatches.element().lastIndex() <= appliedIndex) {
       AppendedBatch batch = appendedBatches.remove();
-      uncommittedReadingCount -= batch.readingCount();
+      uncommittedReadingCount -= batch.readingKeys().length;
       batch
           .responses()
           .forEach(response -> environment.send(response.gateway(), response.message()));

@@ -27,7 +27,7 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
 
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private static final ClusterSettings SETTINGS =
+  static final ClusterSettings SETTINGS =
       new ClusterSettings("test", 1, 3, 2, 3, PERIOD_SECONDS, 60, 60, 0, 250, 15, 60);
 
   record Reading(int batteryIndex, long second, int energyJoules) {}
@@ -55,15 +55,36 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   }
 
   void restartAllReplicas() {
+    disks.keySet().forEach(this::restartReplica);
+  }
+
+  void losePower() {
     disks.forEach(
         (nodeId, disk) -> {
-          SimulatedEnvironment environment = simulation.startNode(nodeId);
-          disk.attach(environment);
-          var options = ReplicaOptions.createSmall(SETTINGS, JournalIds.forReplica(nodeId));
-          var replica = new JournalReplica(environment, SETTINGS, options, disk);
-          replica.start(new MeteringStateMachine(environment, SETTINGS, replica));
-          replicas.put(nodeId, replica);
+          simulation.startNode(nodeId).crash();
+          disk.losePower();
         });
+    restartAllReplicas();
+  }
+
+  void restartWithEmptyDisk(NodeId nodeId) {
+    disks.put(nodeId, new SimulatedDisk(simulation));
+    restartReplica(nodeId);
+  }
+
+  private void restartReplica(NodeId nodeId) {
+    SimulatedEnvironment environment = simulation.startNode(nodeId);
+    SimulatedDisk disk = getDisk(nodeId);
+    disk.attach(environment);
+    var options = ReplicaOptions.createSmall(SETTINGS, JournalIds.forReplica(nodeId));
+    var replica = new JournalReplica(environment, SETTINGS, options, disk);
+    replica.start(
+        new MeteringStateMachine(environment, SETTINGS, replica, disk, /* maxGapCount= */ 64));
+    replicas.put(nodeId, replica);
+  }
+
+  SimulatedDisk getDisk(NodeId nodeId) {
+    return disks.get(nodeId);
   }
 
   JournalReplica getReplica(NodeId nodeId) {

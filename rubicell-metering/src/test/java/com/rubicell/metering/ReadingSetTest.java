@@ -2,14 +2,17 @@ package com.rubicell.metering;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.metering.ReadingSet.Result;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.VersionedCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -37,7 +40,7 @@ class ReadingSetTest {
         }
         var reading = new Reading(50 * random.nextInt(3), random.nextInt(secondBound));
         assertEquals(
-            expected.add(reading) ? Result.ADDED : Result.DUPLICATE,
+            expected.add(reading),
             actual.addReading(reading.batteryIndex(), reading.second()),
             "seed=" + seed);
       }
@@ -66,16 +69,36 @@ class ReadingSetTest {
   }
 
   @Test
-  void stopsTrackingOnlyTheOldestIntervalBeyondTheLimit() {
-    var original = new ReadingSet();
-    for (int interval = 0; interval <= ReadingSet.MAX_INTERVAL_COUNT; interval++) {
-      assertEquals(Result.ADDED, original.addReading(0, 100 + 2L * interval));
-    }
-    ReadingSet set = ReadingSet.decode(original.encode());
-    assertEquals(Result.UNTRACKED, set.addReading(0, 99));
-    assertEquals(Result.UNTRACKED, set.addReading(0, 100));
-    assertEquals(Result.ADDED, set.addReading(0, 101));
-    assertEquals(Result.DUPLICATE, set.addReading(0, 102));
-    assertEquals(Result.ADDED, set.addReading(1, 100));
+  void keepsOnlyTheNewestIntervalResident() {
+    var set = new ReadingSet();
+    LongStream.of(100, 102, 101, 105, 200).forEach(second -> set.addReading(0, second));
+    assertEquals(2, set.getGapCount());
+    List<Long> bounds = new ArrayList<>();
+
+    set.removeClosedIntervals(bounds::add);
+
+    assertEquals(List.of(100L, 103L, 105L, 106L), bounds);
+    assertEquals(0, set.getGapCount());
+    assertFalse(set.isResident(0, 105));
+    assertTrue(set.isResident(0, 106));
+    assertFalse(set.addReading(0, 200));
+  }
+
+  @Test
+  void opensASnapshotOfFormatVersion1() {
+    byte[] bytes =
+        HexFormat.of()
+            .parseHex(
+                "5000000001000000090000000300000000000000080000000000000000000000000000006400"
+                    + "000000000000660000000000000069000000000000006a00000000000000c800000000000000"
+                    + "c900000000000000080000000000000000000000");
+    var snapshot = VersionedCodec.of(MeteringStateMachine.Snapshot.class).decode(bytes);
+    ReadingSet set = ReadingSet.decode(snapshot.readings());
+
+    assertEquals(List.of(), snapshot.files());
+    assertEquals(2, set.getGapCount());
+    assertArrayEquals(
+        new long[] {100, 101, 105, 200},
+        LongStream.range(0, 300).filter(second -> !set.addReading(3, second)).toArray());
   }
 }

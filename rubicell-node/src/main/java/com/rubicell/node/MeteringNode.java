@@ -6,6 +6,9 @@ import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
+import com.rubicell.transport.NodeStatus;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Runs one replica of a metering shard. */
 public final class MeteringNode {
@@ -13,10 +16,21 @@ public final class MeteringNode {
 
   public static void start(NodeContext context) {
     JournalReplica replica = Replicas.open(context);
-    replica.start(
-        new MeteringStateMachine(context.getEnvironment(), context.getSettings(), replica));
+    var stateMachine =
+        new MeteringStateMachine(context.getEnvironment(), context.getSettings(), replica);
+    replica.start(stateMachine);
+    context.setStatusSource(() -> describeStatus(replica, stateMachine));
     var leaderTracker = new LeaderTracker(context.getEnvironment(), context.getSettings());
     new DispatchClient(context.getEnvironment(), context.getSettings(), leaderTracker)
         .setRevocationListener(context.getRevocations()::revoke);
+  }
+
+  private static NodeStatus describeStatus(
+      JournalReplica replica, MeteringStateMachine stateMachine) {
+    NodeStatus status = Replicas.describeStatus(replica.getStatus());
+    Map<String, Object> details = new TreeMap<>(status.details());
+    details.put("has_interval_files", stateMachine.hasIntervalFiles());
+    details.put("lost_interval_files", stateMachine.getLostFileCount());
+    return new NodeStatus(status.ready() && stateMachine.hasIntervalFiles(), details);
   }
 }

@@ -13,6 +13,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
+import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
@@ -25,11 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaNode extends SimulatedNode {
   private static final int STATE_CHECK_INTERVAL = 16;
 
+  /** Low enough that the few gaps of a run are paged out. */
+  private static final int MAX_GAP_COUNT = 2;
+
   final int journalId;
   private final CommittedJournals journals;
   private SimulatedDisk disk;
   private SimulatedDisk backupImage;
   private @Nullable JournalReplica replica;
+  private @Nullable StateMachine stateMachine;
   private boolean hasLostState;
 
   ReplicaNode(RunContext context, NodeId nodeId, CommittedJournals journals) {
@@ -46,11 +51,11 @@ final class ReplicaNode extends SimulatedNode {
     ClusterSettings settings = context.settings();
     disk.attach(newEnvironment);
     replica = new JournalReplica(newEnvironment, settings, createOptions(), disk);
-    replica.start(
-        new ObservedStateMachine(
-            journalId == JournalIds.DISPATCH
-                ? new DispatchReplica(newEnvironment, settings, replica)
-                : new MeteringStateMachine(newEnvironment, settings, replica)));
+    stateMachine =
+        journalId == JournalIds.DISPATCH
+            ? new DispatchReplica(newEnvironment, settings, replica)
+            : new MeteringStateMachine(newEnvironment, settings, replica, disk, MAX_GAP_COUNT);
+    replica.start(new ObservedStateMachine(stateMachine));
   }
 
   JournalReplica getReplica() {
@@ -114,10 +119,19 @@ final class ReplicaNode extends SimulatedNode {
     }
     try {
       ReplicaDirectory.scanEntries(disk, status.firstIndex(), status.commitIndex(), _ -> {});
-      return true;
+      return hasIntactIntervalFiles();
     } catch (FormatException _) {
       return false;
     }
+  }
+
+  private boolean hasIntactIntervalFiles() {
+    return !(stateMachine instanceof MeteringStateMachine metering)
+        || MeteringStateMachine.listSnapshotFiles(metering.captureSnapshot().get()).stream()
+            .allMatch(
+                name ->
+                    name.endsWith(
+                        Digest.compute(disk.read(name, 0, (int) disk.getSize(name))).toHex()));
   }
 
   /** Varies the snapshot interval down to a few entries, because a run writes only kilobytes. */

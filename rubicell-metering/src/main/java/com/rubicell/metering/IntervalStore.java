@@ -1,0 +1,168 @@
+package com.rubicell.metering;
+
+import com.rubicell.journal.disk.Disk;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The {@link IntervalFile}s of one replica. Their list is replicated state, and their content is
+ * repaired from peers.
+ *
+ * <p>Every operation uses the disk queue that writes snapshots. So a file is durable before any
+ * snapshot that lists it, and a search sees every file that was added before it.
+ */
+final class IntervalStore {
+  /**
+   * Bounds the disk space at about 24 GB, which holds 4 billion gaps: 19 times those of 90,000
+   * batteries with three a day over the correction horizon.
+   */
+  private static final int MAX_FILE_COUNT = 1 << 14;
+
+  /** One file a second is about the rate at which the log is scrubbed. */
+  private static final long SCRUB_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Environment environment;
+  private final Disk disk;
+  private final IntervalFileFetcher fetcher;
+
+  /** Immutable, and ascending by entry index. */
+  private List<IntervalFile> files = List.of();
+
+  private int pendingCheckCount;
+  private int scrubPosition;
+
+  IntervalStore(Environment environment, List<NodeId> peers, Disk disk) {
+    this.environment = environment;
+    this.disk = disk;
+    fetcher = new IntervalFileFetcher(environment, peers, disk);
+    scheduleScrub();
+  }
+
+  List<IntervalFile> getFiles() {
+    return files;
+  }
+
+  /** Returns whether this replica has every file that a peer could give it. */
+  boolean isComplete() {
+    return pendingCheckCount == 0 && !fetcher.hasMissingFiles();
+  }
+
+  int getLostFileCount() {
+    return fetcher.getLostFileCount();
+  }
+
+  /** Adopts the list of a snapshot, and fetches the files that this disk lacks, newest first. */
+  void restoreFiles(List<IntervalFile> snapshotFiles) {
+    setFiles(List.copyOf(snapshotFiles));
+    pendingCheckCount++;
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        () ->
+            snapshotFiles.reversed().stream()
+                .filter(file -> disk.getSize(file.getName()) < file.byteCount())
+                .toList(),
+        absentFiles -> {
+          pendingCheckCount--;
+          absentFiles.forEach(fetcher::fetchFile);
+        });
+  }
+
+  /** Writes {@code newFiles}, and deletes those that hold only seconds below {@code minSecond}. */
+  void addFiles(List<IntervalFile.Encoded> newFiles, long minSecond) {
+    List<IntervalFile> unexpired =
+        Stream.concat(
+                files.stream().filter(file -> file.endSecond() > minSecond),
+                newFiles.stream().map(IntervalFile.Encoded::file))
+            .toList();
+    List<IntervalFile> retained =
+        unexpired.subList(Math.max(0, unexpired.size() - MAX_FILE_COUNT), unexpired.size());
+    setFiles(retained);
+    disk.execute(
+        Disk.Queue.BACKGROUND,
+        () -> {
+          deleteOtherFiles(retained);
+          newFiles.forEach(encoded -> encoded.file().writeContent(disk, encoded.content()));
+        },
+        () -> {});
+  }
+
+  /**
+   * Searches the files that were paged out after {@code afterIndex}. {@code callback} gets the
+   * positions of the ascending {@code keys} that they hold, or nothing while a file awaits repair.
+   */
+  void searchKeys(long[] keys, long afterIndex, Consumer<Optional<BitSet>> callback) {
+    List<IntervalFile> candidates =
+        files.stream()
+            .filter(file -> file.entryIndex() > afterIndex && !fetcher.isLost(file))
+            .toList();
+    var foundPositions = new BitSet();
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        () ->
+            candidates.stream()
+                .filter(file -> !file.searchKeys(disk, keys, foundPositions))
+                .toList(),
+        damagedFiles -> {
+          damagedFiles.forEach(fetcher::fetchFile);
+          callback.accept(damagedFiles.isEmpty() ? Optional.of(foundPositions) : Optional.empty());
+        });
+  }
+
+  /** Passes the content of a listed and intact file to {@code callback}, or else no bytes. */
+  void readFile(String name, Consumer<byte[]> callback) {
+    List<IntervalFile> listedFiles = files;
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        () ->
+            listedFiles.stream()
+                .filter(file -> file.getName().equals(name))
+                .findFirst()
+                .flatMap(file -> file.readContent(disk))
+                .orElse(new byte[0]),
+        callback);
+  }
+
+  private void setFiles(List<IntervalFile> newFiles) {
+    files = newFiles;
+    fetcher.setListedFiles(newFiles);
+  }
+
+  private void deleteOtherFiles(List<IntervalFile> retained) {
+    Set<String> names = retained.stream().map(IntervalFile::getName).collect(Collectors.toSet());
+    disk.listFiles().stream()
+        .filter(name -> name.startsWith(IntervalFile.NAME_PREFIX) && !names.contains(name))
+        .forEach(disk::delete);
+  }
+
+  private void scheduleScrub() {
+    environment.schedule(SCRUB_INTERVAL_NANOS, this::scrubNextFile);
+  }
+
+  private void scrubNextFile() {
+    if (files.isEmpty()) {
+      scheduleScrub();
+      return;
+    }
+    scrubPosition = (scrubPosition + 1) % files.size();
+    IntervalFile file = files.get(scrubPosition);
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        () -> file.readContent(disk).isPresent(),
+        isIntact -> {
+          if (isIntact) {
+            fetcher.markIntact(file);
+          } else {
+            fetcher.fetchFile(file);
+          }
+          scheduleScrub();
+        });
+  }
+}

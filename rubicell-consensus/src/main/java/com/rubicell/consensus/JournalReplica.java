@@ -32,7 +32,6 @@ public final class JournalReplica implements ReplicatedJournal {
 
   private final ReplicaState state;
   private final Disk disk;
-  private final JournalClock clock;
   private @Nullable Consensus consensus;
 
   /** Loads the replica from {@code disk}. On an empty disk it replaces a member that was lost. */
@@ -44,7 +43,6 @@ public final class JournalReplica implements ReplicatedJournal {
           environment.getNodeId() + " must be one of the replicas " + replicas);
     }
     this.disk = disk;
-    clock = new JournalClock(environment);
     ReplicaLog log =
         new ReplicaLog(
             environment,
@@ -77,7 +75,7 @@ public final class JournalReplica implements ReplicatedJournal {
 
   /** Restores the local snapshot into {@code stateMachine}, then starts the recovery. */
   public void start(StateMachine stateMachine) {
-    consensus = new Consensus(state, disk, clock, stateMachine);
+    consensus = new Consensus(state, disk, state.clock, stateMachine);
     consensus.start();
   }
 
@@ -103,6 +101,21 @@ public final class JournalReplica implements ReplicatedJournal {
     }
   }
 
+  /** Returns the replica's directory, in which a state machine may keep files of its own. */
+  public Disk getDisk() {
+    return disk;
+  }
+
+  /** Returns how far this host's wall clock is ahead of journal time. */
+  public long getClockOffsetMillis() {
+    return state.clock.computeWallClockOffsetMillis(state.log.getLastBoundary().timeMillis());
+  }
+
+  /** Returns how often this host's wall clock has stepped since the start. */
+  public long getClockStepCount() {
+    return state.clock.getStepCount();
+  }
+
   @Override
   public boolean isLeader() {
     return findLeadership() != null;
@@ -120,7 +133,7 @@ public final class JournalReplica implements ReplicatedJournal {
 
   @Override
   public long getNextEntryTimeMillis() {
-    return clock.getTimeMillis(state.log.getLastBoundary().timeMillis());
+    return state.clock.getTimeMillis(state.log.getLastBoundary().timeMillis());
   }
 
   @Override

@@ -25,6 +25,7 @@ final class ReplicaState {
   final Environment environment;
   final ReplicaOptions options;
   final ReplicaLog log;
+  final JournalClock clock;
   final List<NodeId> replicas;
   final int self;
 
@@ -42,6 +43,7 @@ final class ReplicaState {
     this.environment = environment;
     this.options = options;
     this.log = log;
+    this.clock = new JournalClock(environment);
     this.replicas = replicas;
     self = replicas.indexOf(environment.getNodeId());
     peers = replicas.stream().filter(replica -> !replica.equals(environment.getNodeId())).toList();
@@ -145,7 +147,7 @@ final class ReplicaState {
 
   SenderState createSenderState() {
     return new SenderState(
-        getTerm(), log.getVoterState().incarnations(), environment.getWallClockMillis());
+        getTerm(), log.getVoterState().incarnations(), clock.getLocalTimeMillis());
   }
 
   /** Replacing a busy leader would not help, because its successor has the same work to do. */

@@ -111,10 +111,12 @@ public record IntervalFile(
     Directory directory = null;
     int decodedBlock = -1;
     long[] bounds = {};
-    for (int position = 0; position < keys.length && keys[position] < endKey; position++) {
+    for (int position = countBelow(keys, firstKey);
+        position < keys.length && keys[position] < endKey;
+        position++) {
       long key = keys[position];
       long second = ReadingKeys.getSecond(key);
-      if (key < firstKey || second >= endSecond || foundPositions.get(position)) {
+      if (second >= endSecond || foundPositions.get(position)) {
         continue;
       }
       if (directory == null) {
@@ -162,6 +164,15 @@ public record IntervalFile(
     int length = endOffset - startOffset;
     return Optional.of(disk.read(getName(), startOffset, length))
         .filter(bytes -> bytes.length == length && computeChecksum(bytes, 0, length) == checksum);
+  }
+
+  /** Returns the first position of ascending {@code keys} whose key is at least {@code minKey}. */
+  private static int countBelow(long[] keys, long minKey) {
+    int position = countUpTo(keys, minKey - 1);
+    while (position < keys.length && keys[position] < minKey) {
+      position++;
+    }
+    return position;
   }
 
   /** Counts the elements of strictly ascending {@code values} that are at most {@code key}. */

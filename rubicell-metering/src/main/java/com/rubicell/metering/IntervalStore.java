@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -99,9 +100,14 @@ final class IntervalStore {
    * positions of the ascending {@code keys} that they hold, or nothing while a file awaits repair.
    */
   void searchKeys(long[] keys, long afterIndex, Consumer<Optional<BitSet>> callback) {
+    long minSecond = LongStream.of(keys).map(ReadingKeys::getSecond).min().orElse(Long.MAX_VALUE);
     List<IntervalFile> candidates =
         files.stream()
-            .filter(file -> file.entryIndex() > afterIndex && !fetcher.isLost(file))
+            .filter(
+                file ->
+                    file.entryIndex() > afterIndex
+                        && file.endSecond() > minSecond
+                        && !fetcher.isLost(file))
             .toList();
     var foundPositions = new BitSet();
     disk.submit(

@@ -1,7 +1,8 @@
 """The files under seals/ in a bundle, with their hash checks: docs/spec/bundles.md."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from functools import cached_property
 from io import BytesIO
 from itertools import pairwise
 from pathlib import Path
@@ -34,37 +35,69 @@ class Bundle:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.seals: dict[int, Seal] = {}
+        self._chains: dict[int, list[Entry]] = {}
 
     def read_file(self, name: str, size_limit: int = MAX_FILE_BYTES) -> bytes:
         with prefix_errors(name):
             return read_file(self.directory / name, size_limit)
 
-    def read_entries(self, name: str) -> list[Entry]:
-        reader = RecordReader(self.read_file(name))
-        entries: list[Entry] = []
+    def read_entries(self, name: str) -> Iterator[Entry]:
         with prefix_errors(name):
-            while reader.count_remaining() or not entries:
-                header = decode_header(reader.read_raw(HEADER_FORMAT.size))
-                entries.append(Entry(header, reader.read_raw(check_payload_length(header))))
-        return entries
+            size = get_file_size(self.directory / name)
+            require(size, "the file is empty")
+            with (self.directory / name).open("rb") as file:
+                while file.tell() < size:
+                    header = decode_header(RecordReader(file.read(HEADER_FORMAT.size)).read_raw(HEADER_FORMAT.size))
+                    length = check_payload_length(header)
+                    yield Entry(header, RecordReader(file.read(length)).read_raw(length))
 
-    def _read_seal_file(self, number: int) -> Seal:
+    def _read_seal_entry(self, number: int) -> Seal:
         if number not in self.seals:
-            name = f"seals/{number}/seal.entries"
-            entries = self.read_entries(name)
-            with prefix_errors(name):
-                seal = decode_seal(entries[-1])
-                require_equal("seal number", seal.number, number)
-                follow_chain(DISPATCH_JOURNAL, seal.cuts[DISPATCH_JOURNAL], [entry.header for entry in entries])
-            self.seals[number] = seal
+            chain_number = self._find_chain(number)
+            self.seals[number] = (
+                self._read_chained_seal(number, chain_number) if chain_number else self._read_seal_file(number)
+            )
         return self.seals[number]
 
+    def _find_chain(self, number: int) -> int | None:
+        """Return the seal whose chain.entries holds seal `number`, unless that seal has its own file."""
+        if (self.directory / f"seals/{number}/seal.entries").exists():
+            return None
+        return next((chain_number for chain_number in self._chain_numbers if chain_number >= number), None)
+
+    @cached_property
+    def _chain_numbers(self) -> list[int]:
+        return self._list_seals_with_file("chain.entries")
+
+    def _read_chained_seal(self, number: int, chain_number: int) -> Seal:
+        name = f"seals/{chain_number}/chain.entries"
+        if chain_number not in self._chains:
+            self._chains[chain_number] = list(self.read_entries(name))
+        index = len(self._chains[chain_number]) - 1 - (chain_number - number)
+        require(index >= 0, f"seals/{number}/seal.entries: the file is missing, and {name} does not hold that seal")
+        with prefix_errors(name):
+            seal = decode_seal(self._chains[chain_number][index])
+            require_equal("seal number", seal.number, number)
+        return seal
+
+    def _read_seal_file(self, number: int) -> Seal:
+        name = f"seals/{number}/seal.entries"
+        headers = []
+        for entry in self.read_entries(name):
+            headers.append(entry.header)
+            last_entry = entry
+        with prefix_errors(name):
+            seal = decode_seal(last_entry)
+            require_equal("seal number", seal.number, number)
+            follow_chain(DISPATCH_JOURNAL, seal.cuts[DISPATCH_JOURNAL], headers)
+        return seal
+
     def read_predecessor(self, seal: Seal) -> Seal | None:
-        return self._read_seal_file(seal.number - 1) if seal.number > 1 else None
+        return self._read_seal_entry(seal.number - 1) if seal.number > 1 else None
 
     def read_seal(self, number: int) -> Seal:
         """Read a seal and check its chain rules against its predecessor."""
-        seal = self._read_seal_file(number)
+        seal = self._read_seal_entry(number)
         previous = self.read_predecessor(seal)
         predecessor_name = f" (after seals/{number - 1}/seal.entries)" if previous else ""
         with prefix_errors(f"seals/{number}/seal.entries{predecessor_name}"):
@@ -81,6 +114,7 @@ class Bundle:
 
     def read_ranges(self, seal: Seal) -> list[list[Header]]:
         """Check the header rules of `seal`, and return the headers of its range in each journal."""
+        require(not self._find_chain(seal.number), f"seals/{seal.number}/seal.entries: the file is missing")
         ranges = [self._read_range(seal, journal) for journal in range(len(seal.cuts))]
         periods = sorted({header.period for headers in ranges for header in headers} - {NO_PERIOD})
         with prefix_errors(f"seals/{seal.number}/seal.entries"):
@@ -125,7 +159,10 @@ class Bundle:
                         visitor(entry)
 
     def list_registry_files(self, last_seal_number: int) -> list[str]:
-        """List the directory, since a loop up to an untrusted `last_seal_number` might not end."""
-        names = [path.parent.name for path in self.directory.glob("seals/*/registry.entries")]
-        numbers = {1, *(int(name) for name in names if re.fullmatch(r"[1-9][0-9]*", name))}
+        numbers = {1, *self._list_seals_with_file("registry.entries")}
         return [f"seals/{number}/registry.entries" for number in sorted(numbers) if number <= last_seal_number]
+
+    def _list_seals_with_file(self, file_name: str) -> list[int]:
+        """List the directory, since a loop up to an untrusted seal number might not end."""
+        names = [path.parent.name for path in self.directory.glob(f"seals/*/{file_name}")]
+        return sorted(int(name) for name in names if re.fullmatch(r"[1-9][0-9]*", name))

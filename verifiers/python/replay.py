@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from itertools import zip_longest
 from typing import NamedTuple
 
-from bundle import Bundle
+from bundle import MAX_FILE_BYTES, Bundle
 from carried_state import CarriedState, EarlyRange
 from encoding import RecordReader, check_range, get_member, parse_decimal, parse_json_object
 from entries import (
@@ -206,7 +206,8 @@ def replay_bundle(bundle: Bundle) -> Replay:
         revision_digests.append(revision.digest)
     assert revision is not None  # The closing seal always yields one.
 
-    rows = zip_longest(bundle.read_file("batteries.csv").split(b"\n"), revision.batteries_csv.split(b"\n"))
+    published_csv = bundle.read_file("batteries.csv", max(MAX_FILE_BYTES, len(revision.batteries_csv)))
+    rows = zip_longest(published_csv.split(b"\n"), revision.batteries_csv.split(b"\n"))
     for line_number, pair in enumerate(rows, 1):
         require_equal(f"batteries.csv: line {line_number}", *(row and row.decode("latin-1") for row in pair))
     with prefix_errors("statement.json"):

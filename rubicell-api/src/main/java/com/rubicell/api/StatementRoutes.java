@@ -125,7 +125,7 @@ public final class StatementRoutes {
 
   private void sendBundleFile(ApiRequest request, String name, BlockingResponseStream output)
       throws IOException {
-    BundleListing listing = findBundle(request);
+    BundleListing listing = findListing(request, name.contains("/"));
     String contentType = name.endsWith(".json") ? JSON : name.endsWith(".csv") ? "text/csv" : TEXT;
     for (BundleListing.Document document : listing.documents()) {
       if (document.path().equals(name)) {
@@ -186,6 +186,11 @@ public final class StatementRoutes {
   }
 
   BundleListing findBundle(ApiRequest request) throws IOException {
+    return findListing(request, true);
+  }
+
+  private BundleListing findListing(ApiRequest request, boolean includesJournals)
+      throws IOException {
     long period = request.getLongParameter("period", 0, 0, Long.MAX_VALUE);
     int revision;
     if (request.getPathParameter("revision").equals("latest")) {
@@ -195,7 +200,7 @@ public final class StatementRoutes {
       revision = (int) request.getLongParameter("revision", 0, 0, Integer.MAX_VALUE);
     }
     return settlers
-        .findBundle(period, revision)
+        .findBundle(period, revision, includesJournals)
         .orElseThrow(
             () ->
                 createNotFound(

@@ -12,12 +12,13 @@ import com.rubicell.model.statement.BundleListing.FileReference;
 import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.period.BatteryTotalsCsv;
+import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.FileCache;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
 import com.rubicell.settler.query.PublishedContent;
-import com.rubicell.verifier.bundle.BundleFile;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.StoreSettlement;
 import java.io.IOException;
@@ -34,11 +35,14 @@ import java.util.stream.IntStream;
 final class StatementStore implements PublishedContent {
   private static final Pattern SEAL_PATH =
       Pattern.compile(SealFiles.DIRECTORY + "/([0-9]{1,18})/.+");
+  private static final Pattern REVISION_PATH =
+      Pattern.compile(SealFiles.DIRECTORY + "/([0-9]{1,18})/period-([0-9]{1,18})/.+");
 
   private final Path directory;
   private final Catalog catalog;
   private final FileCache cache;
   private final StoreSettlement settlement;
+  private final ReproducedFiles reproducedFiles;
   private volatile boolean isCaughtUp;
 
   StatementStore(Path directory, Catalog catalog, FileCache cache, int replayThreadCount) {
@@ -46,6 +50,9 @@ final class StatementStore implements PublishedContent {
     this.catalog = catalog;
     this.cache = cache;
     this.settlement = new StoreSettlement(directory, this::resolveFile, replayThreadCount);
+    this.reproducedFiles =
+        new ReproducedFiles(
+            () -> new StoreSettlement(directory, this::resolveFile, replayThreadCount));
   }
 
   /** Returns the number of the seal to which {@code path} belongs, or 0. */
@@ -82,10 +89,11 @@ final class StatementStore implements PublishedContent {
   }
 
   @Override
-  public Optional<BundleListing> findBundle(long period, int revision) throws IOException {
+  public Optional<BundleListing> findBundle(long period, int revision, boolean includesJournals)
+      throws IOException {
     for (StatementSummary statement : listStatements(period, period).statements()) {
       if (statement.revision() == revision) {
-        return Optional.of(listBundle(statement));
+        return Optional.of(listBundle(statement, includesJournals));
       }
     }
     return Optional.empty();
@@ -117,13 +125,61 @@ final class StatementStore implements PublishedContent {
     return cache.findManifestFile(path);
   }
 
-  private BundleListing listBundle(StatementSummary statement) throws IOException {
-    var files = new ArrayList<FileReference>();
-    for (BundleFile file : settlement.listBundleFiles(statement.seal(), statement.period())) {
-      StoredFile stored = getStoredFile(file.storePath());
-      files.add(
-          new FileReference(file.bundlePath(), stored.path(), stored.sizeBytes(), stored.sha256()));
+  @Override
+  public Optional<byte[]> findReproducedFile(String path) throws IOException {
+    Optional<byte[]> cached = reproducedFiles.findCachedFile(path);
+    Matcher matcher = REVISION_PATH.matcher(path);
+    if (cached.isPresent() || !matcher.matches() || findStoredFile(path).isPresent()) {
+      return cached;
     }
+    long sealNumber = Long.parseLong(matcher.group(1));
+    long period = Long.parseLong(matcher.group(2));
+    Optional<StatementSummary> statement =
+        catalog
+            .findManifest(sealNumber)
+            .flatMap(seal -> seal.findStatement(period))
+            .map(SealManifest.PublishedStatement::summary);
+    if (statement.isPresent()) {
+      for (FileReference file : settlement.listReproducedFiles(sealNumber, period)) {
+        if (file.source().equals(path)) {
+          return Optional.of(reproducedFiles.reproduceFile(statement.get(), file.path()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<FileReference> listFiles(StatementSummary statement, boolean includesJournals)
+      throws IOException {
+    long sealNumber = statement.seal();
+    long period = statement.period();
+    var files = new ArrayList<>(settlement.listReproducedFiles(sealNumber, period));
+    if (files.isEmpty()) {
+      for (String name : List.of(Statement.FILE_NAME, BatteryTotalsCsv.FILE_NAME)) {
+        files.add(
+            createReference(
+                name, getStoredFile(SealFiles.getRevisionPath(sealNumber, period, name))));
+      }
+    }
+    if (includesJournals) {
+      for (String path : settlement.listJournalPaths(sealNumber, period)) {
+        files.add(createReference(path, getStoredFile(path)));
+      }
+    } else {
+      String name = StoreSettlement.CHANGED_ROWS_FILE;
+      findStoredFile(SealFiles.getRevisionPath(sealNumber, period, name))
+          .ifPresent(file -> files.add(createReference(name, file)));
+    }
+    return files;
+  }
+
+  private static FileReference createReference(String bundlePath, StoredFile file) {
+    return new FileReference(bundlePath, file.path(), file.sizeBytes(), file.sha256());
+  }
+
+  private BundleListing listBundle(StatementSummary statement, boolean includesJournals)
+      throws IOException {
+    List<FileReference> files = listFiles(statement, includesJournals);
     SealManifest seal = catalog.getManifest(statement.seal());
     List<Document> documents =
         List.of(

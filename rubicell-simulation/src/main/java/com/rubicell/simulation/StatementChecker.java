@@ -5,7 +5,6 @@ import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.verifier.bundle.BundleFile;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.PreparedSeal;
 import com.rubicell.verifier.replay.SettledStatement;
@@ -76,12 +75,7 @@ final class StatementChecker {
     for (SettledStatement latest : latestByPeriod.values()) {
       Statement statement = latest.statement();
       Path bundle = directory.resolve("bundle-" + statement.period());
-      for (BundleFile file :
-          settlement.listBundleFiles(statement.seal().number(), statement.period())) {
-        Path target = bundle.resolve(file.bundlePath());
-        Files.createDirectories(target.getParent());
-        Files.createLink(target, store.resolve(file.storePath()));
-      }
+      settlement.writeBundleFiles(statement.seal().number(), statement.period(), bundle);
       Statement replayed = new BundleReplay(bundle, 1).replayStatement().statement();
       Check.P4_STATEMENT.require(
           Arrays.equals(latest.json(), replayed.toCanonicalJson()),

@@ -3,7 +3,6 @@ package com.rubicell.vectors;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
-import com.rubicell.verifier.bundle.BundleFile;
 import com.rubicell.verifier.replay.PreparedSeal;
 import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.replay.StoreSettlement;
@@ -11,20 +10,17 @@ import com.rubicell.verifier.store.RangeSpool;
 import com.rubicell.verifier.trust.DispatchTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A settler's production store and replay, driven synchronously and signing with example keys. */
 public final class SyntheticSettler {
-  private final Path storeDirectory;
   private final RangeSpool spool;
   private final StoreSettlement settlement;
   private final List<MerkleFrontier> treeBySeal = new ArrayList<>(List.of(MerkleFrontier.EMPTY));
 
   public SyntheticSettler(Path storeDirectory, int threadCount) throws IOException {
-    this.storeDirectory = storeDirectory;
     spool = new RangeSpool(storeDirectory, 0, List.of());
     settlement = new StoreSettlement(storeDirectory, storeDirectory::resolve, threadCount);
   }
@@ -64,11 +60,7 @@ public final class SyntheticSettler {
   public Path writeBundle(SettledStatement statement, Path parentDirectory) throws IOException {
     StatementClaim claim = statement.claim();
     Path directory = parentDirectory.resolve(claim.period() + "-r" + claim.revision());
-    for (BundleFile file : settlement.listBundleFiles(claim.sealNumber(), claim.period())) {
-      Path target = directory.resolve(file.bundlePath());
-      Files.createDirectories(target.getParent());
-      Files.copy(storeDirectory.resolve(file.storePath()), target);
-    }
+    settlement.writeBundleFiles(claim.sealNumber(), claim.period(), directory);
     int sealNumber = Math.toIntExact(claim.sealNumber());
     BundleSigner.signBundle(
         directory, claim, treeBySeal.get(sealNumber - 1), treeBySeal.get(sealNumber));

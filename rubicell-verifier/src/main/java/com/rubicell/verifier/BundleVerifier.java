@@ -10,6 +10,7 @@ import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.RegistryCache;
 import com.rubicell.verifier.replay.ReplayedBundle;
+import com.rubicell.verifier.replay.RevisionCache;
 import com.rubicell.verifier.replay.SealedRanges;
 import com.rubicell.verifier.replay.WorkerPool;
 import com.rubicell.verifier.trust.TrustInputs;
@@ -39,6 +40,7 @@ public final class BundleVerifier {
   private final NavigableMap<Long, VerifiedPeriod> latestByPeriod = new TreeMap<>();
   private final List<StatementDigest> journaledDigests = new ArrayList<>();
   private final RegistryCache registryCache = new RegistryCache();
+  private final RevisionCache revisionCache = new RevisionCache();
   private int periodSeconds;
 
   /** The latest verified revision of a period, with the claims of all revisions up to it. */
@@ -76,7 +78,7 @@ public final class BundleVerifier {
   }
 
   public ReplayedBundle verifyBundle(Path directory) {
-    var replay = new BundleReplay(directory, threadCount, registryCache);
+    var replay = new BundleReplay(directory, threadCount, registryCache, revisionCache);
     var signedContent = new CompletableFuture<Supplier<TrustVerifier.SignedContent>>();
     ReplayedBundle bundle =
         replay.replayStatement(

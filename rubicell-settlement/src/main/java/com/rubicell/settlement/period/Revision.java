@@ -5,6 +5,7 @@ import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settlement.statement.Statement.RegionTotals;
 import java.util.List;
+import java.util.Map;
 
 /** A statement with the bytes of its two files. */
 public record Revision(
@@ -13,6 +14,10 @@ public record Revision(
   /** What the next revision of the period needs from this one. */
   public record Summary(
       int revision, Digest digest, List<JournalRange> ranges, List<RegionTotals> regions) {}
+
+  public Map<String, byte[]> getContentByFileName() {
+    return Map.of(Statement.FILE_NAME, statementJson, BatteryTotalsCsv.FILE_NAME, batteriesCsv);
+  }
 
   public Summary createSummary() {
     return new Summary(

@@ -10,9 +10,13 @@ import java.util.Optional;
 public interface PublishedContent {
   StatementPage listStatements(long fromPeriod, long toPeriod) throws IOException;
 
-  Optional<BundleListing> findBundle(long period, int revision) throws IOException;
+  Optional<BundleListing> findBundle(long period, int revision, boolean includesJournals)
+      throws IOException;
 
   Optional<String> findConsistencyProof(long oldSize, long newSize) throws IOException;
+
+  /** Returns a published file that is not stored, but computed on request. */
+  Optional<byte[]> findReproducedFile(String path) throws IOException;
 
   /**
    * Returns the local copy of a published file, which is fetched first if necessary.

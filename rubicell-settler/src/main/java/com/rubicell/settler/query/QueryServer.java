@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -72,8 +73,10 @@ public final class QueryServer {
           switch (query) {
             case SettlerQuery.ListStatements(long fromPeriod, long toPeriod) ->
                 Optional.of(new SettlerAnswer.Page(content.listStatements(fromPeriod, toPeriod)));
-            case SettlerQuery.GetBundle(long period, int revision) ->
-                content.findBundle(period, revision).map(SettlerAnswer.Bundle::new);
+            case SettlerQuery.GetBundle(long period, int revision, boolean includesJournals) ->
+                content
+                    .findBundle(period, revision, includesJournals)
+                    .map(SettlerAnswer.Bundle::new);
             case SettlerQuery.GetProof(long oldSize, long newSize) ->
                 content.findConsistencyProof(oldSize, newSize).map(SettlerAnswer.Proof::new);
             case SettlerQuery.ReadChunk(String path, long offset) ->
@@ -91,6 +94,14 @@ public final class QueryServer {
 
   private Optional<SettlerAnswer.Body> readChunk(NodeId source, String path, long offset)
       throws IOException {
+    Optional<byte[]> reproduced = content.findReproducedFile(path);
+    if (reproduced.isPresent()) {
+      byte[] bytes = reproduced.get();
+      int start = (int) Math.min(offset, bytes.length);
+      int length = Math.min(bytes.length - start, SettlerQuery.MAX_CHUNK_BYTES);
+      return Optional.of(
+          new SettlerAnswer.Chunk(bytes.length, Arrays.copyOfRange(bytes, start, start + length)));
+    }
     Optional<Path> file = content.findFile(path, source.role() != NodeRole.SETTLER);
     if (file.isEmpty()) {
       return Optional.empty();

@@ -65,8 +65,11 @@ public final class SettlerClient implements FileSource {
     return new StatementPage(List.copyOf(statements), lastPeriod < toPeriod);
   }
 
-  public Optional<BundleListing> findBundle(long period, int revision) throws IOException {
-    return executeQuery(new SettlerQuery.GetBundle(period, revision), SettlerAnswer.Bundle.class)
+  public Optional<BundleListing> findBundle(long period, int revision, boolean includesJournals)
+      throws IOException {
+    return executeQuery(
+            new SettlerQuery.GetBundle(period, revision, includesJournals),
+            SettlerAnswer.Bundle.class)
         .stream()
         .map(SettlerAnswer.Bundle::listing)
         .findFirst();

@@ -19,8 +19,11 @@ public record SettlerQuery(long requestId, Body body) implements Message {
    */
   public record ListStatements(long fromPeriod, long toPeriod) implements Body {}
 
-  /** Requests the listing of one published revision's bundle. */
-  public record GetBundle(long period, int revision) implements Body {}
+  /**
+   * Requests the listing of one published revision's bundle. Without {@code includesJournals}, it
+   * has only the revision's own files, among them a correction's changed rows.
+   */
+  public record GetBundle(long period, int revision, boolean includesJournals) implements Body {}
 
   /** Requests up to {@link #MAX_CHUNK_BYTES} of a published file. */
   public record ReadChunk(String path, long offset) implements Body {

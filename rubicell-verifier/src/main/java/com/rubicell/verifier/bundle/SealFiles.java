@@ -36,7 +36,12 @@ public final class SealFiles {
     return getPath(sealNumber, "carried.state");
   }
 
-  /** A copy of the range's genesis, fleet and ruleset entries. Absent if there are none. */
+  /** The seal entries of consecutive seals, ending with this one. Few seals have this file. */
+  public static String getChainPath(long sealNumber) {
+    return getPath(sealNumber, "chain.entries");
+  }
+
+  /** A copy of the range's registry entries, after those of any earlier files that it replaces. */
   public static String getRegistryPath(long sealNumber) {
     return getPath(sealNumber, "registry.entries");
   }

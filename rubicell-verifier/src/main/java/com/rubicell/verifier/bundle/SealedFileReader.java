@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -113,9 +114,53 @@ public final class SealedFileReader {
     }
   }
 
-  /** Reads one or more entries, each a header followed by its payload, and checks each payload. */
+  /**
+   * Like {@link #decodeFile}, for a file that a settler wrote from one array and may therefore read
+   * into one.
+   */
+  public <T> T decodeStateFile(String path, Function<byte[], T> decoder) {
+    try (InputStream input = openFile(path, 0)) {
+      return decodeBytes(path, input.readAllBytes(), decoder);
+    } catch (IOException e) {
+      throw createReadError(path, e);
+    }
+  }
+
+  /** Returns all that {@link #visitEntries} reads. */
   public List<Entry> readEntries(String path) {
-    return decodeFile(path, SealedFileReader::decodeEntries);
+    var entries = new ArrayList<Entry>();
+    visitEntries(path, entries::add);
+    return entries;
+  }
+
+  /**
+   * Streams one or more entries, each a header followed by its payload, checks each payload, and
+   * returns the last entry.
+   */
+  public Entry visitEntries(String path, Consumer<Entry> consumer) {
+    MessageDigest hasher = Digest.createHasher();
+    try (InputStream input = new BufferedInputStream(openFile(path, 0))) {
+      byte[] headerBytes = input.readNBytes(EntryHeader.BYTES);
+      while (true) {
+        EntryHeader header = EntryHeader.decode(headerBytes, 0);
+        byte[] payload = new byte[checkPayloadLength(header)];
+        if (input.readNBytes(payload, 0, payload.length) < payload.length) {
+          throw new FormatException("the payload of " + describeEntry(header) + " is truncated");
+        }
+        hasher.update(payload);
+        checkHash(header.journalId(), header.index(), "payload", header.payloadHash(), hasher);
+        var entry = new Entry(header, payload);
+        consumer.accept(entry);
+        headerBytes = input.readNBytes(EntryHeader.BYTES);
+        if (headerBytes.length == 0) {
+          return entry;
+        }
+      }
+    } catch (IOException e) {
+      throw createReadError(path, e);
+    } catch (FormatException e) {
+      throw new VerificationException(path, String.valueOf(e.getMessage()), e);
+    }
   }
 
   /**
@@ -219,15 +264,7 @@ public final class SealedFileReader {
     MessageDigest hasher = Digest.createHasher();
     try (DataInputStream input = openChunk(chunk)) {
       for (EntryHeader header : chunk.headers()) {
-        int length = header.payloadLength();
-        if (length > MAX_PAYLOAD_BYTES) {
-          throw new FormatException(
-              describeEntry(header)
-                  + " has "
-                  + length
-                  + " payload bytes, but the limit is "
-                  + MAX_PAYLOAD_BYTES);
-        }
+        int length = checkPayloadLength(header);
         if (length > buffer.length) {
           buffer = new byte[length + length / 2];
         }
@@ -261,23 +298,17 @@ public final class SealedFileReader {
     return input;
   }
 
-  private static List<Entry> decodeEntries(byte[] bytes) {
-    var entries = new ArrayList<Entry>();
-    MessageDigest hasher = Digest.createHasher();
-    int offset = 0;
-    do {
-      EntryHeader header = EntryHeader.decode(bytes, offset);
-      offset += EntryHeader.BYTES;
-      if (header.payloadLength() > bytes.length - offset) {
-        throw new FormatException("the payload of " + describeEntry(header) + " is truncated");
-      }
-      byte[] payload = Arrays.copyOfRange(bytes, offset, offset + header.payloadLength());
-      hasher.update(payload);
-      checkHash(header.journalId(), header.index(), "payload", header.payloadHash(), hasher);
-      entries.add(new Entry(header, payload));
-      offset += payload.length;
-    } while (offset < bytes.length);
-    return entries;
+  private static int checkPayloadLength(EntryHeader header) {
+    int length = header.payloadLength();
+    if (length > MAX_PAYLOAD_BYTES) {
+      throw new FormatException(
+          describeEntry(header)
+              + " has "
+              + length
+              + " payload bytes, but the limit is "
+              + MAX_PAYLOAD_BYTES);
+    }
+    return length;
   }
 
   private static void checkHash(

@@ -1,6 +1,5 @@
 package com.rubicell.verifier.replay;
 
-import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -22,12 +21,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recomputes a bundle's statement, and each earlier revision of its period, from the journal
@@ -40,15 +43,26 @@ public final class BundleReplay {
   private final JournalSource source;
   private final RegistryCache registryCache;
 
+  private final RevisionCache revisionCache;
+  private @Nullable NavigableSet<Long> chainSeals;
+
   public BundleReplay(Path directory, int threadCount) {
     this(directory, threadCount, new RegistryCache());
   }
 
   public BundleReplay(Path directory, int threadCount, RegistryCache registryCache) {
+    this(directory, threadCount, registryCache, new RevisionCache());
+  }
+
+  public BundleReplay(
+      Path directory, int threadCount, RegistryCache registryCache, RevisionCache revisionCache) {
     this.registryCache = registryCache;
+    this.revisionCache = revisionCache;
     this.directory = directory;
     reader = new SealedFileReader(directory::resolve);
-    source = new JournalSource(reader, new WorkerPool(threadCount));
+    source =
+        new JournalSource(
+            reader, new WorkerPool(threadCount), new SealEntries(reader, this::findChainSeal));
   }
 
   /** Returns only if the statement and its battery totals are reproduced byte for byte. */
@@ -79,20 +93,19 @@ public final class BundleReplay {
         source
             .getWorkers()
             .startTask(() -> source.readCarriedInputs(lastSeal.seal()).registryDigest());
-    Supplier<DispatchReplay> dispatchReplay =
-        source
-            .getWorkers()
-            .startTask(() -> DispatchReplay.startAfter(source, closingSeal.previousSeal()));
+    Optional<RevisionCache.Verified> verified =
+        revisionCache.takeRevision(directory, period, seals);
+    Supplier<DispatchReplay.Result> closingReplay =
+        verified.isPresent() ? verified.get()::dispatch : startClosingReplay(closingSeal);
     List<EntryHeader> dispatchHeaders = source.readHeaders(lastSeal).get(JournalIds.DISPATCH);
     headersListener.accept(dispatchHeaders);
-
-    DispatchReplay.Result dispatch =
-        DispatchReplay.finishRange(source, closingSeal, dispatchReplay, 0);
+    DispatchReplay.Result dispatch = closingReplay.get();
     Supplier<Digest> carriedStateCheck =
         source
             .getWorkers()
             .startTask(() -> DispatchReplay.checkCarriedState(closingSeal, dispatch));
-    var claims = new ArrayList<StatementClaim>();
+    RevisionCache.Progress progress =
+        verified.isPresent() ? verified.get().progress() : new RevisionCache.Progress();
     PeriodReplay.Result result;
     try {
       prependEarlySeals(seals, dispatch.closingInputs().listEarlySeals(period));
@@ -103,17 +116,18 @@ public final class BundleReplay {
               dispatch.closingInputs(),
               registryEntries.get(),
               lastRegistryDigest.get(),
-              claims);
+              progress);
     } finally {
       // A false carried state replaces the errors that follow from it.
       var _ = carriedStateCheck.get();
     }
     Revision revision = result.revision();
     StatementComparison.compareFiles(reader, revision);
+    revisionCache.putRevision(new RevisionCache.Verified(directory, dispatch, progress));
     return new ReplayedBundle(
         revision.statement(),
         result.inputs(),
-        claims,
+        progress.copyClaims(),
         List.copyOf(seals),
         dispatchHeaders,
         dispatch.statementDigests());
@@ -176,6 +190,17 @@ public final class BundleReplay {
         selected -> selected.forEach(consumer));
   }
 
+  /**
+   * Reads the carried state in the background, and applies the range when the result is requested.
+   */
+  private Supplier<DispatchReplay.Result> startClosingReplay(SealedRanges closingSeal) {
+    Supplier<DispatchReplay> replay =
+        source
+            .getWorkers()
+            .startTask(() -> DispatchReplay.startAfter(source, closingSeal.previousSeal()));
+    return () -> DispatchReplay.finishRange(source, closingSeal, replay, 0);
+  }
+
   private void prependEarlySeals(Deque<SealedRanges> seals, List<Long> earlySeals) {
     for (long earlySeal : earlySeals) {
       while (seals.getFirst().seal().number() > Math.max(1, earlySeal)) {
@@ -188,18 +213,17 @@ public final class BundleReplay {
     seals.addFirst(source.readSeal(seals.getFirst().seal().number() - 1));
   }
 
-  /** Adds the claim of each revision to {@code claims}, and returns the last revision. */
+  /** Adds the revisions that {@code progress} lacks, and returns the last one. */
   private PeriodReplay.Result replayRevisions(
       long period,
       Deque<SealedRanges> seals,
       CarriedInputs closingInputs,
       RegistryEntries registryEntries,
       Digest lastRegistryDigest,
-      List<StatementClaim> claims) {
+      RevisionCache.Progress progress) {
     long lastSealNumber = seals.getLast().seal().number();
     var replay = new PeriodReplay(source, period, closingInputs);
     var inputSeals = new ArrayList<SealedRanges>();
-    Optional<PeriodReplay.SavedState> previous = Optional.empty();
     for (SealedRanges sealedRanges : seals) {
       long number = sealedRanges.seal().number();
       boolean isClosing = sealedRanges.closesPeriod(period);
@@ -207,7 +231,7 @@ public final class BundleReplay {
         inputSeals.add(sealedRanges);
       }
       boolean isCorrecting =
-          previous.isPresent()
+          period < sealedRanges.seal().firstClosedPeriod()
               && !inputSeals.isEmpty()
               && sealedRanges.revisesPeriod(period, closingInputs.periodSeconds());
       if (!isClosing && !isCorrecting) {
@@ -223,13 +247,15 @@ public final class BundleReplay {
       if (number == lastSealNumber) {
         registryEntries.checkDigest(lastRegistryDigest);
       }
-      PeriodReplay.Result result =
-          replay.replayRevision(sealedRanges, inputSeals, registry, previous, Optional.empty());
-      claims.add(SettledStatement.createClaim(result.revision()));
-      if (number == lastSealNumber) {
-        return result;
+      if (!progress.includesSeal(number)) {
+        PeriodReplay.Result result =
+            replay.replayRevision(
+                sealedRanges, inputSeals, registry, progress.findPrevious(), Optional.empty());
+        progress.addRevision(result);
+        if (number == lastSealNumber) {
+          return result;
+        }
       }
-      previous = Optional.of(result.saveState());
       inputSeals.clear();
     }
     throw new VerificationException(
@@ -237,7 +263,7 @@ public final class BundleReplay {
   }
 
   private RegistryEntries readRegistry(SealedRanges closingSeal) {
-    var entries = new RegistryEntries(reader, listRegistrySeals());
+    var entries = new RegistryEntries(reader, listSealsWithFile(SealFiles::getRegistryPath));
     try {
       entries.startAtIndex(
           closingSeal.ranges().get(JournalIds.DISPATCH).lastIndex(), registryCache);
@@ -247,13 +273,23 @@ public final class BundleReplay {
     return entries;
   }
 
-  private List<Long> listRegistrySeals() {
+  private Optional<Long> findChainSeal(long sealNumber) {
+    if (Files.exists(directory.resolve(SealFiles.getSealPath(sealNumber)))) {
+      return Optional.empty();
+    }
+    if (chainSeals == null) {
+      chainSeals = new TreeSet<>(listSealsWithFile(SealFiles::getChainPath));
+    }
+    return Optional.ofNullable(chainSeals.ceiling(sealNumber));
+  }
+
+  private List<Long> listSealsWithFile(LongFunction<String> pathOfSeal) {
     try (Stream<Path> sealDirectories = Files.list(directory.resolve(SealFiles.DIRECTORY))) {
       return sealDirectories
           .map(path -> path.getFileName().toString())
           .filter(name -> name.matches("[1-9][0-9]{0,17}"))
           .map(Long::valueOf)
-          .filter(number -> Files.exists(directory.resolve(SealFiles.getRegistryPath(number))))
+          .filter(number -> Files.exists(directory.resolve(pathOfSeal.apply(number))))
           .sorted()
           .toList();
     } catch (IOException e) {

@@ -22,10 +22,12 @@ final class JournalSource {
 
   private final SealedFileReader reader;
   private final WorkerPool workers;
+  private final SealEntries seals;
   private long cachedSealNumber;
   private List<List<EntryHeader>> cachedHeaders = List.of();
 
-  JournalSource(SealedFileReader reader, WorkerPool workers) {
+  JournalSource(SealedFileReader reader, WorkerPool workers, SealEntries seals) {
+    this.seals = seals;
     this.reader = reader;
     this.workers = workers;
   }
@@ -39,12 +41,13 @@ final class JournalSource {
   }
 
   SealedRanges readSeal(long sealNumber) {
-    return SealedRanges.readSeal(reader, sealNumber);
+    return SealedRanges.readSeal(seals, sealNumber);
   }
 
   /** Returns the headers by journal id, after checking the seal's period list against them. */
   List<List<EntryHeader>> readHeaders(SealedRanges sealedRanges) {
     if (cachedSealNumber != sealedRanges.seal().number()) {
+      seals.requireOwnFile(sealedRanges.seal().number());
       List<List<EntryHeader>> headers =
           workers.mapInParallel(sealedRanges.ranges(), reader::readHeaders);
       sealedRanges.checkPeriodList(headers);

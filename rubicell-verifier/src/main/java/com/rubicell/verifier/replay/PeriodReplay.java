@@ -1,6 +1,7 @@
 package com.rubicell.verifier.replay;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.reading.ReadingBatch;
@@ -11,17 +12,21 @@ import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.period.Revision;
 import com.rubicell.settlement.period.StatementBuilder;
+import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement.SealReference;
 import com.rubicell.verifier.bundle.PayloadChunk;
+import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -39,15 +44,57 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
   /** The totals of a period's readings up to an index in each metering journal. */
   record PartialTotals(ReadingTotals totals, Map<Integer, Long> lastIndexByJournal) {}
 
+  /**
+   * The revision that a correction follows.
+   *
+   * @param totalsFactory returns its totals for the correction's inputs. It is called once.
+   */
+  record Previous(
+      Revision.Summary summary,
+      List<Entry> marketEntries,
+      int batteryCount,
+      Function<PeriodInputs, ReadingTotals> totalsFactory) {}
+
+  /**
+   * What a revision adds to the previous one.
+   *
+   * @param inputPaths the header and payload files
+   * @param previousReadingCounts by battery, in the previous revision
+   */
+  record Additions(
+      List<JournalRange> ranges,
+      List<String> inputPaths,
+      List<Entry> marketEntries,
+      List<PayloadChunk> readings,
+      int[] previousReadingCounts) {}
+
   record Result(
       Revision revision,
       PeriodInputs inputs,
       List<Entry> marketEntries,
       ReadingTotals totals,
-      List<String> payloadPaths) {
+      Additions additions) {
     SavedState saveState() {
       return new SavedState(revision.createSummary(), marketEntries, totals.encode());
     }
+
+    /** The correction that uses the result consumes {@code totals}. */
+    Previous toPrevious() {
+      return new Previous(
+          revision.createSummary(),
+          marketEntries,
+          inputs.fleet().getBatteryCount(),
+          totals::transferTo);
+    }
+  }
+
+  /** Lists the files, other than headers, from which a closing state is computed. */
+  static List<String> listClosingPaths(long closingSeal) {
+    String payloadsPath =
+        SealFiles.getPayloadsPath(closingSeal, JournalIds.DISPATCH, EntryHeader.NO_PERIOD);
+    return closingSeal > 1
+        ? List.of(payloadsPath, SealFiles.getCarriedStatePath(closingSeal - 1))
+        : List.of(payloadsPath);
   }
 
   /**
@@ -60,11 +107,10 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       SealedRanges yieldingSeal,
       List<SealedRanges> inputSeals,
       Registry registry,
-      Optional<SavedState> previous,
+      Optional<Previous> previous,
       Optional<PartialTotals> partial) {
     try {
-      var marketEntries =
-          new ArrayList<>(previous.map(SavedState::marketEntries).orElse(List.of()));
+      var marketEntries = new ArrayList<>(previous.map(Previous::marketEntries).orElse(List.of()));
       PeriodInputs inputs =
           PeriodInputs.create(
               period,
@@ -73,18 +119,25 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               source.getWorkers().selectPool(closingInputs.inputs().size()));
       ReadingTotals totals =
           previous
-              .map(state -> ReadingTotals.decode(state.readingTotals(), inputs))
+              .map(state -> state.totalsFactory().apply(inputs))
               .or(() -> partial.map(summed -> summed.totals().transferTo(inputs)))
               .orElseGet(() -> new ReadingTotals(inputs));
       WorkerPool lineWorkers =
           source.getWorkers().selectPool(inputs.schedules().stream().mapToLong(List::size).sum());
       Supplier<StatementBuilder.Preparation> preparation =
           lineWorkers.startTask(() -> StatementBuilder.Preparation.create(inputs));
-      var payloadPaths = new ArrayList<String>();
+      var additions =
+          new Additions(
+              new ArrayList<>(),
+              new ArrayList<>(),
+              new ArrayList<>(),
+              new ArrayList<>(),
+              totals.copyReadingCounts(previous.isPresent() ? previous.get().batteryCount() : 0));
+      var inputPaths = new LinkedHashSet<String>();
       for (SealedRanges sealedRanges : inputSeals) {
         List<PayloadChunk> marketChunks =
             source.splitPayloads(sealedRanges, JournalIds.DISPATCH, period, 0);
-        addMarketEntries(marketChunks, marketEntries);
+        addMarketEntries(marketChunks, additions.marketEntries());
         addReadings(
             source.splitReadingPayloads(
                 sealedRanges,
@@ -92,13 +145,18 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
                 partial.map(PartialTotals::lastIndexByJournal).orElse(Map.of())),
             inputs,
             totals);
+        additions.ranges().addAll(sealedRanges.ranges());
+        inputPaths.addAll(sealedRanges.listHeaderPaths());
         for (PayloadChunk chunk : marketChunks) {
-          payloadPaths.add(chunk.path());
+          inputPaths.add(chunk.path());
         }
         for (PayloadChunk chunk : source.splitReadingPayloads(sealedRanges, period, Map.of())) {
-          payloadPaths.add(chunk.path());
+          inputPaths.add(chunk.path());
+          additions.readings().add(chunk);
         }
       }
+      additions.inputPaths().addAll(inputPaths);
+      marketEntries.addAll(additions.marketEntries());
       Revision revision =
           StatementBuilder.buildRevision(
               preparation.get(),
@@ -109,10 +167,10 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
                   .selectPool(inputs.fleet().getBatteryCount())
                   .startTask(() -> BatteryTotalsCsv.encodeTotals(inputs.fleet(), totals)),
               new SealReference(yieldingSeal.seal().number(), yieldingSeal.header().computeHash()),
-              inputSeals.stream().flatMap(sealedRanges -> sealedRanges.ranges().stream()).toList(),
-              previous.map(SavedState::summary),
+              additions.ranges(),
+              previous.map(Previous::summary),
               lineWorkers);
-      return new Result(revision, inputs, marketEntries, totals, payloadPaths);
+      return new Result(revision, inputs, marketEntries, totals, additions);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw yieldingSeal.createError("period " + period + " cannot be settled: " + e.getMessage());
     }

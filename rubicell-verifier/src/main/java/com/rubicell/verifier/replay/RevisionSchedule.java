@@ -2,6 +2,7 @@ package com.rubicell.verifier.replay;
 
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.settlement.VersionedRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,17 +14,19 @@ import java.util.TreeMap;
  *
  * @param latestSealColumn an {@link IntColumn}: for each closed period, the seal of its latest
  *     revision
- * @param registrySeals the seals that have a registry file
+ * @param registrySeals the seals whose registry files together hold each registry entry once
+ * @param firstChainedSeal the first seal that is or will be in a chain file
  * @param deferredRevisions periods over a day old with inputs that no revision has counted yet
  */
 record RevisionSchedule(
     byte[] latestSealColumn,
     List<Long> registrySeals,
+    long firstChainedSeal,
     List<PlannedRevision> dueRevisions,
     List<PlannedRevision> deferredRevisions) {
   static final long NO_SEAL = 0;
   static final RevisionSchedule EMPTY =
-      new RevisionSchedule(IntColumn.encode(new int[0]), List.of(), List.of(), List.of());
+      new RevisionSchedule(IntColumn.encode(new int[0]), List.of(), 1, List.of(), List.of());
 
   /**
    * The next revision of a period.
@@ -33,8 +36,32 @@ record RevisionSchedule(
    */
   record PlannedRevision(long period, long previousSeal, List<Long> inputSeals) {}
 
+  private record Version1(
+      byte[] latestSealColumn,
+      List<Long> registrySeals,
+      List<PlannedRevision> dueRevisions,
+      List<PlannedRevision> deferredRevisions) {}
+
+  static RevisionSchedule decode(byte[] bytes, long sealNumber) {
+    if (VersionedRecords.readVersion(bytes) > 1) {
+      return VersionedRecords.decodeRecord(RevisionSchedule.class, bytes);
+    }
+    Version1 schedule = VersionedRecords.decodeRecord(Version1.class, bytes);
+    return new RevisionSchedule(
+        schedule.latestSealColumn(),
+        schedule.registrySeals(),
+        SealChains.findLastChainSeal(sealNumber) + 1,
+        schedule.dueRevisions(),
+        schedule.deferredRevisions());
+  }
+
+  byte[] encode() {
+    return VersionedRecords.encodeRecord(RevisionSchedule.class, this);
+  }
+
   /** Returns the schedule as of the next seal. */
-  RevisionSchedule applySeal(SealedRanges sealedRanges, DispatchReplay.Result dispatch) {
+  RevisionSchedule applySeal(
+      SealedRanges sealedRanges, DispatchReplay.Result dispatch, List<Long> nextRegistrySeals) {
     Seal seal = sealedRanges.seal();
     int[] previousSeals = IntColumn.decode(latestSealColumn);
     long firstPeriod = seal.firstClosedPeriod() - previousSeals.length;
@@ -70,11 +97,8 @@ record RevisionSchedule(
             deferred.add(revision);
           }
         });
-    var nextRegistrySeals = new ArrayList<>(registrySeals);
-    if (!dispatch.registryEntries().isEmpty()) {
-      nextRegistrySeals.add(seal.number());
-    }
-    return new RevisionSchedule(IntColumn.encode(latestSeals), nextRegistrySeals, due, deferred);
+    return new RevisionSchedule(
+        IntColumn.encode(latestSeals), nextRegistrySeals, firstChainedSeal, due, deferred);
   }
 
   PlannedRevision getDueRevision(long period) {

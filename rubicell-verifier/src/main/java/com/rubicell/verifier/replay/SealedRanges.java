@@ -1,21 +1,19 @@
 package com.rubicell.verifier.replay;
 
-import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Cut;
-import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
-import com.rubicell.protocol.FormatException;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.period.MarketInputs;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
+import com.rubicell.verifier.replay.SealEntries.SealEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,12 +28,10 @@ public record SealedRanges(
   private static final int FIRST_APPLICATION_TYPE = 16;
   private static final long MAX_INDEX = 1L << 53;
 
-  private record SealEntry(Seal seal, EntryHeader header) {}
-
-  static SealedRanges readSeal(SealedFileReader reader, long sealNumber) {
-    SealEntry entry = readSealEntry(reader, sealNumber);
+  static SealedRanges readSeal(SealEntries seals, long sealNumber) {
+    SealEntry entry = seals.readSeal(sealNumber);
     Optional<SealEntry> previous =
-        sealNumber > 1 ? Optional.of(readSealEntry(reader, sealNumber - 1)) : Optional.empty();
+        sealNumber > 1 ? Optional.of(seals.readSeal(sealNumber - 1)) : Optional.empty();
     previous.ifPresent(
         predecessor ->
             checkEntryHash(predecessor, entry.seal().previousSealHash(), "the next seal"));
@@ -62,6 +58,16 @@ public record SealedRanges(
   public boolean revisesPeriod(long period, int periodSeconds) {
     return seal.reviseAll()
         || seal.lastClosedPeriod() - period <= LondonCalendar.SECONDS_PER_DAY / periodSeconds;
+  }
+
+  List<String> listHeaderPaths() {
+    var paths = new ArrayList<String>();
+    for (JournalRange range : ranges) {
+      if (range.countEntries() > 0) {
+        paths.add(SealFiles.getHeadersPath(range.seal(), range.journal()));
+      }
+    }
+    return paths;
   }
 
   void checkEntryHash(Digest expectedHash, String sourceName) {
@@ -130,33 +136,6 @@ public record SealedRanges(
               + entry.type()
               + " with period "
               + entry.period());
-    }
-  }
-
-  private static SealEntry readSealEntry(SealedFileReader reader, long sealNumber) {
-    String path = SealFiles.getSealPath(sealNumber);
-    List<Entry> entries = reader.readEntries(path);
-    try {
-      if (!(DispatchEntry.decode(entries.getLast()).orElse(null) instanceof Seal seal)) {
-        throw new FormatException(
-            SealedFileReader.describeEntry(entries.getLast().header()) + " is not a seal");
-      }
-      Fields.requireEqual("the seal's number", seal.number(), sealNumber);
-      Fields.requireRange("the number of cuts", seal.cuts().size(), 1, Integer.MAX_VALUE);
-      Cut cut = seal.cuts().get(JournalIds.DISPATCH);
-      for (Entry entry : entries) {
-        EntryHeader next = entry.header();
-        if (next.journalId() != JournalIds.DISPATCH
-            || next.index() != cut.index() + 1
-            || !next.previousHash().equals(cut.hash())) {
-          throw new FormatException(
-              SealedFileReader.describeEntry(next) + " is not chained to entry " + cut.index());
-        }
-        cut = new Cut(JournalIds.DISPATCH, next.index(), next.computeHash());
-      }
-      return new SealEntry(seal, entries.getLast().header());
-    } catch (FormatException | IllegalArgumentException e) {
-      throw new VerificationException(path, String.valueOf(e.getMessage()), e);
     }
   }
 

@@ -1,33 +1,25 @@
 package com.rubicell.verifier.replay;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.rubicell.journal.Entry;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.statement.BundleListing.FileReference;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.period.Revision;
-import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.verifier.bundle.BundleFile;
 import com.rubicell.verifier.bundle.FileResolver;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
+import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.RevisionSchedule.PlannedRevision;
+import com.rubicell.verifier.replay.StoredRevision.ReadingsFile;
 import com.rubicell.verifier.store.RangeSpool;
-import com.rubicell.verifier.store.SyncingOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,15 +33,17 @@ import java.util.TreeSet;
  *
  * <p>All state is in immutable files whose bytes are a function of the journals, so any step can be
  * repeated after a crash, or continued from another settler's files. The caller makes them durable.
- * One thread settles; {@link #listBundleFiles} may be called from any.
+ * One thread settles; the methods that list files may be called from any.
  */
 public final class StoreSettlement {
+  /** The rows of {@code batteries.csv} that a correction added or changed. */
+  public static final String CHANGED_ROWS_FILE = "changed-batteries.csv";
+
   private static final String SCHEDULE_FILE = "schedule.state";
   private static final String CLOSING_INPUTS_FILE = "closing.state";
   private static final String TOTALS_FILE = "totals.state";
-  private static final String BUNDLE_INDEX_FILE = "bundle.state";
 
-  private final Path storeDirectory;
+  private final StoreWriter writer;
   private final SealedFileReader reader;
   private final JournalSource source;
   private List<Long> cachedRegistrySeals = List.of();
@@ -60,20 +54,20 @@ public final class StoreSettlement {
   /** What the last prepared seal's {@link UnsealedReplay} summed, until that period is settled. */
   private final Map<Long, PeriodReplay.PartialTotals> partialTotalsByPeriod = new HashMap<>();
 
-  /**
-   * The files of a revision's bundle.
-   *
-   * @param firstSeal the first seal of the chain
-   * @param inputPaths the files that later revisions need too
-   * @param finalPaths the files that only this revision needs
-   */
-  private record BundleIndex(
-      long firstSeal, long closingSeal, List<String> inputPaths, List<String> finalPaths) {}
+  /** A computed revision, with what is stored of the previous one. */
+  private record Computation(
+      SealedRanges seal,
+      RevisionSchedule schedule,
+      PlannedRevision planned,
+      Optional<RevisionHistory> history,
+      PeriodReplay.Result result) {}
 
   public StoreSettlement(Path storeDirectory, FileResolver resolver, int threadCount) {
-    this.storeDirectory = storeDirectory;
+    writer = new StoreWriter(storeDirectory, resolver);
     reader = new SealedFileReader(resolver);
-    source = new JournalSource(reader, new WorkerPool(threadCount));
+    source =
+        new JournalSource(
+            reader, new WorkerPool(threadCount), new SealEntries(reader, _ -> Optional.empty()));
   }
 
   /**
@@ -136,27 +130,29 @@ public final class StoreSettlement {
         .flatMap(UnsealedReplay::findTotals)
         .ifPresent(
             totals -> partialTotalsByPeriod.put(sealedRanges.seal().firstClosedPeriod(), totals));
-    RevisionSchedule schedule = readSchedule(sealNumber - 1).applySeal(sealedRanges, dispatch);
+    RevisionSchedule previous = readSchedule(sealNumber - 1);
+    RevisionSchedule schedule =
+        previous.applySeal(
+            sealedRanges,
+            dispatch,
+            writer.writeRegistry(sealNumber, previous.registrySeals(), dispatch.registryEntries()));
     replay
         .flatMap(UnsealedReplay::findCompleteRegistry)
         .ifPresent(registry -> cacheRegistry(schedule.registrySeals(), registry));
     CarriedInputs inputs = dispatch.closingInputs();
     var files = new ArrayList<String>();
-    files.add(writeFile(SealFiles.getPath(sealNumber, CLOSING_INPUTS_FILE), inputs.encode()));
     files.add(
-        writeFile(
+        writer.writeFile(SealFiles.getPath(sealNumber, CLOSING_INPUTS_FILE), inputs.encode()));
+    files.add(
+        writer.writeFile(
             SealFiles.getCarriedStatePath(sealNumber),
             inputs.removeExpiredInputs(sealedRanges.seal().lastClosedPeriod()).encode()));
-    files.add(
-        writeRecord(
-            SealFiles.getPath(sealNumber, SCHEDULE_FILE), RevisionSchedule.class, schedule));
-    if (!dispatch.registryEntries().isEmpty()) {
-      var bytes = new ByteArrayOutputStream();
-      for (Entry entry : dispatch.registryEntries()) {
-        bytes.writeBytes(entry.header().encode());
-        bytes.writeBytes(entry.payload());
-      }
-      files.add(writeFile(SealFiles.getRegistryPath(sealNumber), bytes.toByteArray()));
+    files.add(writer.writeFile(SealFiles.getPath(sealNumber, SCHEDULE_FILE), schedule.encode()));
+    if (schedule.registrySeals().contains(sealNumber)) {
+      files.add(SealFiles.getRegistryPath(sealNumber));
+    }
+    if (SealChains.findLastChainSeal(sealNumber) == sealNumber) {
+      files.add(writeChain(sealNumber, schedule.firstChainedSeal()));
     }
     List<Long> periods = schedule.dueRevisions().stream().map(PlannedRevision::period).toList();
     return new PreparedSeal(
@@ -167,96 +163,201 @@ public final class StoreSettlement {
         periods.stream().filter(period -> !sealedRanges.closesPeriod(period)).toList());
   }
 
-  /** Computes a revision that a prepared seal yields. The previous one must have been settled. */
+  /**
+   * Computes and stores a revision that a prepared seal yields. The previous one must have been
+   * settled.
+   *
+   * <p>A correction is stored whole only once the late readings since the last whole revision are
+   * as large as it is. That bounds both its stored size and the work of {@link #reproduceRevision}.
+   */
   public SettledStatement settlePeriod(long sealNumber, long period) throws IOException {
-    RevisionSchedule schedule = readSchedule(sealNumber);
-    PlannedRevision planned = schedule.getDueRevision(period);
-    Optional<Long> previousSeal =
-        Optional.of(planned.previousSeal()).filter(number -> number != RevisionSchedule.NO_SEAL);
-    BundleIndex previousIndex =
-        previousSeal
-            .map(number -> readBundleIndex(number, period))
-            .orElseGet(() -> createInitialIndex(planned));
-    CarriedInputs closingInputs =
-        reader.decodeFile(
-            SealFiles.getPath(previousIndex.closingSeal(), CLOSING_INPUTS_FILE),
-            CarriedInputs::decode);
-    SealedRanges sealedRanges = source.readSeal(sealNumber);
-    List<SealedRanges> inputSeals = planned.inputSeals().stream().map(source::readSeal).toList();
-    PeriodReplay.Result result =
-        new PeriodReplay(source, period, closingInputs)
-            .replayRevision(
-                sealedRanges,
-                inputSeals,
-                loadRegistry(schedule.registrySeals()),
-                previousSeal.map(
-                    number ->
-                        readRecord(
-                            SealFiles.getRevisionPath(number, period, TOTALS_FILE),
-                            PeriodReplay.SavedState.class)),
-                Optional.ofNullable(partialTotalsByPeriod.remove(period)));
-
-    SortedSet<String> inputPaths = new TreeSet<>(previousIndex.inputPaths());
-    inputPaths.addAll(result.payloadPaths());
-    inputSeals.forEach(inputSeal -> inputPaths.addAll(listHeaderPaths(inputSeal)));
-    var finalPaths = new ArrayList<>(listHeaderPaths(sealedRanges));
-    finalPaths.add(SealFiles.getCarriedStatePath(sealNumber));
-    schedule.registrySeals().forEach(number -> finalPaths.add(SealFiles.getRegistryPath(number)));
-    var index =
-        new BundleIndex(
-            previousIndex.firstSeal(),
-            previousIndex.closingSeal(),
-            List.copyOf(inputPaths),
-            finalPaths);
-
+    Computation computation = computeRevision(sealNumber, period);
+    PeriodReplay.Result result = computation.result();
     Revision revision = result.revision();
+    StoredRevision stored = describeRevision(computation);
     String directory = SealFiles.getRevisionPath(sealNumber, period, "");
+    var files = new ArrayList<String>();
+    if (stored instanceof StoredRevision.Whole) {
+      files.add(writer.writeFile(directory + Statement.FILE_NAME, revision.statementJson()));
+      files.add(writer.writeFile(directory + BatteryTotalsCsv.FILE_NAME, revision.batteriesCsv()));
+      files.add(
+          writer.writeFile(
+              directory + TOTALS_FILE,
+              RecordCodec.of(PeriodReplay.SavedState.class).encode(result.saveState())));
+    }
+    if (computation.history().isPresent()) {
+      files.add(
+          writer.writeFile(
+              directory + CHANGED_ROWS_FILE,
+              BatteryTotalsCsv.encodeChangedRows(
+                  result.inputs().fleet(),
+                  result.totals(),
+                  result.additions().previousReadingCounts())));
+    }
+    files.add(writer.writeFile(directory + RevisionHistory.FILE_NAME, stored.encode()));
     return new SettledStatement(
         revision.statement(),
         revision.statementJson(),
         SettledStatement.createClaim(revision),
-        List.of(
-            writeFile(directory + Statement.FILE_NAME, revision.statementJson()),
-            writeFile(directory + BatteryTotalsCsv.FILE_NAME, revision.batteriesCsv()),
-            writeRecord(directory + TOTALS_FILE, PeriodReplay.SavedState.class, result.saveState()),
-            writeRecord(directory + BUNDLE_INDEX_FILE, BundleIndex.class, index)));
+        files);
   }
 
-  /** Lists the bundle of a settled revision, without its attestation and checkpoint files. */
-  public List<BundleFile> listBundleFiles(long sealNumber, long period) {
-    BundleIndex index = readBundleIndex(sealNumber, period);
-    SortedSet<String> paths = new TreeSet<>(index.inputPaths());
-    paths.addAll(index.finalPaths());
-    for (long number = index.firstSeal(); number <= sealNumber; number++) {
-      paths.add(SealFiles.getSealPath(number));
-    }
-    var files = new ArrayList<BundleFile>();
-    for (String fileName : List.of(Statement.FILE_NAME, BatteryTotalsCsv.FILE_NAME)) {
-      files.add(new BundleFile(fileName, SealFiles.getRevisionPath(sealNumber, period, fileName)));
-    }
-    paths.forEach(path -> files.add(new BundleFile(path, path)));
-    return files;
+  /** Computes a settled revision again, and writes nothing. */
+  public Revision reproduceRevision(long sealNumber, long period) {
+    return computeRevision(sealNumber, period).result().revision();
   }
 
-  private static BundleIndex createInitialIndex(PlannedRevision revision) {
-    long closingSeal = revision.inputSeals().getLast();
-    var paths = new ArrayList<String>();
-    paths.add(SealFiles.getPayloadsPath(closingSeal, JournalIds.DISPATCH, EntryHeader.NO_PERIOD));
-    if (closingSeal > 1) {
-      paths.add(SealFiles.getCarriedStatePath(closingSeal - 1));
-    }
-    long firstSeal = Math.max(1, revision.inputSeals().getFirst() - 1);
-    return new BundleIndex(firstSeal, closingSeal, paths, List.of());
+  /** Lists the files under {@code seals/} in the bundle of a settled revision. */
+  public List<String> listJournalPaths(long sealNumber, long period) {
+    return List.copyOf(
+        RevisionHistory.readHistory(reader, sealNumber, period).listBundlePaths(sealNumber));
   }
 
-  private static List<String> listHeaderPaths(SealedRanges sealedRanges) {
-    var paths = new ArrayList<String>();
-    for (JournalRange range : sealedRanges.ranges()) {
-      if (range.countEntries() > 0) {
-        paths.add(SealFiles.getHeadersPath(range.seal(), range.journal()));
+  /**
+   * Describes the files of a settled revision that are not stored, and come from {@link
+   * #reproduceRevision}.
+   */
+  public List<FileReference> listReproducedFiles(long sealNumber, long period) {
+    return RevisionHistory.readRevision(reader, sealNumber, period)
+            instanceof StoredRevision.Incremental correction
+        ? correction.reproducedFiles()
+        : List.of();
+  }
+
+  /** Writes the bundle of a settled revision, without its attestation and checkpoint files. */
+  public void writeBundleFiles(long sealNumber, long period, Path bundleDirectory)
+      throws IOException {
+    for (String path : listJournalPaths(sealNumber, period)) {
+      Files.createDirectories(bundleDirectory.resolve(path).getParent());
+      Files.copy(writer.resolver().resolveFile(path), bundleDirectory.resolve(path));
+    }
+    if (listReproducedFiles(sealNumber, period).isEmpty()) {
+      for (String name : List.of(Statement.FILE_NAME, BatteryTotalsCsv.FILE_NAME)) {
+        Files.copy(
+            writer.resolver().resolveFile(SealFiles.getRevisionPath(sealNumber, period, name)),
+            bundleDirectory.resolve(name));
+      }
+    } else {
+      for (var file : reproduceRevision(sealNumber, period).getContentByFileName().entrySet()) {
+        Files.write(bundleDirectory.resolve(file.getKey()), file.getValue());
       }
     }
+  }
+
+  /** Lists the files of any age that the seals after {@code sealNumber} and their bundles need. */
+  public List<String> listRequiredFiles(long sealNumber) {
+    RevisionSchedule schedule = readSchedule(sealNumber);
+    var paths = new ArrayList<String>();
+    schedule.registrySeals().forEach(number -> paths.add(SealFiles.getRegistryPath(number)));
+    SealChains.findOpenChain(sealNumber, schedule.firstChainedSeal()).ifPresent(paths::add);
+    for (long number = Math.max(1, SealChains.findLastChainSeal(sealNumber));
+        number <= sealNumber;
+        number++) {
+      paths.add(SealFiles.getSealPath(number));
+    }
     return paths;
+  }
+
+  private String writeChain(long sealNumber, long firstChainedSeal) throws IOException {
+    var entries = new ArrayList<Entry>();
+    for (long number = sealNumber - SealChains.INTERVAL + 1; number <= sealNumber; number++) {
+      SealedRanges sealedRanges = source.readSeal(number);
+      entries.add(new Entry(sealedRanges.header(), sealedRanges.seal().encode()));
+    }
+    return writer.writeEntries(
+        SealFiles.getChainPath(sealNumber),
+        SealChains.findOpenChain(sealNumber - 1, firstChainedSeal).stream().toList(),
+        entries);
+  }
+
+  private Computation computeRevision(long sealNumber, long period) {
+    RevisionSchedule schedule = readSchedule(sealNumber);
+    PlannedRevision planned = schedule.getDueRevision(period);
+    Optional<RevisionHistory> history =
+        planned.previousSeal() == RevisionSchedule.NO_SEAL
+            ? Optional.empty()
+            : Optional.of(RevisionHistory.readHistory(reader, planned.previousSeal(), period));
+    Optional<PeriodReplay.Previous> previous =
+        history.map(
+            stored -> stored.restoreRevision(readSavedState(stored.baseSeal(), period), reader));
+    long closingSeal = history.map(stored -> stored.base().closingSeal()).orElse(sealNumber);
+    CarriedInputs closingInputs =
+        reader.decodeStateFile(
+            SealFiles.getPath(closingSeal, CLOSING_INPUTS_FILE), CarriedInputs::decode);
+    SealedRanges sealedRanges = source.readSeal(sealNumber);
+    PeriodReplay.Result result =
+        new PeriodReplay(source, period, closingInputs)
+            .replayRevision(
+                sealedRanges,
+                planned.inputSeals().stream().map(source::readSeal).toList(),
+                loadRegistry(schedule.registrySeals()),
+                previous,
+                Optional.ofNullable(partialTotalsByPeriod.remove(period)));
+    return new Computation(sealedRanges, schedule, planned, history, result);
+  }
+
+  /** The saved state only spares a replay, so a lost one is computed from the journals again. */
+  private PeriodReplay.SavedState readSavedState(long sealNumber, long period) {
+    try {
+      return reader.decodeStateFile(
+          SealFiles.getRevisionPath(sealNumber, period, TOTALS_FILE),
+          RecordCodec.of(PeriodReplay.SavedState.class)::decode);
+    } catch (VerificationException _) {
+      return computeRevision(sealNumber, period).result().saveState();
+    }
+  }
+
+  private static StoredRevision describeRevision(Computation computation) {
+    long sealNumber = computation.seal().seal().number();
+    RevisionSchedule schedule = computation.schedule();
+    Revision revision = computation.result().revision();
+    PeriodReplay.Additions additions = computation.result().additions();
+    var finalPaths = new ArrayList<>(computation.seal().listHeaderPaths());
+    finalPaths.add(SealFiles.getCarriedStatePath(sealNumber));
+    schedule.registrySeals().forEach(number -> finalPaths.add(SealFiles.getRegistryPath(number)));
+    SortedSet<String> inputPaths = new TreeSet<>(additions.inputPaths());
+    if (computation.history().isEmpty()) {
+      inputPaths.addAll(PeriodReplay.listClosingPaths(sealNumber));
+      long firstSeal = Math.max(1, computation.planned().inputSeals().getFirst() - 1);
+      return new StoredRevision.Whole(
+          firstSeal, sealNumber, List.copyOf(inputPaths), finalPaths, schedule.firstChainedSeal());
+    }
+
+    RevisionHistory history = computation.history().get();
+    List<ReadingsFile> newReadings = ReadingsFile.describeChunks(additions.readings());
+    if (ReadingsFile.sumBytes(history.listLateReadings()) + ReadingsFile.sumBytes(newReadings)
+        >= (long) revision.statementJson().length + revision.batteriesCsv().length) {
+      inputPaths.addAll(history.listInputPaths());
+      return new StoredRevision.Whole(
+          history.base().firstSeal(),
+          history.base().closingSeal(),
+          List.copyOf(inputPaths),
+          finalPaths,
+          schedule.firstChainedSeal());
+    }
+    Revision.Summary summary = revision.createSummary();
+    String directory = SealFiles.getRevisionPath(sealNumber, computation.planned().period(), "");
+    return new StoredRevision.Incremental(
+        computation.planned().previousSeal(),
+        additions.inputPaths(),
+        finalPaths,
+        schedule.firstChainedSeal(),
+        new Revision.Summary(
+            summary.revision(), summary.digest(), additions.ranges(), summary.regions()),
+        computation.result().inputs().fleet().getBatteryCount(),
+        additions.marketEntries(),
+        newReadings,
+        List.of(
+            new FileReference(
+                Statement.FILE_NAME,
+                directory + Statement.FILE_NAME,
+                revision.statementJson().length,
+                revision.statementDigest().toHex()),
+            new FileReference(
+                BatteryTotalsCsv.FILE_NAME,
+                directory + BatteryTotalsCsv.FILE_NAME,
+                revision.batteriesCsv().length,
+                revision.statement().batteriesCsvDigest().toHex())));
   }
 
   private Registry loadRegistry(List<Long> registrySeals) {
@@ -275,33 +376,8 @@ public final class StoreSettlement {
   private RevisionSchedule readSchedule(long sealNumber) {
     return sealNumber == RevisionSchedule.NO_SEAL
         ? RevisionSchedule.EMPTY
-        : readRecord(SealFiles.getPath(sealNumber, SCHEDULE_FILE), RevisionSchedule.class);
-  }
-
-  private BundleIndex readBundleIndex(long sealNumber, long period) {
-    return readRecord(
-        SealFiles.getRevisionPath(sealNumber, period, BUNDLE_INDEX_FILE), BundleIndex.class);
-  }
-
-  private <T> T readRecord(String path, Class<T> type) {
-    return reader.decodeFile(path, RecordCodec.of(type)::decode);
-  }
-
-  private <T> String writeRecord(String path, Class<T> type, T value) throws IOException {
-    return writeFile(path, RecordCodec.of(type).encode(value));
-  }
-
-  /** Renames the file into place, because a repeated step may replace one that is being read. */
-  private String writeFile(String path, byte[] bytes) throws IOException {
-    Path file = storeDirectory.resolve(path);
-    Path temporaryFile = storeDirectory.resolve(path + ".tmp");
-    Files.createDirectories(file.getParent());
-    try (var output =
-        new SyncingOutputStream(
-            FileChannel.open(temporaryFile, CREATE, TRUNCATE_EXISTING, WRITE))) {
-      output.write(bytes);
-    }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    return path;
+        : reader.decodeStateFile(
+            SealFiles.getPath(sealNumber, SCHEDULE_FILE),
+            bytes -> RevisionSchedule.decode(bytes, sealNumber));
   }
 }

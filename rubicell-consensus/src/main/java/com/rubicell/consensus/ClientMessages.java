@@ -19,13 +19,25 @@ public final class ClientMessages {
 
   private ClientMessages() {}
 
-  /** Registers the sender for {@link LeaderNotice}s for a few seconds. */
+  /**
+   * Asks for a {@link LeaderNotice}, and registers the sender for further ones for a few seconds.
+   *
+   * @param probeNanos the sender's monotonic time
+   * @param roundTripsMillis by replica; empty unless they are to influence the choice of the leader
+   */
   @MessageId(150)
-  public record LeaderWatch(int journalId) implements Message {}
+  public record LeaderWatch(int journalId, long probeNanos, int[] roundTripsMillis)
+      implements Message {}
 
-  /** States that the sender leads {@code term}, or has stopped leading it. */
+  /**
+   * States that the sender leads {@code term}, or has stopped leading it.
+   *
+   * @param term 0 if the sender's process has never led
+   * @param probeNanos that of the {@link LeaderWatch} that this answers
+   */
   @MessageId(151)
-  public record LeaderNotice(int journalId, long term, boolean leading) implements Message {}
+  public record LeaderNotice(int journalId, long term, boolean leading, Optional<Long> probeNanos)
+      implements Message {}
 
   /**
    * Tells api nodes that the sender campaigns in {@code term} with a majority of pre-votes, so that

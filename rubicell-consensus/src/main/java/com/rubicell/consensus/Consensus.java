@@ -1,20 +1,27 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.ClientMessages.LeaderWatch;
 import com.rubicell.consensus.ReplicaMessage.EntryBatch;
 import com.rubicell.consensus.ReplicaMessage.EntryBatchRequest;
 import com.rubicell.consensus.ReplicaMessage.EntryRepairRequest;
 import com.rubicell.consensus.ReplicaMessage.EntryRepairResponse;
+import com.rubicell.consensus.ReplicaMessage.FinalCommitIndex;
 import com.rubicell.consensus.ReplicaMessage.FollowerProgress;
+import com.rubicell.consensus.ReplicaMessage.ForwardedRoundTrips;
 import com.rubicell.consensus.ReplicaMessage.LeaderHeartbeat;
 import com.rubicell.consensus.ReplicaMessage.LeadershipOffer;
 import com.rubicell.consensus.ReplicaMessage.RecoveryRequest;
 import com.rubicell.consensus.ReplicaMessage.RecoveryResponse;
 import com.rubicell.consensus.ReplicaMessage.ReplicaClockSample;
 import com.rubicell.consensus.ReplicaMessage.ReplicaKeepalive;
+import com.rubicell.consensus.ReplicaMessage.RoundTripEcho;
+import com.rubicell.consensus.ReplicaMessage.RoundTripProbe;
 import com.rubicell.consensus.ReplicaMessage.SenderState;
 import com.rubicell.consensus.ReplicaMessage.SnapshotChunk;
 import com.rubicell.consensus.ReplicaMessage.SnapshotChunkRequest;
 import com.rubicell.consensus.ReplicaMessage.SnapshotRejection;
+import com.rubicell.consensus.ReplicaMessage.TransferEnd;
+import com.rubicell.consensus.ReplicaMessage.TransferProbe;
 import com.rubicell.consensus.ReplicaMessage.VoteGrant;
 import com.rubicell.consensus.ReplicaMessage.VoteRequest;
 import com.rubicell.consensus.storage.ReplicaLog;
@@ -23,6 +30,7 @@ import com.rubicell.consensus.storage.VoterState;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.NodeId;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +52,12 @@ final class Consensus {
   private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
   private static final long MAINTENANCE_INTERVAL_NANOS = 500_000_000;
 
+  /** A replica lags if it takes longer than this to sync and apply a committed entry. */
+  private static final long MAX_LAG_NANOS = 2_000_000_000;
+
+  /** The election timeouts after which running followers would have replaced a stalled leader. */
+  private static final int MAX_STALL_FACTOR = 48;
+
   private interface PeerHandler<M> {
     void handleMessage(int peer, M message);
   }
@@ -60,6 +74,10 @@ final class Consensus {
   private final LogRepair repair;
   private final SubscriptionServer subscriptionServer;
   private final LeaderAnnouncer announcer;
+  private final StallMonitor stalls;
+  private final RoundTripMeter peerLinks;
+  private final LeaderPlacement placement;
+  private final UncommittedEntries uncommittedEntries;
   private @Nullable Leadership leadership;
 
   /** Whether the state machine has been told of the current leadership. */
@@ -70,18 +88,33 @@ final class Consensus {
   private long archivedIndex;
   private long electionCount;
 
+  /** The commit index that the leader had announced at {@link #caughtUpNanos}. */
+  private long catchUpIndex;
+
+  private long caughtUpNanos;
+
   Consensus(ReplicaState state, Disk disk, JournalClock clock, StateMachine stateMachine) {
     this.state = state;
     this.disk = disk;
     this.clock = clock;
     this.stateMachine = stateMachine;
-    fetcher = new LogFetcher(state);
+    stalls = new StallMonitor(state.environment, state.options);
+    peerLinks =
+        new RoundTripMeter(
+            state.environment,
+            state.replicas,
+            state.options.getSlowRoundTripMillis(),
+            RoundTripMeter.PROBE_INTERVAL_NANOS);
+    placement = new LeaderPlacement(state, stalls, peerLinks);
+    uncommittedEntries = new UncommittedEntries(state);
+    fetcher = new LogFetcher(state, new TransferRequest(state, peerLinks));
     recovery = new Recovery(state, fetcher, this::finishRecovery);
 
     applier = new Applier(state, disk, stateMachine, this::checkLeadershipEstablished);
     announcer = new LeaderAnnouncer(state);
     election = new Election(state, applier, announcer, this::becomeLeader);
-    snapshotTransfer = new SnapshotTransfer(state, disk, applier);
+    snapshotTransfer =
+        new SnapshotTransfer(state, disk, applier, new TransferRequest(state, peerLinks));
     repair = new LogRepair(state, applier);
     subscriptionServer = new SubscriptionServer(state);
   }
@@ -104,11 +137,29 @@ final class Consensus {
     registerHandler(SnapshotChunk.class, snapshotTransfer::handleChunk);
     registerHandler(
         SnapshotRejection.class, (_, rejection) -> snapshotTransfer.handleRejection(rejection));
+    registerHandler(FinalCommitIndex.class, (_, proof) -> uncommittedEntries.handleProof(proof));
+    registerHandler(RoundTripProbe.class, placement::handleProbe);
+    registerHandler(
+        RoundTripEcho.class, (peer, echo) -> peerLinks.recordAnswer(peer, echo.probeNanos()));
+    registerHandler(
+        ForwardedRoundTrips.class,
+        (_, report) -> placement.recordReport(report.client(), report.roundTripsMillis()));
+    registerHandler(TransferProbe.class, this::handleTransferProbe);
+    registerHandler(
+        TransferEnd.class,
+        (_, end) -> {
+          fetcher.handleTransferEnd(end.nonce());
+          snapshotTransfer.handleTransferEnd(end.nonce());
+        });
+    state.environment.registerHandler(
+        LeaderWatch.class, ClientMessages.ALL_ROLES, this::handleWatch);
     SnapshotFiles.loadSnapshot(disk).ifPresent(applier::adoptSnapshot);
     state.environment.scheduleRepeating(
         state.options.getHeartbeatIntervalNanos(), this::handleTick);
     state.environment.scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    state.environment.scheduleRepeating(RoundTripMeter.PROBE_INTERVAL_NANOS, placement::probePeers);
     state.environment.execute(applier::applyCommittedEntries);
+    placement.probePeers();
     recovery.start();
   }
 
@@ -149,7 +200,9 @@ final class Consensus {
         log.getCommitIndex(),
         applier.getAppliedIndex(),
         applier.getSnapshotIndex(),
-        electionCount);
+        electionCount,
+        state.getRunningNanos() - caughtUpNanos > MAX_LAG_NANOS,
+        peerLinks.getHealth());
   }
 
   /** Stops campaigning and, on the leader, stops admitting work until a follower can take over. */
@@ -171,6 +224,7 @@ final class Consensus {
               || sender.incarnations().length != state.replicas.size()) {
             return;
           }
+          recordActivity();
           mergeSenderState(sender);
           if (message.getLane() == Lane.CONTROL) {
             clock.recordSample(peer, sender.wallClockMillis());
@@ -214,6 +268,7 @@ final class Consensus {
     state.setRole(ReplicaRole.FOLLOWER);
     election.recordLeader(ReplicaState.NO_REPLICA);
     clock.resetLowerBound();
+    placement.probePeers();
     LOGGER.info(
         "Recovered as incarnation {} in term {} at index {}",
         state.getIncarnation(state.self),
@@ -225,12 +280,12 @@ final class Consensus {
     state.setRole(ReplicaRole.LEADER);
     state.renewKeepalive();
     electionCount++;
+    long timeMillis = clock.getTimeMillis(state.log.getLastBoundary().timeMillis());
+    uncommittedEntries.discardOldEntries(timeMillis);
+    placement.startLeadership();
     leadership = new Leadership(state, this::handleCommit);
     leadership.appendEntry(
-        Leadership.TERM_START_TYPE,
-        EntryHeader.NO_PERIOD,
-        clock.getTimeMillis(state.log.getLastBoundary().timeMillis()),
-        new byte[0]);
+        Leadership.TERM_START_TYPE, EntryHeader.NO_PERIOD, timeMillis, new byte[0]);
   }
 
   private void checkLeadershipEstablished() {
@@ -258,6 +313,7 @@ final class Consensus {
     reportedMatchIndex = 0;
     if (leadership != null) {
       leadership.end();
+      uncommittedEntries.recordResignation(leadership.getCommitPosition());
       leadership = null;
     }
     if (established) {
@@ -267,7 +323,33 @@ final class Consensus {
     }
   }
 
+  /**
+   * Precedes the handling of each input that can commit. A leader that was paused together with a
+   * majority steps down, so that it does not commit entries from before the pause.
+   */
+  private void recordActivity() {
+    long stallNanos = stalls.recordActivity();
+    if (leadership != null
+        && stallNanos > MAX_STALL_FACTOR * state.options.electionTimeoutNanos()
+        && state.log.getLastIndex() > state.log.getCommitIndex()) {
+      LOGGER.warn(
+          "Stepping down in term {}: entries are uncommitted after a pause of {} ms",
+          state.getTerm(),
+          stallNanos / 1_000_000);
+      stepDown();
+    }
+  }
+
+  private void recordLeaderCommitIndex(long commitIndex) {
+    if (Math.min(applier.getAppliedIndex(), state.log.getDurableIndex()) >= catchUpIndex) {
+      catchUpIndex = commitIndex;
+      caughtUpNanos = state.getRunningNanos();
+    }
+  }
+
   private void handleTick() {
+    stalls.recordTick();
+    recordActivity();
     // Reading the clock on every tick is what lets it recognize a pause.
     state.getRunningNanos();
     if (leadership == null) {
@@ -275,7 +357,9 @@ final class Consensus {
       election.handleTick();
     } else if (leadership.hasResponsiveMajority() && !state.log.isDiskExhausted()) {
       leadership.startRound();
+      recordLeaderCommitIndex(state.log.getCommitIndex());
       checkLeadershipEstablished();
+      checkPlacement();
     } else {
       LOGGER.warn(
           "Stepping down in term {}: {}",
@@ -306,12 +390,49 @@ final class Consensus {
             || exceedsPendingLimit(state.log.getDurableIndex()))) {
       return;
     }
-    int successor = leadership.findSuccessor();
+    Leadership current = leadership;
+    int successor =
+        placement.findBestPeer(peer -> current.canSucceed(peer, state.log.getLastIndex()));
     if (successor != ReplicaState.NO_REPLICA) {
-      state.sendMessage(successor, new LeadershipOffer(state.createSenderState()));
-      stepDown();
-      LOGGER.info("Transferred the leadership to {}", state.replicas.get(successor));
+      transferLeadership(
+          successor, retiring ? "this replica is stopping" : "its own disk is full or behind");
     }
+  }
+
+  /** Hands over without waiting for the last entries' acknowledgements, which would be slow too. */
+  private void checkPlacement() {
+    Leadership current = findEstablishedLeadership();
+    if (current != null) {
+      placement
+          .findHandover(peer -> current.canSucceed(peer, state.log.getCommitIndex()))
+          .ifPresent(handover -> transferLeadership(handover.successor(), handover.reason()));
+    }
+  }
+
+  private void transferLeadership(int successor, String reason) {
+    state.sendMessage(successor, new LeadershipOffer(state.createSenderState()));
+    stepDown();
+    // The offer is flushed at the end of this task, and a log event can take milliseconds.
+    state.environment.execute(
+        () ->
+            LOGGER.info(
+                "Transferred the leadership to {}, because {}",
+                state.replicas.get(successor),
+                reason));
+  }
+
+  private void handleWatch(NodeId watcher, LeaderWatch watch) {
+    recordActivity();
+    announcer.handleWatch(watcher, watch);
+    placement.handleReport(watcher, watch.roundTripsMillis());
+  }
+
+  /** Answers through the read queue, and so after the response to the probed request. */
+  private void handleTransferProbe(int peer, TransferProbe probe) {
+    disk.execute(
+        Disk.Queue.READ,
+        () -> {},
+        () -> state.sendMessage(peer, new TransferEnd(state.createSenderState(), probe.nonce())));
   }
 
   private boolean isCurrentTerm(ReplicaMessage message) {
@@ -320,6 +441,7 @@ final class Consensus {
 
   /** A candidate that missed the leader's last entries gets them, and so needs no successor. */
   private void handleVoteRequest(int peer, VoteRequest request) {
+    uncommittedEntries.sendProof(peer);
     if (request.preVote()
         && state.getRole() == ReplicaRole.FOLLOWER
         && state.isLogInCurrentTerm()
@@ -377,6 +499,7 @@ final class Consensus {
     if (heartbeat.round() != 0) {
       reportProgress(peer, heartbeat.round());
     }
+    recordLeaderCommitIndex(heartbeat.commitIndex());
     fetcher.handleLeaderLastIndex(peer, heartbeat.lastIndex());
     if (state.isLogInCurrentTerm()) {
       state.log.advanceCommitIndex(Math.min(heartbeat.commitIndex(), state.log.getLastIndex()));
@@ -412,6 +535,7 @@ final class Consensus {
 
   /** Acknowledges the entries that an fsync has made durable. */
   void handleDurableWrites() {
+    recordActivity();
     if (leadership != null) {
       leadership.recordMatchIndex(state.self, state.log.getDurableIndex());
     } else if (getMatchIndex() > reportedMatchIndex) {

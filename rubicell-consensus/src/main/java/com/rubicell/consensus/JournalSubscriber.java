@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JournalSubscriber {
   private static final long POLL_TIMEOUT_NANOS = 4 * SubscriptionServer.POLL_WAIT_NANOS;
+
+  /** Lets a full batch arrive at 1 Mbit/s. */
+  private static final long MAX_POLL_TIMEOUT_NANOS = 16 * POLL_TIMEOUT_NANOS;
+
   private static final long RETRY_DELAY_NANOS = 20_000_000;
 
   private final Environment environment;
@@ -85,6 +89,10 @@ public final class JournalSubscriber {
     private @Nullable Digest lastHash;
     private int replicaIndex;
     private long pollNumber;
+    private long pollNanos;
+
+    /** Grows while responses are late, because each further poll adds a batch to a slow link. */
+    private long pollTimeoutNanos = POLL_TIMEOUT_NANOS;
 
     /** The timeout of the outstanding poll, or null if none is outstanding. */
     private @Nullable Cancellable pollTimer;
@@ -109,7 +117,8 @@ public final class JournalSubscriber {
       environment.send(
           replicas.get(replicaIndex),
           new SubscriptionPoll(journalId, id, ++pollNumber, nextIndex, payloadTypes));
-      schedulePollOfNextReplica(POLL_TIMEOUT_NANOS);
+      pollNanos = environment.getMonotonicNanos();
+      schedulePollOfNextReplica(pollTimeoutNanos);
     }
 
     private void schedulePollOfNextReplica(long delayNanos) {
@@ -131,6 +140,11 @@ public final class JournalSubscriber {
 
     private void handleResponse(SubscriptionEntries response) {
       List<Entry> entries = response.entries();
+      long responseNanos =
+          response.pollNumber() == pollNumber
+              ? environment.getMonotonicNanos() - pollNanos
+              : pollTimeoutNanos;
+      pollTimeoutNanos = Math.clamp(2 * responseNanos, POLL_TIMEOUT_NANOS, MAX_POLL_TIMEOUT_NANOS);
       // Entries are taken from a poll that has timed out too, so a slow link still makes progress.
       boolean usable =
           entries.isEmpty()

@@ -7,6 +7,7 @@ import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The replica's end of {@link LeaderTracker}. */
@@ -19,16 +20,15 @@ final class LeaderAnnouncer {
 
   LeaderAnnouncer(ReplicaState state) {
     this.state = state;
-    notice = new LeaderNotice(state.options.journalId(), 0, false);
-    state.environment.registerHandler(
-        LeaderWatch.class, ClientMessages.ALL_ROLES, (source, _) -> addWatcher(source));
+    notice = new LeaderNotice(state.options.journalId(), 0, false, Optional.empty());
   }
 
-  private void addWatcher(NodeId watcher) {
+  void handleWatch(NodeId watcher, LeaderWatch watch) {
     watchNanosByNode.put(watcher, state.getRunningNanos());
-    if (notice.leading()) {
-      state.environment.send(watcher, notice);
-    }
+    state.environment.send(
+        watcher,
+        new LeaderNotice(
+            notice.journalId(), notice.term(), notice.leading(), Optional.of(watch.probeNanos())));
   }
 
   void announceCandidacy() {
@@ -36,11 +36,11 @@ final class LeaderAnnouncer {
   }
 
   void announceLeadership() {
-    sendNotice(new LeaderNotice(notice.journalId(), state.getTerm(), true));
+    sendNotice(new LeaderNotice(notice.journalId(), state.getTerm(), true, Optional.empty()));
   }
 
   void announceResignation() {
-    sendNotice(new LeaderNotice(notice.journalId(), notice.term(), false));
+    sendNotice(new LeaderNotice(notice.journalId(), notice.term(), false, Optional.empty()));
   }
 
   private void sendNotice(LeaderNotice newNotice) {

@@ -6,6 +6,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,32 +18,60 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a node who leads a journal. The tracker stays registered with every replica, so a new
- * leader announces itself in one message as soon as it can append. Create one per node.
+ * leader announces itself in one message as soon as it can append. On api nodes and gateways, each
+ * registration also reports the round trips for {@link LeaderPlacement}. Create one per node.
  */
 public final class LeaderTracker {
-  private static final long WATCH_INTERVAL_NANOS = 200_000_000;
-  private static final int MAX_UNANSWERED_WATCHES = 5;
+  /**
+   * A leader is unreachable after at most five intervals. With the handover, the commit and a whole
+   * barrier, an acknowledgement then stays within 500 ms.
+   */
+  private static final long API_WATCH_INTERVAL_NANOS = 25_000_000;
+
+  private static final long LEADER_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** After a start or an outage of this node, its links may take this long to open one by one. */
+  private static final long CONNECTION_TIME_NANOS = 2_000_000_000;
 
   private final Environment environment;
   private final ClusterSettings settings;
+  private final long intervalNanos;
+  private final boolean reportsRoundTrips;
   private final Map<Integer, TrackedJournal> journals = new TreeMap<>();
 
-  private static final class TrackedJournal {
+  private final class TrackedJournal {
     private final List<Consumer<NodeId>> listeners = new ArrayList<>();
+    private final List<NodeId> replicas;
+    private final RoundTripMeter links;
     private @Nullable NodeId leader;
 
     /** The lowest term that may still have a leader. */
     private long term;
 
-    private int unansweredWatchCount;
+    private long leaderSilenceNanos;
+    private long connectedNanos;
+
+    TrackedJournal(int journalId) {
+      replicas = JournalIds.getReplicas(settings, journalId);
+      links =
+          new RoundTripMeter(
+              environment,
+              replicas,
+              ReplicaOptions.createDefault(settings, journalId).getSlowRoundTripMillis(),
+              intervalNanos);
+    }
   }
 
   public LeaderTracker(Environment environment, ClusterSettings settings) {
     this.environment = environment;
     this.settings = settings;
+    NodeRole role = environment.getNodeId().role();
+    intervalNanos =
+        role == NodeRole.API ? API_WATCH_INTERVAL_NANOS : RoundTripMeter.PROBE_INTERVAL_NANOS;
+    reportsRoundTrips = role == NodeRole.API || role == NodeRole.GATEWAY;
     environment.registerHandler(
         LeaderNotice.class, ClientMessages.REPLICA_ROLES, this::handleNotice);
-    environment.scheduleRepeating(WATCH_INTERVAL_NANOS, () -> journals.forEach(this::sendWatch));
+    environment.scheduleRepeating(intervalNanos, () -> journals.forEach(this::sendWatch));
   }
 
   /**
@@ -50,9 +79,9 @@ public final class LeaderTracker {
    * same replica leads a new term.
    */
   public void track(int journalId, Consumer<NodeId> listener) {
-    TrackedJournal journal = journals.computeIfAbsent(journalId, _ -> new TrackedJournal());
+    TrackedJournal journal = journals.computeIfAbsent(journalId, TrackedJournal::new);
     journal.listeners.add(listener);
-    journal.unansweredWatchCount = 0;
+    journal.leaderSilenceNanos = 0;
     sendWatch(journalId, journal);
   }
 
@@ -63,22 +92,48 @@ public final class LeaderTracker {
     return Optional.ofNullable(journals.get(journalId)).map(journal -> journal.leader);
   }
 
+  /** Returns whether {@link #findLeader} has a result for every tracked journal. */
+  public boolean reachesEveryLeader() {
+    return journals.values().stream().allMatch(journal -> journal.leader != null);
+  }
+
   /** Returns the term of the leader that {@link #findLeader} returns for a tracked journal. */
   public long getTerm(int journalId) {
     return Objects.requireNonNull(journals.get(journalId)).term;
   }
 
+  /** Returns how this node reaches each tracked journal, by ascending journal id. */
+  public List<LinkHealth> listLinkHealth() {
+    return journals.values().stream().map(journal -> journal.links.getHealth()).toList();
+  }
+
   private void sendWatch(int journalId, TrackedJournal journal) {
-    if (++journal.unansweredWatchCount > MAX_UNANSWERED_WATCHES) {
+    journal.leaderSilenceNanos += intervalNanos;
+    if (journal.leaderSilenceNanos > LEADER_TIMEOUT_NANOS) {
       journal.leader = null;
     }
-    JournalIds.getReplicas(settings, journalId)
-        .forEach(replica -> environment.send(replica, new LeaderWatch(journalId)));
+    long probeNanos = journal.links.recordProbe();
+    journal.connectedNanos =
+        journal.links.reachesMajority() ? journal.connectedNanos + intervalNanos : 0;
+    var watch =
+        new LeaderWatch(
+            journalId,
+            probeNanos,
+            reportsRoundTrips && journal.connectedNanos >= CONNECTION_TIME_NANOS
+                ? journal.links.copyRoundTripsMillis()
+                : new int[0]);
+    journal.replicas.forEach(replica -> environment.send(replica, watch));
   }
 
   private void handleNotice(NodeId source, LeaderNotice notice) {
     TrackedJournal journal = journals.get(notice.journalId());
-    if (journal == null || notice.term() < journal.term) {
+    if (journal == null || !journal.replicas.contains(source)) {
+      return;
+    }
+    notice
+        .probeNanos()
+        .ifPresent(probeNanos -> journal.links.recordAnswer(source.index(), probeNanos));
+    if (notice.term() < journal.term) {
       return;
     }
     if (!notice.leading()) {
@@ -86,7 +141,7 @@ public final class LeaderTracker {
       journal.term = notice.term() + 1;
       return;
     }
-    journal.unansweredWatchCount = 0;
+    journal.leaderSilenceNanos = 0;
     if (journal.leader == null || notice.term() > journal.term) {
       journal.leader = source;
       journal.term = notice.term();

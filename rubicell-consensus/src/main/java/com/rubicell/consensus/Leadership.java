@@ -30,6 +30,7 @@ final class Leadership {
 
   private final ReplicaState state;
   private final Runnable commitListener;
+  private final long term;
   private final long termStartIndex;
   private final long[] matchIndexes;
   private final long[] respondedRounds;
@@ -46,6 +47,7 @@ final class Leadership {
     this.state = state;
     this.commitListener = commitListener;
     pushedIndex = state.log.getLastIndex();
+    term = state.getTerm();
     termStartIndex = pushedIndex + 1;
     int replicaCount = state.replicas.size();
     matchIndexes = new long[replicaCount];
@@ -57,6 +59,11 @@ final class Leadership {
 
   long getTermStartIndex() {
     return termStartIndex;
+  }
+
+  /** Returns the position after which this leadership has committed none of its own entries. */
+  LogPosition getCommitPosition() {
+    return new LogPosition(term, Math.max(state.log.getCommitIndex(), termStartIndex - 1));
   }
 
   /** Cancels the tasks and callbacks of this term. */
@@ -136,19 +143,11 @@ final class Leadership {
     return !state.log.isDiskLow() && hasMajority(replica -> !diskLow[replica]);
   }
 
-  /**
-   * Returns a follower that could lead at once: it responds, has every entry and has disk space.
-   */
-  int findSuccessor() {
-    for (int offset = 1; offset < state.replicas.size(); offset++) {
-      int peer = (state.self + offset) % state.replicas.size();
-      if (state.getRunningNanos() - responseNanos[peer] < state.options.electionTimeoutNanos() / 2
-          && !diskLow[peer]
-          && matchIndexes[peer] == state.log.getLastIndex()) {
-        return peer;
-      }
-    }
-    return ReplicaState.NO_REPLICA;
+  /** Returns whether {@code peer} responds, has disk space and has synced entry {@code index}. */
+  boolean canSucceed(int peer, long index) {
+    return state.getRunningNanos() - responseNanos[peer] < state.options.electionTimeoutNanos() / 2
+        && !diskLow[peer]
+        && matchIndexes[peer] >= index;
   }
 
   void confirmCommitIndex(LongConsumer callback) {

@@ -16,37 +16,52 @@ final class LogFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFetcher.class);
 
   private final ReplicaState state;
-  private int source = ReplicaState.NO_REPLICA;
+  private final TransferRequest request;
 
-  /** The nonce of the outstanding request, or 0. */
-  private long nonce;
+  /** The first index of the request that is outstanding or was lost, or 0. */
+  private long retryIndex;
 
-  private long requestNanos;
-  private long requestedIndex;
   private long progressNanos;
   private boolean hasSeenMissingEntries;
 
-  LogFetcher(ReplicaState state) {
+  LogFetcher(ReplicaState state, TransferRequest request) {
     this.state = state;
+    this.request = request;
   }
 
-  /** Starts pulling from {@code peer}, or repeats a request that has timed out. */
+  /** Starts pulling from {@code peer}, unless a response from it may be on its way. */
   void requestEntries(int peer) {
-    if (nonce == 0 || peer != source) {
-      sendRequest(peer, state.createNonce(), state.log.getLastIndex() + 1);
-    } else if (state.getRunningNanos() - requestNanos > state.options.getRequestTimeoutNanos()) {
-      sendRequest(peer, nonce, requestedIndex);
+    if (request.isOutstanding() && peer == request.getSource()) {
+      request.probeIfOverdue();
+    } else {
+      sendRequest(
+          peer,
+          retryIndex != 0 && peer == request.getSource()
+              ? retryIndex
+              : state.log.getLastIndex() + 1);
     }
   }
 
-  private void sendRequest(int peer, long requestNonce, long firstIndex) {
+  /** Returns whether a response is overdue, but neither lost nor from a source that has failed. */
+  boolean isReceivingSlowly() {
+    return request.isInProgress() && request.isOverdue();
+  }
+
+  void handleTransferEnd(long nonce) {
+    request.handleProbeAnswer(nonce);
+  }
+
+  private void sendRequest(int peer, long firstIndex) {
     if (canAppend()) {
-      source = peer;
-      nonce = requestNonce;
-      requestedIndex = firstIndex;
-      requestNanos = state.getRunningNanos();
-      state.sendMessage(peer, new EntryBatchRequest(state.createSenderState(), nonce, firstIndex));
+      retryIndex = firstIndex;
+      state.sendMessage(
+          peer, new EntryBatchRequest(state.createSenderState(), request.start(peer), firstIndex));
     }
+  }
+
+  private void finishRequest() {
+    request.finish();
+    retryIndex = 0;
   }
 
   private boolean canAppend() {
@@ -62,7 +77,7 @@ final class LogFetcher {
     long nowNanos = state.getRunningNanos();
     if (state.isLogInCurrentTerm() && state.log.getLastIndex() >= lastIndex) {
       recordProgress();
-      nonce = 0;
+      finishRequest();
     } else if (!hasSeenMissingEntries) {
       // A leader that was busy has sent no heartbeat since the last progress.
       hasSeenMissingEntries = true;
@@ -77,8 +92,8 @@ final class LogFetcher {
     hasSeenMissingEntries = false;
   }
 
-  void handleRequest(int peer, EntryBatchRequest request) {
-    sendEntries(peer, request.nonce(), request.firstIndex());
+  void handleRequest(int peer, EntryBatchRequest peerRequest) {
+    sendEntries(peer, peerRequest.nonce(), peerRequest.firstIndex());
   }
 
   void sendEntries(int peer, long requestNonce, long requestedFirstIndex) {
@@ -112,12 +127,12 @@ final class LogFetcher {
     }
     long firstIndex = batch.entries().getFirst().header().index();
     long nextIndex = appendEntries(batch);
-    if (batch.nonce() != 0 && batch.nonce() == nonce) {
+    if (request.hasNonce(batch.nonce())) {
       // Asking for the same index again would fail again, so that waits for the timeout.
       if (nextIndex != firstIndex) {
-        nonce = 0;
+        finishRequest();
         if (nextIndex <= batch.lastPosition().index()) {
-          sendRequest(peer, state.createNonce(), nextIndex);
+          sendRequest(peer, nextIndex);
         }
       }
     } else if (nextIndex < firstIndex) {

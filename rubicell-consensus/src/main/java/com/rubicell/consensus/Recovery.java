@@ -166,7 +166,8 @@ final class Recovery {
       progressIndex = state.log.getLastIndex();
       progressNanos = nowNanos;
     }
-    if (nowNanos - progressNanos > 8 * state.options.getRequestTimeoutNanos()) {
+    if (nowNanos - progressNanos > 8 * state.options.getRequestTimeoutNanos()
+        && !fetcher.isReceivingSlowly()) {
       // The source has failed or lost the target. Any other quorum's target is equally safe.
       startRound(Phase.ANNOUNCING_INCARNATION);
     } else {

@@ -4,6 +4,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.NodeId;
 import java.util.List;
 
 /** A message between the replicas of one journal. */
@@ -68,7 +69,13 @@ public sealed interface ReplicaMessage extends Message {
 
   /** Tells a follower to start an election at once, because the leader has stepped down. */
   @MessageId(108)
-  record LeadershipOffer(SenderState sender) implements ReplicaMessage {}
+  record LeadershipOffer(SenderState sender) implements ReplicaMessage {
+    /** The offer follows the leader's last entries, without which the follower could not win. */
+    @Override
+    public Lane getLane() {
+      return Lane.BULK;
+    }
+  }
 
   /** Asks for an {@link EntryBatch} from {@code firstIndex}, committed or not. */
   @MessageId(109)
@@ -124,6 +131,40 @@ public sealed interface ReplicaMessage extends Message {
   record SnapshotChunk(
       SenderState sender, long nonce, long snapshotIndex, int fileBytes, byte[] bytes)
       implements ReplicaMessage {
+    @Override
+    public Lane getLane() {
+      return Lane.BULK;
+    }
+  }
+
+  /**
+   * States that the leader of {@code position.term} has stepped down without committing any entry
+   * of its term after {@code position.index}. Any replica may pass the statement on.
+   */
+  @MessageId(120)
+  record FinalCommitIndex(SenderState sender, LogPosition position) implements ReplicaMessage {}
+
+  /** Asks for a {@link RoundTripEcho}, and reports the sender's round trip to a majority. */
+  @MessageId(121)
+  record RoundTripProbe(SenderState sender, long probeNanos, int majorityMillis)
+      implements ReplicaMessage {}
+
+  /** Answers a {@link RoundTripProbe}. */
+  @MessageId(122)
+  record RoundTripEcho(SenderState sender, long probeNanos) implements ReplicaMessage {}
+
+  /** The round trips of a client that cannot reach the leader, by replica. */
+  @MessageId(123)
+  record ForwardedRoundTrips(SenderState sender, NodeId client, int[] roundTripsMillis)
+      implements ReplicaMessage {}
+
+  /** Asks for a {@link TransferEnd}, because the response to request {@code nonce} is overdue. */
+  @MessageId(124)
+  record TransferProbe(SenderState sender, long nonce) implements ReplicaMessage {}
+
+  /** Follows whatever the sender has sent in response to request {@code nonce}. */
+  @MessageId(125)
+  record TransferEnd(SenderState sender, long nonce) implements ReplicaMessage {
     @Override
     public Lane getLane() {
       return Lane.BULK;

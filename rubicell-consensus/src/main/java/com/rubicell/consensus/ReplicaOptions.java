@@ -68,11 +68,21 @@ public record ReplicaOptions(
         * (journalId == JournalIds.DISPATCH ? 1 : METERING_TIMEOUT_FACTOR);
   }
 
+  /**
+   * Returns the round trip above which a host is slow: 25 ms with the default election timeout, in
+   * every journal. A grant that takes longer is too old for the longest battery links.
+   */
+  int getSlowRoundTripMillis() {
+    long dispatchTimeoutNanos =
+        electionTimeoutNanos / (journalId == JournalIds.DISPATCH ? 1 : METERING_TIMEOUT_FACTOR);
+    return (int) (dispatchTimeoutNanos * 5 / 12 / 1_000_000);
+  }
+
   long getHeartbeatIntervalNanos() {
     return electionTimeoutNanos / 6;
   }
 
-  /** Returns the time after which a request for entries or snapshot bytes is repeated. */
+  /** Returns the time after which a request for entries or snapshot bytes is overdue. */
   long getRequestTimeoutNanos() {
     return electionTimeoutNanos * 2;
   }

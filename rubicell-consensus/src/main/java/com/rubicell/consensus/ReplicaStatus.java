@@ -9,6 +9,8 @@ import java.util.Optional;
  * @param leader the leader heard from within an election timeout
  * @param firstIndex the lowest index that is not deleted
  * @param electionCount the elections that this process has won
+ * @param isLagging whether entries that committed seconds ago are not yet synced and applied
+ * @param peerLinks how this replica reaches the others
  */
 public record ReplicaStatus(
     int journalId,
@@ -20,9 +22,17 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     long snapshotIndex,
-    long electionCount) {
-  /** Returns whether the replica has recovered, has a leader and needs no snapshot from a peer. */
+    long electionCount,
+    boolean isLagging,
+    LinkHealth peerLinks) {
+  /**
+   * Returns whether the replica has recovered, exchanges messages with a leader in both directions,
+   * and keeps up with its entries.
+   */
   public boolean isReady() {
-    return leader.isPresent() && appliedIndex + 1 >= firstIndex;
+    return leader.isPresent()
+        && !peerLinks.unreachableReplicas().contains(leader.get())
+        && !isLagging
+        && appliedIndex + 1 >= firstIndex;
   }
 }

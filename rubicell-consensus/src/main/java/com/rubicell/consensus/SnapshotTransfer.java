@@ -20,46 +20,48 @@ final class SnapshotTransfer {
   private final ReplicaState state;
   private final Disk disk;
   private final Applier applier;
-  private int source;
-  private long nonce;
-  private long requestNanos;
+  private final TransferRequest chunkRequest;
   private int attemptCount = MAX_ATTEMPTS_PER_CHUNK;
   private long snapshotIndex;
   private ByteBuffer content = ByteBuffer.allocate(0);
   private boolean installing;
 
-  SnapshotTransfer(ReplicaState state, Disk disk, Applier applier) {
+  SnapshotTransfer(ReplicaState state, Disk disk, Applier applier, TransferRequest chunkRequest) {
+    this.chunkRequest = chunkRequest;
     this.state = state;
     this.disk = disk;
     this.applier = applier;
   }
 
   void handleTick() {
-    if (!applier.needsSnapshot()
-        || installing
-        || state.getRunningNanos() - requestNanos < state.options.getRequestTimeoutNanos()) {
+    if (!applier.needsSnapshot() || installing || !chunkRequest.isOverdue()) {
       return;
     }
-    if (attemptCount >= MAX_ATTEMPTS_PER_CHUNK) {
-      source = state.getNextPeer(source);
-      content = ByteBuffer.allocate(0);
-      requestNextChunk();
+    if (chunkRequest.isInProgress()) {
+      chunkRequest.probeIfOverdue();
+    } else if (attemptCount < MAX_ATTEMPTS_PER_CHUNK) {
+      sendRequest(chunkRequest.getSource());
     } else {
-      sendRequest();
+      content = ByteBuffer.allocate(0);
+      requestNextChunk(state.getNextPeer(chunkRequest.getSource()));
     }
   }
 
-  private void requestNextChunk() {
-    nonce = state.createNonce();
-    attemptCount = 0;
-    sendRequest();
+  void handleTransferEnd(long nonce) {
+    chunkRequest.handleProbeAnswer(nonce);
   }
 
-  private void sendRequest() {
+  private void requestNextChunk(int source) {
+    attemptCount = 0;
+    sendRequest(source);
+  }
+
+  private void sendRequest(int source) {
     attemptCount++;
-    requestNanos = state.getRunningNanos();
     state.sendMessage(
-        source, new SnapshotChunkRequest(state.createSenderState(), nonce, content.position()));
+        source,
+        new SnapshotChunkRequest(
+            state.createSenderState(), chunkRequest.start(source), content.position()));
   }
 
   void handleRequest(int peer, SnapshotChunkRequest request) {
@@ -85,10 +87,10 @@ final class SnapshotTransfer {
   }
 
   void handleChunk(int peer, SnapshotChunk chunk) {
-    if (chunk.nonce() != nonce) {
+    if (!chunkRequest.hasNonce(chunk.nonce())) {
       return;
     }
-    nonce = 0;
+    chunkRequest.finish();
     attemptCount = MAX_ATTEMPTS_PER_CHUNK;
     if (content.position() == 0) {
       snapshotIndex = chunk.snapshotIndex();
@@ -103,7 +105,7 @@ final class SnapshotTransfer {
     }
     content.put(chunk.bytes());
     if (content.hasRemaining()) {
-      requestNextChunk();
+      requestNextChunk(peer);
     } else {
       installSnapshot(peer);
     }

@@ -5,6 +5,7 @@ import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -32,6 +33,9 @@ public final class SimulatedNetwork {
   private static final class Link {
     private final long[] lastArrivalNanosByLane = new long[Lane.values().length];
     private boolean blocked;
+    private long delayNanos;
+    private long bulkBytesPerSecond = Long.MAX_VALUE;
+    private long bulkIdleNanos;
   }
 
   private final Simulation simulation;
@@ -61,6 +65,16 @@ public final class SimulatedNetwork {
   /** Drops what {@code source} sends to {@code destination} from now on, in that direction only. */
   public void blockLink(NodeId source, NodeId destination) {
     getLink(source, destination).blocked = true;
+  }
+
+  /** Adds {@code delay} to what {@code source} sends to {@code destination} from now on. */
+  public void setLinkDelay(NodeId source, NodeId destination, Duration delay) {
+    getLink(source, destination).delayNanos = delay.toNanos();
+  }
+
+  /** Limits the {@link Lane#BULK} connection in one direction. Its queue is unbounded. */
+  public void setBulkBandwidth(NodeId source, NodeId destination, long bytesPerSecond) {
+    getLink(source, destination).bulkBytesPerSecond = bytesPerSecond;
   }
 
   /** Blocks both directions between {@code side} and every other node that has been started. */
@@ -106,14 +120,21 @@ public final class SimulatedNetwork {
           }
         };
     long delayNanos =
-        random.nextLong(conditions.minDelay().toNanos(), conditions.maxDelay().toNanos() + 1);
+        random.nextLong(conditions.minDelay().toNanos(), conditions.maxDelay().toNanos() + 1)
+            + link.delayNanos;
+    long nowNanos = simulation.getElapsedNanos();
+    if (message.getLane() == Lane.BULK) {
+      link.bulkIdleNanos =
+          Math.max(link.bulkIdleNanos, nowNanos)
+              + bytes.length * 1_000_000_000L / link.bulkBytesPerSecond;
+      delayNanos += link.bulkIdleNanos - nowNanos;
+    }
     if (random.nextDouble() < conditions.duplicateProbability()) {
       simulation.schedule(delayNanos + drawReorderDelayNanos(), delivery);
     }
     if (random.nextDouble() < conditions.reorderProbability()) {
       simulation.schedule(delayNanos + drawReorderDelayNanos(), delivery);
     } else {
-      long nowNanos = simulation.getElapsedNanos();
       int lane = message.getLane().ordinal();
       long arrivalNanos = Math.max(link.lastArrivalNanosByLane[lane], nowNanos + delayNanos);
       link.lastArrivalNanosByLane[lane] = arrivalNanos;

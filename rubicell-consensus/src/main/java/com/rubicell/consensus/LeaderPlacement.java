@@ -1,0 +1,195 @@
+package com.rubicell.consensus;
+
+import static com.rubicell.consensus.RoundTripMeter.UNREACHABLE_MILLIS;
+
+import com.rubicell.consensus.ReplicaMessage.ForwardedRoundTrips;
+import com.rubicell.consensus.ReplicaMessage.RoundTripEcho;
+import com.rubicell.consensus.ReplicaMessage.RoundTripProbe;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/**
+ * Finds a follower that would serve api nodes and gateways clearly better than the leader.
+ *
+ * <p>Those clients report their round trip to every replica, and each replica its own to a
+ * majority. A replica's service time is the sum of the two. It does not depend on who leads, so
+ * handovers form no cycle, and a delay that all replicas share causes none. See
+ * journal/leader-placement.md.
+ */
+final class LeaderPlacement {
+  /**
+   * How long a follower must stay better. It covers three reports of a gateway, and ends before an
+   * api node refuses a request that has waited a second for the leader.
+   */
+  private static final long HOLD_NANOS = 750_000_000;
+
+  private static final long REPORT_LIFETIME_NANOS = 5 * RoundTripMeter.PROBE_INTERVAL_NANOS;
+
+  /** The follower that should lead, and the reason for the log. */
+  record Handover(int successor, String reason) {}
+
+  private record ClientReport(int[] roundTripsMillis, long receiveNanos) {}
+
+  private final ReplicaState state;
+  private final StallMonitor stalls;
+  private final RoundTripMeter peerLinks;
+  private final int[] majorityMillisByReplica;
+  private final Map<NodeId, ClientReport> reportByClient = new TreeMap<>();
+
+  /** The last running time at which no follower was clearly better. */
+  private long unchallengedNanos;
+
+  LeaderPlacement(ReplicaState state, StallMonitor stalls, RoundTripMeter peerLinks) {
+    this.state = state;
+    this.stalls = stalls;
+    this.peerLinks = peerLinks;
+    majorityMillisByReplica = new int[state.replicas.size()];
+    Arrays.fill(majorityMillisByReplica, UNREACHABLE_MILLIS);
+  }
+
+  void startLeadership() {
+    unchallengedNanos = state.getRunningNanos();
+  }
+
+  void probePeers() {
+    long nowNanos = state.getRunningNanos();
+    reportByClient
+        .values()
+        .removeIf(report -> nowNanos - report.receiveNanos() > REPORT_LIFETIME_NANOS);
+    long probeNanos = peerLinks.recordProbe();
+    majorityMillisByReplica[state.self] = peerLinks.getMajorityMillis();
+    state.broadcastMessage(
+        new RoundTripProbe(
+            state.createSenderState(), probeNanos, majorityMillisByReplica[state.self]),
+        peer -> true);
+  }
+
+  void handleProbe(int peer, RoundTripProbe probe) {
+    majorityMillisByReplica[peer] = probe.majorityMillis();
+    state.sendMessage(peer, new RoundTripEcho(state.createSenderState(), probe.probeNanos()));
+  }
+
+  /** Records a client's report, and forwards it to a leader that the client cannot reach. */
+  void handleReport(NodeId client, int[] roundTripsMillis) {
+    if (recordReport(client, roundTripsMillis)) {
+      state
+          .findLeader(state.options.electionTimeoutNanos())
+          .filter(leader -> roundTripsMillis[leader.index()] == UNREACHABLE_MILLIS)
+          .ifPresent(
+              leader ->
+                  state.sendMessage(
+                      leader.index(),
+                      new ForwardedRoundTrips(
+                          state.createSenderState(), client, roundTripsMillis)));
+    }
+  }
+
+  /** Returns false if the report is empty, or may describe a stall of this replica. */
+  boolean recordReport(NodeId client, int[] roundTripsMillis) {
+    if (roundTripsMillis.length != state.replicas.size()) {
+      reportByClient.remove(client);
+      return false;
+    }
+    if (stalls.hasJustResumed()) {
+      return false;
+    }
+    reportByClient.put(client, new ClientReport(roundTripsMillis, state.getRunningNanos()));
+    return true;
+  }
+
+  /**
+   * Returns the eligible peer with the shortest service time, or {@link ReplicaState#NO_REPLICA}.
+   * Among those that are not clearly different it is the first in cyclic order.
+   */
+  int findBestPeer(IntPredicate isEligible) {
+    int bestPeer = ReplicaState.NO_REPLICA;
+    long bestMillis = Long.MAX_VALUE;
+    for (int offset = 1; offset < state.replicas.size(); offset++) {
+      int peer = (state.self + offset) % state.replicas.size();
+      if (isEligible.test(peer) && isClearlyBetter(peer, bestMillis)) {
+        bestPeer = peer;
+        bestMillis = computeServiceMillis(peer);
+      }
+    }
+    return bestPeer;
+  }
+
+  /** Must be called on each tick of the leader. */
+  Optional<Handover> findHandover(IntPredicate isEligible) {
+    // A successor would have the same work, so the time for which this leader is busy is excused.
+    long ownMillis = computeServiceMillis(state.self) - stalls.getLongestRecentStallMillis();
+    long nowNanos = state.getRunningNanos();
+    if (ownMillis <= state.options.getSlowRoundTripMillis()
+        || findBestPeer(peer -> isClearlyBetter(peer, ownMillis)) == ReplicaState.NO_REPLICA) {
+      unchallengedNanos = nowNanos;
+      return Optional.empty();
+    }
+    boolean hasHeld = nowNanos - unchallengedNanos >= HOLD_NANOS;
+    boolean isCutOff = isCutOff(state.self);
+    int successor =
+        findBestPeer(
+            peer ->
+                (hasHeld || (isCutOff && !isCutOff(peer)))
+                    && isEligible.test(peer)
+                    && isClearlyBetter(peer, ownMillis));
+    return successor == ReplicaState.NO_REPLICA
+        ? Optional.empty()
+        : Optional.of(new Handover(successor, describeAdvantage(successor)));
+  }
+
+  private boolean isClearlyBetter(int replica, long otherMillis) {
+    return computeServiceMillis(replica) < otherMillis - state.options.getSlowRoundTripMillis();
+  }
+
+  /** Returns whether {@code replica} is unreachable for all api nodes or for all gateways. */
+  private boolean isCutOff(int replica) {
+    return computeClientMillis(replica) == UNREACHABLE_MILLIS;
+  }
+
+  private long computeServiceMillis(int replica) {
+    return majorityMillisByReplica[replica] + computeClientMillis(replica);
+  }
+
+  /**
+   * Returns the clients' mean round trip. Dispatch needs both roles, however few nodes one has, so
+   * the result is at least the round trip of each role's nearest node.
+   */
+  private long computeClientMillis(int replica) {
+    long sumMillis = 0;
+    int[] nearestMillisByRole = new int[NodeRole.values().length];
+    Arrays.fill(nearestMillisByRole, Integer.MAX_VALUE);
+    for (Map.Entry<NodeId, ClientReport> entry : reportByClient.entrySet()) {
+      int millis = entry.getValue().roundTripsMillis()[replica];
+      int role = entry.getKey().role().ordinal();
+      sumMillis += millis;
+      nearestMillisByRole[role] = Math.min(nearestMillisByRole[role], millis);
+    }
+    long clientMillis = sumMillis / Math.max(1, reportByClient.size());
+    for (int nearestMillis : nearestMillisByRole) {
+      if (nearestMillis != Integer.MAX_VALUE) {
+        clientMillis = Math.max(clientMillis, nearestMillis);
+      }
+    }
+    return clientMillis;
+  }
+
+  private String describeAdvantage(int successor) {
+    var unreachableClients =
+        reportByClient.entrySet().stream()
+            .filter(entry -> entry.getValue().roundTripsMillis()[state.self] == UNREACHABLE_MILLIS)
+            .map(Map.Entry::getKey)
+            .toList();
+    return unreachableClients.isEmpty()
+        ? "this host is slow: its round trips to the clients and to a majority take "
+            + computeServiceMillis(state.self)
+            + " ms, against "
+            + computeServiceMillis(successor)
+            + " ms"
+        : "this replica is unreachable for " + unreachableClients;
+  }
+}

@@ -1,0 +1,175 @@
+package com.rubicell.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LeaderPlacementTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 5);
+  private final SimulatedReplica leader = cluster.waitForLeader();
+  private final Map<NodeId, LeaderTracker> trackerByClient = new TreeMap<>();
+  private final List<NodeId> nodes = new ArrayList<>(cluster.settings.getDispatchReplicas());
+
+  LeaderPlacementTest() {
+    for (String name : List.of("api-0", "api-1", "gateway-0", "gateway-1", "gateway-2")) {
+      NodeId client = NodeId.parse(name);
+      var tracker = new LeaderTracker(cluster.simulation.startNode(client), cluster.settings);
+      tracker.track(JournalIds.DISPATCH, _ -> {});
+      trackerByClient.put(client, tracker);
+      nodes.add(client);
+    }
+    cluster.runForMillis(3_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "API,true,true,160",
+    "API,true,false,160",
+    "API,false,true,160",
+    "GATEWAY,true,true,1100",
+    "GATEWAY,true,false,1100",
+    "GATEWAY,false,true,1100"
+  })
+  void leaderThatIsCutOffFromARoleHandsOver(
+      NodeRole role, boolean blocksOutput, boolean blocksInput, int limitMillis) {
+    for (NodeId client : nodes.stream().filter(node -> node.role() == role).toList()) {
+      if (blocksOutput) {
+        cluster.network.blockLink(leader.nodeId, client);
+      }
+      if (blocksInput) {
+        cluster.network.blockLink(client, leader.nodeId);
+      }
+    }
+    assertSingleHandover(cluster.getPeer(leader, 1), limitMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"api-1,950", "gateway-1,1900"})
+  void leaderThatIsCutOffFromOneClientHandsOver(String client, int limitMillis) {
+    cluster.network.blockLink(NodeId.parse(client), leader.nodeId);
+    assertSingleHandover(cluster.getPeer(leader, 1), limitMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"API", "GATEWAY", "DISPATCH"})
+  void leaderThatIsSlowTowardARoleHandsOver(NodeRole role) {
+    nodes.stream()
+        .filter(node -> node.role() == role)
+        .forEach(node -> cluster.network.setLinkDelay(leader.nodeId, node, Duration.ofMillis(40)));
+    assertSingleHandover(cluster.getPeer(leader, 1), 1_300);
+  }
+
+  @Test
+  void slowLeaderSkipsASlowFollower() {
+    delayNode(leader.nodeId, 30);
+    delayNode(cluster.getPeer(leader, 1).nodeId, 20);
+    assertSingleHandover(cluster.getPeer(leader, 2), 1_000);
+  }
+
+  @Test
+  void retiringLeaderSkipsAFollowerThatNoApiNodeReaches() {
+    trackerByClient
+        .keySet()
+        .forEach(client -> cluster.network.blockLink(cluster.getPeer(leader, 1).nodeId, client));
+    cluster.runForMillis(500);
+    leader.getJournal().retire(() -> {});
+    assertSingleHandover(cluster.getPeer(leader, 2), 30);
+  }
+
+  @Test
+  void delayOnEveryNodeCausesNoHandover() {
+    nodes.forEach(node -> delayNode(node, 30));
+    assertTermStays(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"api-0", "gateway-0", "dispatch-3"})
+  void slowNodeReportsItselfAndCausesNoHandover(String name) {
+    delayNode(NodeId.parse(name), 300);
+    assertTermStays(1);
+    assertEquals(
+        List.of(NodeId.parse(name)),
+        nodes.stream().filter(node -> getHealth(node).isSlow()).toList());
+  }
+
+  @Test
+  void clientsThatLoseEveryReplicaCauseNoHandover() {
+    cluster.network.isolateNodes(trackerByClient.keySet());
+    cluster.runForMillis(3_000);
+    cluster.network.unblockAllLinks();
+    assertTermStays(1);
+  }
+
+  @Test
+  void stallsOfTheLeadersNodeThreadCauseNoHandover() {
+    var keepalive =
+        new ReplicaMessage.ReplicaKeepalive(
+            new ReplicaMessage.SenderState(1, new long[] {1, 1, 1, 1, 1}, 0),
+            leader.nodeId.index());
+    for (int stallMillis = 40; stallMillis < 340; stallMillis += 10) {
+      leader.getEnvironment().pause();
+      for (int elapsedMillis = 0; elapsedMillis < stallMillis; elapsedMillis += 10) {
+        cluster.replicas.forEach(
+            replica -> leader.getEnvironment().send(replica.nodeId, keepalive));
+        cluster.runForMillis(10);
+      }
+      leader.getEnvironment().resume();
+      cluster.runForMillis(stallMillis / 3);
+    }
+    assertTermStays(1);
+  }
+
+  @Test
+  void followerThatTheLeaderCannotHearIsNotReady() {
+    SimulatedReplica follower = cluster.getPeer(leader, 1);
+    assertTrue(follower.getStatus().isReady());
+    cluster.network.blockLink(follower.nodeId, leader.nodeId);
+    cluster.runForMillis(1_100);
+    assertFalse(follower.getStatus().isReady());
+  }
+
+  @Test
+  void followerWhoseDiskHangsIsNotReady() {
+    SimulatedReplica follower = cluster.getPeer(leader, 1);
+    follower.disk.setLatency(Duration.ofSeconds(10), Duration.ofSeconds(10));
+    cluster.commitEntries(1);
+    assertTrue(follower.getStatus().isReady());
+    cluster.runForMillis(2_100);
+    assertFalse(follower.getStatus().isReady());
+  }
+
+  private LinkHealth getHealth(NodeId node) {
+    return node.role() == NodeRole.DISPATCH
+        ? cluster.replicas.get(node.index()).getStatus().peerLinks()
+        : trackerByClient.get(node).listLinkHealth().getFirst();
+  }
+
+  private void delayNode(NodeId source, int delayMillis) {
+    nodes.forEach(
+        node -> cluster.network.setLinkDelay(source, node, Duration.ofMillis(delayMillis)));
+  }
+
+  private void assertSingleHandover(SimulatedReplica expectedLeader, int limitMillis) {
+    cluster.runForMillis(limitMillis);
+    assertEquals(List.of(expectedLeader), cluster.getLeaders());
+    assertTermStays(2);
+  }
+
+  private void assertTermStays(long expectedTerm) {
+    cluster.runForMillis(10_000);
+    assertEquals(expectedTerm, cluster.waitForLeader().getStatus().term());
+  }
+}

@@ -68,6 +68,11 @@ final class JournalClock {
     }
     long limitMillis = Math.abs(errorMillis) > MAX_FOLLOWED_OFFSET_MILLIS ? 0 : slewMillis;
     long medianLeadMillis = computeMedianMillis(monotonicMillis, localMillis) - localMillis;
+    if (Math.abs(medianLeadMillis) <= JITTER_MILLIS) {
+      // Samples are early by their delay, so replicas that followed them would pull each other
+      // back.
+      medianLeadMillis = 0;
+    }
     localOffsetMillis +=
         Math.clamp(
             errorMillis,

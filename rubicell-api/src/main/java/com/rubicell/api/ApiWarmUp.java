@@ -5,6 +5,9 @@ import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.IdTable;
+import com.rubicell.dispatch.request.ScheduleChange;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.transport.AccessRole;
@@ -184,7 +187,20 @@ public final class ApiWarmUp {
             RecordCodec.of(DispatchCall.class).encode(new DispatchCall(1, 1, submission)));
     long startMillis = submission.instruction().issuedAtMillis();
     var accepted =
-        new DispatchReply.Accepted(1000, digest, digest, startMillis, startMillis + 1000, 1000);
+        new DispatchReply.Accepted(
+            1000,
+            digest,
+            digest,
+            startMillis,
+            startMillis + 1000,
+            1000,
+            new ScheduleChange(
+                List.of(
+                    new ScheduleChange.Displacement(
+                        999, new Span(startMillis, startMillis + 1000), false, new int[1])),
+                List.of(),
+                new int[0]),
+            new IdTable(List.of("region"), new long[] {999}, List.of("older")));
     RecordCodec<DispatchAnswer> codec = RecordCodec.of(DispatchAnswer.class);
     callback.accept(
         (DispatchReply.Outcome)

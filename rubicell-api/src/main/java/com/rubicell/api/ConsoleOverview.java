@@ -38,7 +38,7 @@ final class ConsoleOverview {
             reply ->
                 reply.events().reversed().stream()
                     .filter(event -> event.event() instanceof DispatchEvent.Decision)
-                    .map(event -> OutcomeFormatter.formatEvent(event, reply.regionIds()))
+                    .map(event -> OutcomeFormatter.formatEvent(event, reply))
                     .forEach(outcomes::add));
     ArrayNode nodes = status.putArray("nodes");
     latest

@@ -12,8 +12,11 @@ import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.security.SecureRandom;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,7 +64,8 @@ public final class FleetRoutes {
             access.sendQuery(
                 request,
                 new DispatchRequest.GetFleet(
-                    (int) request.getLongParameter("duration_s", 1800, 1, 86_400)),
+                    (int) request.getLongParameter("duration_s", 1800, 1, 86_400),
+                    request.findParameter("start_at").map(FleetRoutes::parseStartMillis)),
                 DispatchReply.FleetStatus.class,
                 FleetRoutes::formatFleet));
   }
@@ -234,6 +238,25 @@ public final class FleetRoutes {
               .put("excluded", battery.excluded())
               .put("retired", battery.retired());
         });
+  }
+
+  private static long parseStartMillis(String text) {
+    long startMillis;
+    try {
+      // The plus sign of an offset arrives as a space unless the caller percent-encodes it.
+      startMillis = OffsetDateTime.parse(text.replace(' ', '+')).toInstant().toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "start_at must be an RFC 3339 time with an offset, such as 2027-01-08T17:00:00Z, but was '"
+              + Fields.abbreviateText(text)
+              + "'",
+          e);
+    }
+    if (startMillis > System.currentTimeMillis() + InstructionRequest.MAX_LEAD_MILLIS) {
+      throw new IllegalArgumentException(
+          "start_at must be at most 48 hours ahead, but was '" + text + "'");
+    }
+    return startMillis;
   }
 
   static JsonNode formatFleet(DispatchReply.FleetStatus fleet) {

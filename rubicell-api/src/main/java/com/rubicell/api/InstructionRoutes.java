@@ -1,6 +1,7 @@
 package com.rubicell.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.SigningKey;
@@ -32,7 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** The grid operator's endpoints: submission, status by id and the event feed. */
+/** The grid operator's endpoints: submission, status by id, schedules and the event feed. */
 public final class InstructionRoutes {
   static final String SUBMISSION_PATH = "/v1/instructions";
 
@@ -110,6 +111,7 @@ public final class InstructionRoutes {
     registerSubmission(router);
     router.addPost("/v1/instruction-batches", OPERATORS, 16 * MAX_BODY_BYTES, this::handleBatch);
     router.addGet("/v1/instructions/:id", ApiRouter.READERS, this::handleStatus);
+    router.addGet("/v1/regions/:id/schedule", ApiRouter.READERS, this::handleSchedule);
     router.addGet("/v1/events", ApiRouter.READERS, this::handleEvents);
   }
 
@@ -249,7 +251,22 @@ public final class InstructionRoutes {
                 "outcome_unknown",
                 "no outcome of the last 24 hours has the id '" + instructionId + "'");
           }
-          return OutcomeFormatter.formatEvent(reply.events().getFirst(), reply.regionIds());
+          return OutcomeFormatter.formatEvent(reply.events().getFirst(), reply);
+        });
+  }
+
+  private void handleSchedule(ApiRequest request) {
+    String regionId = request.getPathParameter("id");
+    Fields.requireIdentifier("region_id", regionId);
+    access.sendQuery(
+        request,
+        new DispatchRequest.GetSchedule(regionId),
+        DispatchReply.RegionSchedule.class,
+        reply -> {
+          if (!reply.isKnownRegion()) {
+            throw new ApiException(404, "not_found", "there is no region '" + regionId + "'");
+          }
+          return ScheduleFormatter.formatSchedule(regionId, reply);
         });
   }
 
@@ -299,6 +316,13 @@ public final class InstructionRoutes {
                     + " are no longer retained, but after was "
                     + afterIndex);
           }
+          if (afterIndex > reply.lastIndex()) {
+            throw ApiException.createInvalid(
+                "after must be at most the journal's last index, "
+                    + reply.lastIndex()
+                    + ", but was "
+                    + afterIndex);
+          }
           if (reply.events().isEmpty()
               && System.nanoTime() - deadlineNanos < 0
               && !request.getRouting().response().closed()) {
@@ -322,11 +346,11 @@ public final class InstructionRoutes {
             .put(
                 "next_after",
                 reply.events().isEmpty() ? afterIndex : reply.events().getLast().index());
-    body.putArray("events")
-        .addAll(
-            reply.events().stream()
-                .map(event -> OutcomeFormatter.formatEvent(event, reply.regionIds()))
-                .toList());
+    ArrayNode events = body.putArray("events");
+    for (DispatchReply.EventStatus status : reply.events()) {
+      events.add(OutcomeFormatter.formatEvent(status, reply));
+      events.addAll(ScheduleFormatter.formatBookingEvents(status, reply.ids()));
+    }
     return (body + "\n").getBytes(StandardCharsets.UTF_8);
   }
 }

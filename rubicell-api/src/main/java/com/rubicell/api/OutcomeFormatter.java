@@ -10,8 +10,6 @@ import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.StatementDigest;
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.Arrays;
-import java.util.List;
 
 /** Writes outcomes and feed events as JSON. */
 final class OutcomeFormatter {
@@ -34,6 +32,7 @@ final class OutcomeFormatter {
               .put("start_at", formatTime(accepted.startMillis()))
               .put("end_at", formatTime(accepted.endMillis()))
               .put("barrier_wait_us", accepted.barrierWaitMicros())
+              .<ObjectNode>setAll(ScheduleFormatter.formatChange(accepted.change(), accepted.ids()))
               .set(
                   "receipt",
                   Receipt.sign(
@@ -73,7 +72,7 @@ final class OutcomeFormatter {
     };
   }
 
-  static ObjectNode formatEvent(DispatchReply.EventStatus status, List<String> regionIds) {
+  static ObjectNode formatEvent(DispatchReply.EventStatus status, DispatchReply.Events reply) {
     ObjectNode json =
         JsonNodeFactory.instance
             .objectNode()
@@ -81,21 +80,28 @@ final class OutcomeFormatter {
             .put("time", formatTime(status.timeMillis()));
     if (status.event() instanceof DispatchEvent.Decision decision) {
       json.put("event", "outcome").put("instruction_id", decision.instructionId());
+      if (!decision.caller().isEmpty()) {
+        json.put("caller", decision.caller());
+      }
+    }
+    if (status.event() instanceof DispatchEvent.Acceptance acceptance) {
+      json.put("outcome", "accepted")
+          .put("entry_hash", acceptance.entryHash().toHex())
+          .setAll(ScheduleFormatter.formatChange(acceptance.change(), reply.ids()));
     }
     switch (status.event()) {
       case DispatchEvent.InstructionAccepted accepted -> {
-        json.put("outcome", "accepted")
-            .put("entry_hash", accepted.entryHash().toHex())
-            .put("start_at", formatTime(accepted.startMillis()))
+        json.put("start_at", formatTime(accepted.startMillis()))
             .put("end_at", formatTime(accepted.startMillis() + accepted.durationMillis()))
             .put("peak_power_w", accepted.peakWatts())
             .put(
                 "price_per_mwh",
                 BigDecimal.valueOf(accepted.price(), InstructionParser.PRICE_SCALE).toPlainString())
             .put("max_shortfall_w", status.maxShortfallWatts());
-        Arrays.stream(accepted.getRegionIndexes())
-            .mapToObj(regionIds::get)
-            .forEach(json.putArray("regions")::add);
+        json.set(
+            "regions", ScheduleFormatter.formatRegions(accepted.getRegionIndexes(), reply.ids()));
+        json.setAll(
+            ScheduleFormatter.formatState(status.spans(), accepted.getSpan().endMillis(), reply));
         var delivery = status.delivery();
         json.putObject("delivery")
             .put("applied", delivery.applied())
@@ -104,6 +110,13 @@ final class OutcomeFormatter {
             .put("unconfirmed", delivery.unconfirmed())
             .put("pending", delivery.pending());
       }
+      case DispatchEvent.CancellationAccepted accepted ->
+          json.put("cancel", accepted.targetId())
+              .put("start_at", formatTime(status.timeMillis()))
+              .put("end_at", formatTime(status.timeMillis()))
+              .set(
+                  "regions",
+                  ScheduleFormatter.formatRegions(accepted.regionIndexes(), reply.ids()));
       case DispatchEvent.InstructionRefused refused ->
           putRefusal(
               json.put("detail", refused.detail()), refused.reason(), refused.availableWatts());
@@ -131,7 +144,13 @@ final class OutcomeFormatter {
     return switch (reason) {
       case INVALID -> 400;
       case ID_CONFLICT, OUT_OF_ORDER -> 409;
-      case INSUFFICIENT_CAPACITY, UNKNOWN_REGION, EXPIRED, ISSUED_IN_FUTURE, TOO_MANY_UNEXPIRED ->
+      case INSUFFICIENT_CAPACITY,
+          UNKNOWN_REGION,
+          UNKNOWN_INSTRUCTION,
+          UNSUPPORTED_BY_RULESET,
+          EXPIRED,
+          ISSUED_IN_FUTURE,
+          TOO_MANY_UNEXPIRED ->
           422;
       case NO_QUORUM, OVERLOADED -> 503;
     };

@@ -12,7 +12,7 @@ paths:
   /v1/instructions:
     post:
       operationId: submitInstruction
-      summary: Submit an instruction, or learn the outcome of one by submitting it again
+      summary: Submit an instruction or a cancellation, or learn the outcome of one by submitting it again
       x-roles: [operator]
       requestBody:
         required: true
@@ -24,7 +24,7 @@ paths:
         "400": {$ref: "#/components/responses/NotAccepted", description: invalid}
         "409": {$ref: "#/components/responses/NotAccepted", description: id_conflict or out_of_order}
         "410": {$ref: "#/components/responses/NotAccepted", description: outcome_unknown}
-        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, expired or issued_in_future"}
+        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, unknown_instruction, unsupported_by_ruleset, expired or issued_in_future"}
         "503": {$ref: "#/components/responses/NotAccepted", description: no_quorum or overloaded}
         "504": {$ref: "#/components/responses/NotAccepted", description: pending}
         default: {$ref: "#/components/responses/Problem"}
@@ -61,7 +61,7 @@ paths:
   /v1/instructions/{id}:
     get:
       operationId: getInstruction
-      summary: Outcome and delivery of an instruction of the last 24 hours
+      summary: Outcome, state and delivery of an instruction, until 24 hours after it ends
       x-roles: [operator, administrator, viewer, auditor]
       parameters: [{$ref: "#/components/parameters/Id"}]
       responses:
@@ -72,7 +72,7 @@ paths:
   /v1/events:
     get:
       operationId: listEvents
-      summary: The resumable feed of outcomes and statements, in journal order
+      summary: The resumable feed of outcomes, changes to bookings and statements, in journal order
       x-roles: [operator, administrator, viewer, auditor]
       parameters:
         - {name: after, in: query, description: "The previous next_after. Without it, the latest events.", schema: {type: integer, format: int64, minimum: 0}}
@@ -91,7 +91,7 @@ paths:
                   events:
                     type: array
                     items:
-                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}]
+                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}]
         "410": {$ref: "#/components/responses/Problem", description: Some events after that index are no longer retained.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/regions:
@@ -101,6 +101,7 @@ paths:
       x-roles: [operator, administrator, viewer, auditor]
       parameters:
         - {name: duration_s, in: query, description: How long the capacity must last., schema: {type: integer, minimum: 1, maximum: 86400, default: 1800}}
+        - {name: start_at, in: query, description: "Give the capacity that a booking from this time could have, up to 48 hours ahead.", schema: {type: string, format: date-time}}
       responses:
         "200":
           description: The fleet.
@@ -115,6 +116,17 @@ paths:
                   shard_count: {type: integer}
                   last_seal: {type: integer, format: int64}
                   regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/regions/{id}/schedule:
+    get:
+      operationId: getSchedule
+      summary: The spans of a region that have not ended, in order of time
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200":
+          description: The schedule.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/batteries/{id}:
     get:
@@ -429,11 +441,12 @@ components:
     Instruction:
       type: object
       additionalProperties: false
-      required: [instruction_id, issued_at, regions]
+      required: [instruction_id, issued_at]
       oneOf:
-        - required: [power_w, duration_s, price_per_mwh]
-        - required: [profile, price_per_mwh]
-        - required: [cease]
+        - required: [regions, power_w, duration_s, price_per_mwh]
+        - required: [regions, profile, price_per_mwh]
+        - required: [regions, cease]
+        - required: [cancel]
       properties:
         instruction_id: {$ref: "#/components/schemas/Id"}
         issued_at: {type: string, format: date-time, description: At most 5 s in the past and 1 s in the future.}
@@ -454,12 +467,13 @@ components:
               offset_ms: {type: integer, minimum: 0, maximum: 86400000}
               power_w: {$ref: "#/components/schemas/Power"}
         cease: {const: true}
-        start_at: {type: string, format: date-time, description: At most 24 hours after issued_at. The default is on acceptance.}
+        cancel: {$ref: "#/components/schemas/Id", description: The instruction to end in all its regions.}
+        start_at: {type: string, format: date-time, description: At most 48 hours after issued_at. The default is on acceptance.}
         after: {$ref: "#/components/schemas/Id", description: Wait for this instruction to be journaled first.}
         after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100}
     Acceptance:
       type: object
-      required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, receipt]
+      required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, displaced, at_risk, receipt]
       properties:
         instruction_id: {$ref: "#/components/schemas/Id"}
         outcome: {enum: [accepted]}
@@ -468,7 +482,69 @@ components:
         start_at: {type: string, format: date-time}
         end_at: {type: string, format: date-time}
         barrier_wait_us: {type: integer, format: int64, description: "From the commit to this answer, up to about one delivery window."}
+        displaced: {type: array, items: {$ref: "#/components/schemas/Displacement"}, description: Every part of an older instruction that this one took out of force.}
+        at_risk: {type: array, items: {$ref: "#/components/schemas/EnergyDeficit"}, description: The bookings whose missing energy this one increased.}
+        skipped_regions: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The regions that a cease left unchanged, because they had accepted an instruction issued later."}
         receipt: {$ref: "#/components/schemas/Receipt"}
+    InstructionReference:
+      type: object
+      description: The id is absent once the outcome of that instruction is no longer retained.
+      required: [instruction_index]
+      properties:
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        instruction_index: {type: integer, format: int64}
+    Displacement:
+      type: object
+      required: [instruction_index, start_at, end_at, regions]
+      properties:
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        instruction_index: {type: integer, format: int64}
+        start_at: {type: string, format: date-time}
+        end_at: {type: string, format: date-time}
+        regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    EnergyDeficit:
+      type: object
+      required: [instruction_index, region_id, missing_wh]
+      properties:
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        instruction_index: {type: integer, format: int64}
+        region_id: {$ref: "#/components/schemas/Id"}
+        missing_wh: {type: integer, format: int64}
+    Schedule:
+      type: object
+      required: [region_id, index, time, spans]
+      properties:
+        region_id: {$ref: "#/components/schemas/Id"}
+        index: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        spans: {type: array, items: {$ref: "#/components/schemas/ScheduledSpan"}}
+    ScheduledSpan:
+      type: object
+      required: [instruction_index, start_at, end_at, state, missing_wh, profile]
+      properties:
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        instruction_index: {type: integer, format: int64}
+        start_at: {type: string, format: date-time}
+        end_at: {type: string, format: date-time}
+        state: {enum: [scheduled, active]}
+        missing_wh: {type: integer, format: int64, description: The energy that the region is projected to lack for this span.}
+        profile:
+          description: The region's power during the span, with offsets from start_at.
+          type: array
+          items:
+            type: object
+            required: [offset_ms, power_w]
+            properties:
+              offset_ms: {type: integer}
+              power_w: {$ref: "#/components/schemas/Power"}
+    SpanInForce:
+      type: object
+      required: [start_at, end_at, regions]
+      properties:
+        start_at: {type: string, format: date-time}
+        end_at: {type: string, format: date-time}
+        regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        cut_by: {$ref: "#/components/schemas/InstructionReference", description: The last instruction or cancellation that shortened it.}
     Receipt:
       type: object
       required: [cluster_id, instruction_id, index, entry_hash, request_digest, signature]
@@ -500,7 +576,7 @@ components:
         type: {type: string}
         title: {type: string}
         status: {type: integer}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
         detail: {type: string}
     OutcomeEvent:
       type: object
@@ -510,7 +586,15 @@ components:
         index: {type: integer, format: int64}
         time: {type: string, format: date-time}
         instruction_id: {$ref: "#/components/schemas/Id"}
+        caller: {type: string, description: "The role:name of the certificate that submitted it. Absent for outcomes in a snapshot of format version 1."}
         outcome: {enum: [accepted, refused]}
+        cancel: {$ref: "#/components/schemas/Id", description: "The target, if this is a cancellation."}
+        state: {enum: [scheduled, active, completed, superseded, cancelled]}
+        spans: {type: array, items: {$ref: "#/components/schemas/SpanInForce"}, description: "When and where it was, is or will be in force."}
+        ended_by: {$ref: "#/components/schemas/InstructionReference", description: What superseded or cancelled it.}
+        displaced: {type: array, items: {$ref: "#/components/schemas/Displacement"}, description: Every part of an older instruction that this one took out of force.}
+        at_risk: {type: array, items: {$ref: "#/components/schemas/EnergyDeficit"}, description: The bookings whose missing energy this one increased.}
+        skipped_regions: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The regions that a cease left unchanged, because they had accepted an instruction issued later."}
         entry_hash: {$ref: "#/components/schemas/Digest"}
         start_at: {type: string, format: date-time}
         end_at: {type: string, format: date-time}
@@ -520,7 +604,7 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
         delivery: {$ref: "#/components/schemas/Delivery"}
         final: {type: boolean}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset]}
         available_w: {type: integer, format: int64}
         detail: {type: string}
     Delivery:
@@ -532,6 +616,32 @@ components:
         undelivered: {type: integer, format: int64}
         unconfirmed: {type: integer, format: int64}
         pending: {type: integer, format: int64}
+    DisplacedEvent:
+      type: object
+      description: A booking lost this span.
+      required: [event, index, time, caused_by, instruction_index, start_at, end_at, regions]
+      properties:
+        event: {enum: [displaced]}
+        index: {type: integer, format: int64, description: The index of the outcome that caused it.}
+        time: {type: string, format: date-time}
+        caused_by: {$ref: "#/components/schemas/Id"}
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        instruction_index: {type: integer, format: int64}
+        start_at: {type: string, format: date-time}
+        end_at: {type: string, format: date-time}
+        regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    AtRiskEvent:
+      type: object
+      required: [event, index, time, caused_by, instruction_index, region_id, missing_wh]
+      properties:
+        event: {enum: [at_risk]}
+        index: {type: integer, format: int64, description: The index of the outcome that caused it.}
+        time: {type: string, format: date-time}
+        caused_by: {$ref: "#/components/schemas/Id"}
+        instruction_id: {$ref: "#/components/schemas/Id"}
+        instruction_index: {type: integer, format: int64}
+        region_id: {$ref: "#/components/schemas/Id"}
+        missing_wh: {type: integer, format: int64}
     StatementEvent:
       type: object
       required: [event, index, time, period, revision, sha256]

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;
@@ -54,7 +55,16 @@ public final class DispatchStateBenchmark {
           index,
           0,
           new DispatchEvent.InstructionAccepted(
-              "instruction-" + index, Digest.ZERO, Digest.ZERO, 0, 1, 1, 1, new byte[5]));
+              "instruction-" + index,
+              "operator:grid",
+              Digest.ZERO,
+              Digest.ZERO,
+              0,
+              1,
+              1,
+              1,
+              new byte[5],
+              ScheduleChange.NONE));
     }
     measureOperation(
         "1,000 lookups of a new id",

@@ -65,10 +65,11 @@ final class DispatchLeader {
     this.state = state;
     this.delivery = delivery;
     log = new LeaderLog(environment, journal);
-    instructions = new InstructionProcessor(log, state, delivery, seals, parallelLoop);
+    var transfers = new PlannedTransfers(state);
+    instructions = new InstructionProcessor(log, state, delivery, seals, transfers, parallelLoop);
     submissions = new SubmissionQueue(log, instructions);
     commands = new CommandProcessor(log, state, settings);
-    queries = new QueryProcessor(log, state, delivery, seals);
+    queries = new QueryProcessor(log, state, delivery, seals, transfers);
     resplits = new ResplitPlanner(log, state);
     appendSetupEntries(settings);
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);

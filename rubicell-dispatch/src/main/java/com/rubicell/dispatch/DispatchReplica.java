@@ -3,7 +3,6 @@ package com.rubicell.dispatch;
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.consensus.StateMachine;
 import com.rubicell.dispatch.delivery.DeliveryCoordinator;
-import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.dispatch.delivery.DeliverySnapshot;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
@@ -36,7 +35,6 @@ import com.rubicell.model.dispatch.Overtake;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusedAttempts;
-import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.Revocation;
@@ -53,8 +51,6 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.VersionedCodec;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -75,6 +71,7 @@ public final class DispatchReplica implements StateMachine {
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final SealCoordinator seals;
+  private final InstructionApplier instructions;
   private final EarlyCallBuffer earlyCalls = new EarlyCallBuffer();
   private @Nullable DispatchLeader leader;
   private long leaderTerm;
@@ -110,6 +107,7 @@ public final class DispatchReplica implements StateMachine {
     this.revocationListener = revocationListener;
     state = new DispatchState(settings);
     delivery = new DeliveryCoordinator(environment, settings, journal, state);
+    instructions = new InstructionApplier(state, delivery);
     seals = new SealCoordinator(environment, settings, journal, state);
 
     environment.registerHandler(
@@ -150,6 +148,7 @@ public final class DispatchReplica implements StateMachine {
   public void applyEntry(Entry entry) {
     EntryHeader header = entry.header();
     delivery.beginEntry(header);
+    instructions.removeEndedLevels(header.timeMillis());
     // One change for each entry bounds the time of this call.
     if (state.getFleet().hasDueChange(state.getPeriod(header.timeMillis()))) {
       delivery.invalidateBatteries(
@@ -215,32 +214,19 @@ public final class DispatchReplica implements StateMachine {
     Fleet fleet = state.getFleet();
     switch (payload) {
       case Genesis genesis -> requireMatchingSettings(genesis);
-      case Instruction instruction -> applyInstruction(header, instruction);
-      case Resplit resplit -> {
-        assignSetpoints(
-            header,
-            resplit.instructionIndex(),
-            new Profile(
-                resplit.startMillis(), resplit.pointOffsetsMillis(), resplit.split().levelWatts()),
-            resplit.split());
-        state
-            .getEvents()
-            .updateCounters(
-                resplit.instructionIndex(),
-                DeliveryCounts.ZERO,
-                Math.abs(findPeak(resplit.shortfallWatts())));
-      }
-      case Refusal refusal ->
-          addEvent(
-              header,
-              new DispatchEvent.InstructionRefused(
-                  refusal.instructionId(),
-                  refusal.requestDigest(),
-                  refusal.reason(),
-                  refusal.availableWatts(),
-                  refusal.detail()));
+      case Instruction _, SpanInstruction _ -> instructions.applyInstruction(header, payload);
+      case Cancellation cancellation -> instructions.applyCancellation(header, cancellation);
+      case Overtake _ ->
+          state.getSchedule().applyEntry(header.index(), header.timeMillis(), payload);
+      case Resplit resplit -> instructions.applyResplit(header, resplit);
+      case Refusal refusal -> instructions.applyRefusal(header, refusal);
       case StatementDigest statement ->
-          addEvent(header, new DispatchEvent.StatementPublished(statement));
+          state
+              .getEvents()
+              .addEvent(
+                  header.index(),
+                  header.timeMillis(),
+                  new DispatchEvent.StatementPublished(statement));
       case AvailabilityEntry availability ->
           availability
               .regions()
@@ -281,9 +267,6 @@ public final class DispatchReplica implements StateMachine {
                       - InstructionProcessor.MAX_AGE_MILLIS
                       - InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
       case RefusedAttempts _,
-          SpanInstruction _,
-          Cancellation _,
-          Overtake _,
           RulesetEntry _,
           Baseline _,
           BidOfferPrices _,
@@ -302,53 +285,6 @@ public final class DispatchReplica implements StateMachine {
       throw new IllegalStateException(
           "the journal was created with " + genesis + ", but the configuration has " + settings);
     }
-  }
-
-  private void applyInstruction(EntryHeader header, Instruction instruction) {
-    var regions = new BitSet();
-    for (RegionSplit split : instruction.regions()) {
-      regions.set(split.regionIndex());
-      var profile =
-          new Profile(
-              instruction.startMillis(), instruction.pointOffsetsMillis(), split.levelWatts());
-      state
-          .getSchedule()
-          .addLevel(
-              new Schedule.Level(
-                  split.regionIndex(), header.index(), instruction.issuedAtMillis(), profile));
-      if (instruction.startMillis() <= header.timeMillis()) {
-        assignSetpoints(header, header.index(), profile, split);
-      }
-    }
-    addEvent(
-        header,
-        new DispatchEvent.InstructionAccepted(
-            instruction.instructionId(),
-            instruction.requestDigest(),
-            header.computeHash(),
-            instruction.startMillis(),
-            (int) (instruction.getEndMillis() - instruction.startMillis()),
-            findPeak(instruction.totalWatts()),
-            instruction.price(),
-            regions.toByteArray()));
-  }
-
-  private void assignSetpoints(
-      EntryHeader header, long instructionIndex, Profile profile, RegionSplit split) {
-    var assignment =
-        new Schedule.Assignment(
-            header.index(), instructionIndex, header.timeMillis(), profile, split);
-    state.getSchedule().setAssignment(assignment);
-    delivery.setCurrentSetpoints(assignment.toRegionSetpoints());
-  }
-
-  private void addEvent(EntryHeader header, DispatchEvent event) {
-    state.getEvents().addEvent(header.index(), header.timeMillis(), event);
-  }
-
-  private static long findPeak(long[] watts) {
-    return Arrays.stream(watts)
-        .reduce(0, (peak, next) -> Math.abs(next) > Math.abs(peak) ? next : peak);
   }
 
   private void handleCall(NodeId source, DispatchCall call) {

@@ -3,12 +3,16 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.delivery.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.dispatch.delivery.DeliveryHost;
+import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.protocol.ClusterSettings;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** The committed state of a dispatch replica, apart from delivery and seals. */
 final class DispatchState implements DeliveryHost, SealContext {
@@ -46,6 +50,9 @@ final class DispatchState implements DeliveryHost, SealContext {
     fleet = new Fleet(snapshot.fleet());
     schedule = new Schedule(snapshot.schedule());
     events = new EventStore(snapshot.events());
+    if (snapshot.schedule().lacksSpans()) {
+      InstructionApplier.reconstructSpans(events);
+    }
     registry = new Registry(snapshot.registry());
     imports = new ImportLedger(snapshot.imports());
   }
@@ -61,6 +68,10 @@ final class DispatchState implements DeliveryHost, SealContext {
     return getPeriod(timeMillis) >= registry.getRulesetTimeline().getFirstSpanRulePeriod();
   }
 
+  long getPeriodStartMillis(long period) {
+    return period * periodMillis;
+  }
+
   Fleet getFleet() {
     return fleet;
   }
@@ -71,6 +82,19 @@ final class DispatchState implements DeliveryHost, SealContext {
 
   EventStore getEvents() {
     return events;
+  }
+
+  IdTable createIdTable(LongStream instructionIndexes) {
+    var indexes = new LongArrayList();
+    List<String> instructionIds = new ArrayList<>();
+    for (long index : instructionIndexes.sorted().distinct().toArray()) {
+      Optional<String> instructionId = events.findInstructionId(index);
+      if (instructionId.isPresent()) {
+        indexes.add(index);
+        instructionIds.add(instructionId.get());
+      }
+    }
+    return new IdTable(fleet.getRegionIds(), indexes.toLongArray(), instructionIds);
   }
 
   Registry getRegistry() {

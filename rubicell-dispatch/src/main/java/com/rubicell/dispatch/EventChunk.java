@@ -3,25 +3,30 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchEvent.Decision;
+import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.protocol.Digest;
-import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.Since;
+import com.rubicell.protocol.VersionedCodec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /** Consecutive events in a few flat arrays, with their own hash table of instruction ids. */
 final class EventChunk {
   static final int MAX_EVENT_COUNT = 8192;
 
-  private static final RecordCodec<DispatchEvent> CODEC = RecordCodec.of(DispatchEvent.class);
+  private static final VersionedCodec<DispatchEvent> CODEC = VersionedCodec.of(DispatchEvent.class);
 
   /** Four delivery counts, then the greatest shortfall. */
   private static final int COUNTER_COUNT = 5;
 
   private static final int POSITION_MASK = 0xffff;
 
+  private final SpanTable spans;
   private int eventCount;
   private long[] indexes;
   private long[] timesMillis;
@@ -48,9 +53,17 @@ final class EventChunk {
       int[] idHashes,
       int[] endOffsets,
       byte[] encodedEvents,
-      long[] counters) {
+      long[] counters,
+      @Since(2) SpanTable.Snapshot spans) {
     static final Snapshot EMPTY =
-        new Snapshot(new long[0], new long[0], new int[0], new int[0], new byte[0], new long[0]);
+        new Snapshot(
+            new long[0],
+            new long[0],
+            new int[0],
+            new int[0],
+            new byte[0],
+            new long[0],
+            SpanTable.Snapshot.EMPTY);
   }
 
   EventChunk(Snapshot snapshot) {
@@ -61,6 +74,7 @@ final class EventChunk {
     endOffsets = snapshot.endOffsets();
     encodedEvents = snapshot.encodedEvents();
     counters = snapshot.counters();
+    spans = new SpanTable(snapshot.spans());
     isShared = true;
     rebuildSlots();
   }
@@ -73,7 +87,14 @@ final class EventChunk {
       encodedEvents = Arrays.copyOf(encodedEvents, getByteCount());
     }
     isShared = true;
-    return new Snapshot(indexes, timesMillis, idHashes, endOffsets, encodedEvents, counters);
+    return new Snapshot(
+        indexes,
+        timesMillis,
+        idHashes,
+        endOffsets,
+        encodedEvents,
+        counters,
+        spans.captureSnapshot());
   }
 
   /** Uses SHA-256, so that a caller cannot cheaply choose ids that collide. */
@@ -88,7 +109,9 @@ final class EventChunk {
 
   /** Returns the size of the encoded events and of their columns. */
   int getSnapshotBytes() {
-    return getByteCount() + eventCount * ((2 + COUNTER_COUNT) * Long.BYTES + 2 * Integer.BYTES);
+    return getByteCount()
+        + spans.getSnapshotBytes()
+        + eventCount * ((2 + COUNTER_COUNT) * Long.BYTES + 2 * Integer.BYTES);
   }
 
   private int getByteCount() {
@@ -143,14 +166,38 @@ final class EventChunk {
 
   EventStatus getEvent(int position) {
     int first = position * COUNTER_COUNT;
+    DispatchEvent event = decodeEvent(position);
     return new EventStatus(
         indexes[position],
         timesMillis[position],
-        CODEC.decode(
-            Arrays.copyOfRange(encodedEvents, getStartOffset(position), endOffsets[position])),
+        event,
         new DeliveryCounts(
             counters[first], counters[first + 1], counters[first + 2], counters[first + 3], 0),
-        counters[first + 4]);
+        counters[first + 4],
+        event instanceof InstructionAccepted accepted
+            ? spans.listSpans(position, accepted)
+            : List.of());
+  }
+
+  DispatchEvent decodeEvent(int position) {
+    return CODEC.decode(
+        Arrays.copyOfRange(encodedEvents, getStartOffset(position), endOffsets[position]));
+  }
+
+  boolean containsIndex(long index) {
+    return index <= getLastIndex() && indexes[findPosition(index)] == index;
+  }
+
+  void setSpan(long index, SpanInForce remainder) {
+    int position = findPosition(index);
+    spans.setSpan(position, (InstructionAccepted) decodeEvent(position), remainder);
+  }
+
+  /** Adds an event of another chunk, with all that became of it. */
+  void copyEvent(EventStatus status) {
+    addEvent(status.index(), status.timeMillis(), status.event());
+    updateCounters(status.index(), status.delivery(), status.maxShortfallWatts());
+    status.spans().forEach(remainder -> setSpan(status.index(), remainder));
   }
 
   void updateCounters(long index, DeliveryCounts closedCounts, long shortfallWatts) {

@@ -3,6 +3,9 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +15,9 @@ import java.util.Optional;
  * The outcomes and published statements of the last 24 hours. Events expire a chunk at a time, and
  * a snapshot shares the chunks' arrays, so no operation copies or rehashes the millions of events
  * of a busy day.
+ *
+ * <p>A booking can end three days after its entry. So an instruction that leaves the feed while it
+ * still has a span stays available by id and index, until the feed has expired up to its end.
  */
 final class EventStore {
   static final long RETENTION_MILLIS = 86_400_000;
@@ -20,22 +26,49 @@ final class EventStore {
   private static final long MAX_SNAPSHOT_BYTES = 1_700_000_000L;
 
   private final ArrayDeque<EventChunk> chunks = new ArrayDeque<>();
+
+  /** Instructions that have left the feed, in ascending order of index. */
+  private final List<RetainedChunk> retainedChunks = new ArrayList<>();
+
   private long expiredIndex;
   private long expiredTimeMillis;
 
-  record Snapshot(long expiredIndex, long expiredTimeMillis, List<EventChunk.Snapshot> chunks) {
-    static final Snapshot EMPTY = new Snapshot(0, 0, List.of());
+  /**
+   * The chunk is filtered again once the feed has expired up to the median end of its instructions.
+   */
+  private record RetainedChunk(EventChunk chunk, long medianEndMillis) {}
+
+  record RetainedSnapshot(EventChunk.Snapshot chunk, long medianEndMillis) {}
+
+  record Snapshot(
+      long expiredIndex,
+      long expiredTimeMillis,
+      List<EventChunk.Snapshot> chunks,
+      @Since(2) List<RetainedSnapshot> retainedChunks) {
+    static final Snapshot EMPTY = new Snapshot(0, 0, List.of(), List.of());
   }
 
   EventStore(Snapshot snapshot) {
     expiredIndex = snapshot.expiredIndex();
     expiredTimeMillis = snapshot.expiredTimeMillis();
     snapshot.chunks().forEach(chunk -> chunks.add(new EventChunk(chunk)));
+    for (RetainedSnapshot retained : snapshot.retainedChunks()) {
+      retainedChunks.add(
+          new RetainedChunk(new EventChunk(retained.chunk()), retained.medianEndMillis()));
+    }
   }
 
   Snapshot captureSnapshot() {
     return new Snapshot(
-        expiredIndex, expiredTimeMillis, chunks.stream().map(EventChunk::captureSnapshot).toList());
+        expiredIndex,
+        expiredTimeMillis,
+        chunks.stream().map(EventChunk::captureSnapshot).toList(),
+        retainedChunks.stream()
+            .map(
+                retained ->
+                    new RetainedSnapshot(
+                        retained.chunk().captureSnapshot(), retained.medianEndMillis()))
+            .toList());
   }
 
   /** Returns the index of the newest event that was discarded, or 0. */
@@ -63,7 +96,10 @@ final class EventStore {
         byteCount -= expired.getSnapshotBytes();
         expiredIndex = expired.getLastIndex();
         markIncompleteUntil(expired.getLastTimeMillis());
+        retainedChunks.add(new RetainedChunk(expired, 0));
       }
+      retainedChunks.replaceAll(this::dropEndedInstructions);
+      retainedChunks.removeIf(retained -> retained.chunk().getEventCount() == 0);
       chunks.add(new EventChunk(EventChunk.Snapshot.EMPTY));
     }
     chunks.getLast().addEvent(index, timeMillis, event);
@@ -78,17 +114,40 @@ final class EventStore {
         return status;
       }
     }
+    for (RetainedChunk retained : retainedChunks) {
+      Optional<EventStatus> status = retained.chunk().findDecision(instructionId, idHash);
+      if (status.isPresent()) {
+        return status;
+      }
+    }
     return Optional.empty();
+  }
+
+  /** Returns the id that entry {@code index} decided. */
+  Optional<String> findInstructionId(long index) {
+    return findEvent(index).orElse(null) instanceof DispatchEvent.Decision decision
+        ? Optional.of(decision.instructionId())
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the regions of the instruction that entry {@code index} accepted, if it accepted one.
+   */
+  int[] listRegionIndexes(long index) {
+    return findEvent(index).orElse(null) instanceof DispatchEvent.InstructionAccepted accepted
+        ? accepted.getRegionIndexes()
+        : new int[0];
+  }
+
+  /** Records what remains of an accepted instruction in some of its regions. */
+  void setSpan(long instructionIndex, SpanInForce remainder) {
+    findChunk(instructionIndex).ifPresent(chunk -> chunk.setSpan(instructionIndex, remainder));
   }
 
   /** Adds final delivery counts to an accepted instruction, and raises its greatest shortfall. */
   void updateCounters(long instructionIndex, DeliveryCounts closedCounts, long shortfallWatts) {
-    for (EventChunk chunk : chunks) {
-      if (instructionIndex > expiredIndex && instructionIndex <= chunk.getLastIndex()) {
-        chunk.updateCounters(instructionIndex, closedCounts, shortfallWatts);
-        return;
-      }
-    }
+    findChunk(instructionIndex)
+        .ifPresent(chunk -> chunk.updateCounters(instructionIndex, closedCounts, shortfallWatts));
   }
 
   List<EventStatus> listEventsAfter(long afterIndex, int limit) {
@@ -113,5 +172,49 @@ final class EventStore {
       }
     }
     return events.reversed();
+  }
+
+  private Optional<DispatchEvent> findEvent(long index) {
+    return findChunk(index).map(chunk -> chunk.decodeEvent(chunk.findPosition(index)));
+  }
+
+  private Optional<EventChunk> findChunk(long index) {
+    if (index <= expiredIndex) {
+      return retainedChunks.stream()
+          .map(RetainedChunk::chunk)
+          .filter(chunk -> chunk.containsIndex(index))
+          .findFirst();
+    }
+    EventChunk oldest = null;
+    for (EventChunk chunk : chunks.reversed()) {
+      if (chunk.getLastIndex() < index) {
+        break;
+      }
+      oldest = chunk;
+    }
+    return Optional.ofNullable(oldest).filter(chunk -> chunk.containsIndex(index));
+  }
+
+  private RetainedChunk dropEndedInstructions(RetainedChunk retained) {
+    if (retained.medianEndMillis() > expiredTimeMillis) {
+      return retained;
+    }
+    var remaining = new EventChunk(EventChunk.Snapshot.EMPTY);
+    var endsMillis = new LongArrayList();
+    for (int position = 0; position < retained.chunk().getEventCount(); position++) {
+      EventStatus status = retained.chunk().getEvent(position);
+      long endMillis = 0;
+      for (SpanInForce remainder : status.spans()) {
+        endMillis =
+            Math.max(endMillis, remainder.span().isEmpty() ? 0 : remainder.span().endMillis());
+      }
+      if (endMillis > expiredTimeMillis) {
+        remaining.copyEvent(status);
+        endsMillis.add(endMillis);
+      }
+    }
+    endsMillis.sort(null);
+    return new RetainedChunk(
+        remaining, endsMillis.isEmpty() ? 0 : endsMillis.getLong(endsMillis.size() / 2));
   }
 }

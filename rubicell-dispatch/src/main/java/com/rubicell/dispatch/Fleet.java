@@ -131,6 +131,10 @@ final class Fleet {
             retirement.effectivePeriod(), retirement.batteryIndexes(), regionIndexes));
   }
 
+  List<PlannedChange> listPlannedChanges() {
+    return List.copyOf(plannedChanges);
+  }
+
   boolean hasDueChange(long period) {
     return !plannedChanges.isEmpty() && plannedChanges.getFirst().effectivePeriod() <= period;
   }

@@ -2,14 +2,17 @@ package com.rubicell.dispatch;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -20,9 +23,13 @@ final class LeaderLog {
   private final ReplicatedJournal journal;
   private final TreeMap<Long, List<Runnable>> tasksByIndex = new TreeMap<>();
   private final Map<Integer, Long> lastSplitIndexByRegion = new TreeMap<>();
+  private final Map<Integer, AppendedSetpoints> lastSetpointsByRegion = new TreeMap<>();
   private long appliedIndex;
   private long lastInstructionMillis;
+  private long lastCancellationIndex;
   private boolean isStopped;
+
+  private record AppendedSetpoints(long setpointIndex, long instructionIndex) {}
 
   LeaderLog(Environment environment, ReplicatedJournal journal) {
     this.environment = environment;
@@ -55,20 +62,38 @@ final class LeaderLog {
         journal
             .append(entry.getType(), entry.getHeaderPeriod(), timeMillis, entry.encode())
             .index();
-    if (entry instanceof Instruction instruction) {
+    Instruction instruction = entry.findInstruction().orElse(null);
+    if (instruction != null) {
       lastInstructionMillis = timeMillis;
-      instruction
-          .regions()
-          .forEach(split -> lastSplitIndexByRegion.put(split.regionIndex(), index));
+      for (RegionSplit split : instruction.regions()) {
+        lastSplitIndexByRegion.put(split.regionIndex(), index);
+        if (instruction.startMillis() <= timeMillis) {
+          recordAssignment(split, index, index);
+        }
+      }
     } else if (entry instanceof Resplit resplit) {
-      lastSplitIndexByRegion.put(resplit.split().regionIndex(), index);
+      recordAssignment(resplit.split(), index, resplit.instructionIndex());
+    } else if (entry instanceof Cancellation cancellation) {
+      lastCancellationIndex = index;
+      cancellation
+          .stops()
+          .forEach(stop -> recordAssignment(stop, index, cancellation.targetIndex()));
     }
     return index;
   }
 
-  /** Returns whether an instruction or re-split for the region is appended but not yet applied. */
+  /** Returns whether an unapplied entry may change the region's schedule or setpoints. */
   boolean hasUnappliedSplit(int regionIndex) {
-    return lastSplitIndexByRegion.getOrDefault(regionIndex, 0L) > appliedIndex;
+    return Math.max(lastCancellationIndex, lastSplitIndexByRegion.getOrDefault(regionIndex, 0L))
+        > appliedIndex;
+  }
+
+  /** Returns the instruction of the region's newest setpoints, if they are not yet applied. */
+  OptionalLong findUnappliedAssignment(int regionIndex) {
+    AppendedSetpoints setpoints = lastSetpointsByRegion.get(regionIndex);
+    return setpoints != null && setpoints.setpointIndex() > appliedIndex
+        ? OptionalLong.of(setpoints.instructionIndex())
+        : OptionalLong.empty();
   }
 
   /** Runs {@code task} once entry {@code index} is applied, which may be now. */
@@ -102,6 +127,11 @@ final class LeaderLog {
 
   void stop() {
     isStopped = true;
+  }
+
+  private void recordAssignment(RegionSplit split, long index, long instructionIndex) {
+    lastSplitIndexByRegion.put(split.regionIndex(), index);
+    lastSetpointsByRegion.put(split.regionIndex(), new AppendedSetpoints(index, instructionIndex));
   }
 
   private void runWhileLeading(Runnable task) {

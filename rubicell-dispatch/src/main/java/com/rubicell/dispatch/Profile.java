@@ -1,9 +1,72 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Span;
 import java.util.Arrays;
 
 /** Power that is linear between points, whose offsets count from {@code startMillis}. */
 record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
+
+  static Profile createConstant(long startMillis, int durationMillis, long watts) {
+    return new Profile(startMillis, new int[] {0, durationMillis}, new long[] {watts, watts});
+  }
+
+  /** Creates the profile of setpoints that stop older ones. */
+  static Profile createStop(long startMillis) {
+    return createConstant(startMillis, InstructionRequest.CEASE_DURATION_MILLIS, 0);
+  }
+
+  static Profile ofRegion(Instruction instruction, RegionSplit split) {
+    return new Profile(
+        instruction.startMillis(), instruction.pointOffsetsMillis(), split.levelWatts());
+  }
+
+  Span getSpan() {
+    return new Span(startMillis, getEndMillis());
+  }
+
+  /** Returns the part of the profile in a span that is not empty, with offsets from its start. */
+  ProfilePoints extractPoints(Span span) {
+    ProfilePoints tail =
+        new ProfilePoints(offsetsMillis, watts)
+            .dropBefore((int) (span.startMillis() - startMillis));
+    int last = findSegment(span.endMillis() - 1);
+    int pointCount = last - findSegment(span.startMillis()) + 2;
+    int[] spanOffsetsMillis = Arrays.copyOf(tail.offsetsMillis(), pointCount);
+    long[] spanWatts = Arrays.copyOf(tail.watts(), pointCount);
+    spanOffsetsMillis[pointCount - 1] = (int) (span.endMillis() - span.startMillis());
+    spanWatts[pointCount - 1] = interpolateWatts(last, span.endMillis());
+    return new ProfilePoints(spanOffsetsMillis, spanWatts);
+  }
+
+  boolean hasPowerAfter(long timeMillis) {
+    return timeMillis < getEndMillis()
+        && Arrays.stream(watts, findSegment(timeMillis), watts.length)
+            .anyMatch(value -> value != 0);
+  }
+
+  /**
+   * Returns a profile that holds this one's last power until {@code endMillis}. Returns this one if
+   * it lasts that long, or if a setpoint has no room for the point that it would need.
+   */
+  Profile extendTo(long endMillis) {
+    if (endMillis <= getEndMillis()) {
+      return this;
+    }
+    int last = findSegment(getEndMillis() - 1) + 1;
+    int pointCount = watts[last] == watts[last - 1] ? last + 1 : last + 2;
+    if (pointCount > InstructionRequest.MAX_POINT_COUNT) {
+      return this;
+    }
+    int[] newOffsetsMillis = Arrays.copyOf(offsetsMillis, pointCount);
+    long[] newWatts = Arrays.copyOf(watts, pointCount);
+    newOffsetsMillis[pointCount - 1] = (int) (endMillis - startMillis);
+    newWatts[pointCount - 1] = watts[last];
+    return new Profile(startMillis, newOffsetsMillis, newWatts);
+  }
 
   long getEndMillis() {
     return startMillis + offsetsMillis[offsetsMillis.length - 1];
@@ -14,7 +77,11 @@ record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
     if (timeMillis < startMillis || timeMillis >= getEndMillis()) {
       return 0;
     }
-    int index = findSegment(timeMillis);
+    return interpolateWatts(findSegment(timeMillis), timeMillis);
+  }
+
+  /** Returns the power at a time in the segment from point {@code index}, its end included. */
+  long interpolateWatts(int index, long timeMillis) {
     int segmentMillis = offsetsMillis[index + 1] - offsetsMillis[index];
     return watts[index]
         + Proportions.scaleValue(

@@ -8,14 +8,17 @@ import com.rubicell.dispatch.request.DispatchReply.BatteryStatus;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Answers queries during one leadership. After each it pauses for about twenty times the query's
@@ -24,11 +27,16 @@ import java.util.function.Consumer;
 final class QueryProcessor {
   private static final long PAUSE_NANOS_PER_ROW = 20_000;
   private static final long PAUSE_NANOS_PER_BATTERY = 80;
+  private static final long PAUSE_NANOS_PER_PROJECTED_BATTERY = 400;
+
+  /** A page ends with the event that brings it to this many rows, which bounds the reply's size. */
+  private static final int MAX_PAGE_ROW_COUNT = 20_000;
 
   private final LeaderLog log;
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final SealCoordinator seals;
+  private final PlannedTransfers transfers;
 
   /** Equal queries that wait together share one answer. */
   private final LinkedHashMap<DispatchRequest.Query, List<Consumer<DispatchReply>>> queue =
@@ -37,7 +45,12 @@ final class QueryProcessor {
   private boolean isPausing;
 
   QueryProcessor(
-      LeaderLog log, DispatchState state, DeliveryCoordinator delivery, SealCoordinator seals) {
+      LeaderLog log,
+      DispatchState state,
+      DeliveryCoordinator delivery,
+      SealCoordinator seals,
+      PlannedTransfers transfers) {
+    this.transfers = transfers;
     this.log = log;
     this.state = state;
     this.delivery = delivery;
@@ -61,7 +74,7 @@ final class QueryProcessor {
     awaitBarriers(reply, () -> next.getValue().forEach(responder -> responder.accept(reply)));
     isPausing = true;
     log.schedule(
-        computePauseNanos(reply),
+        computePauseNanos(next.getKey(), reply),
         () -> {
           isPausing = false;
           answerNextQuery();
@@ -73,7 +86,7 @@ final class QueryProcessor {
     List<EventStatus> acceptances =
         reply instanceof DispatchReply.Events events
             ? events.events().stream()
-                .filter(status -> status.event() instanceof DispatchEvent.InstructionAccepted)
+                .filter(status -> status.event() instanceof DispatchEvent.Acceptance)
                 .toList()
             : List.of();
     if (acceptances.isEmpty()) {
@@ -83,7 +96,7 @@ final class QueryProcessor {
     for (EventStatus status : acceptances) {
       delivery.awaitBarrier(
           status.index(),
-          InstructionProcessor.getBarrierRegions(status),
+          ((DispatchEvent.Acceptance) status.event()).getBarrierRegions(status.timeMillis()),
           _ -> {
             if (--remainingCount[0] == 0) {
               onPassed.run();
@@ -92,12 +105,19 @@ final class QueryProcessor {
     }
   }
 
-  private long computePauseNanos(DispatchReply reply) {
+  private long computePauseNanos(DispatchRequest.Query query, DispatchReply reply) {
     return 5 * PAUSE_NANOS_PER_ROW
         + switch (reply) {
           case DispatchReply.FleetStatus _ ->
-              state.getFleet().getBatteryCount() * PAUSE_NANOS_PER_BATTERY;
-          case DispatchReply.Events events -> events.events().size() * PAUSE_NANOS_PER_ROW;
+              state.getFleet().getBatteryCount()
+                  * (((DispatchRequest.GetFleet) query).startMillis().isPresent()
+                      ? PAUSE_NANOS_PER_PROJECTED_BATTERY
+                      : PAUSE_NANOS_PER_BATTERY);
+          case DispatchReply.RegionSchedule schedule ->
+              schedule.spans().size() * PAUSE_NANOS_PER_ROW;
+          case DispatchReply.Events events ->
+              events.events().stream().mapToLong(QueryProcessor::countRows).sum()
+                  * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Batteries batteries ->
               batteries.batteries().size() * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Rejected _ -> FleetImportPart.MAX_ROW_COUNT * PAUSE_NANOS_PER_ROW;
@@ -115,7 +135,8 @@ final class QueryProcessor {
               afterIndex.isPresent()
                   ? events.listEventsAfter(afterIndex.get(), limit)
                   : events.listLatestEvents(limit));
-      case DispatchRequest.GetFleet(int durationSeconds) -> describeFleet(durationSeconds * 1000L);
+      case DispatchRequest.GetFleet fleetQuery -> describeFleet(fleetQuery);
+      case DispatchRequest.GetSchedule(String regionId) -> describeSchedule(regionId);
       case DispatchRequest.FindBatteries(List<String> batteryIds) ->
           new DispatchReply.Batteries(
               batteryIds.stream()
@@ -133,22 +154,41 @@ final class QueryProcessor {
   }
 
   private DispatchReply.Events describeEvents(List<EventStatus> events) {
+    List<EventStatus> page = new ArrayList<>();
+    int rowCount = 0;
+    for (int i = 0; i < events.size() && rowCount < MAX_PAGE_ROW_COUNT; i++) {
+      EventStatus status = events.get(i);
+      rowCount += countRows(status);
+      page.add(
+          new EventStatus(
+              status.index(),
+              status.timeMillis(),
+              status.event(),
+              status.delivery().add(delivery.getOpenDelivery(status.index())),
+              status.maxShortfallWatts(),
+              status.spans()));
+    }
     return new DispatchReply.Events(
-        events.stream()
-            .map(
-                status ->
-                    new EventStatus(
-                        status.index(),
-                        status.timeMillis(),
-                        status.event(),
-                        status.delivery().add(delivery.getOpenDelivery(status.index())),
-                        status.maxShortfallWatts()))
-            .toList(),
+        page,
         state.getEvents().getExpiredIndex(),
-        state.getFleet().getRegionIds());
+        log.getAppliedIndex(),
+        log.getTimeMillis(),
+        state.createIdTable(
+            page.stream()
+                .flatMapToLong(
+                    status ->
+                        LongStream.concat(
+                            status.getChange().streamInstructionIndexes(),
+                            status.spans().stream().mapToLong(SpanInForce::cutIndex)))));
   }
 
-  private DispatchReply.FleetStatus describeFleet(long durationMillis) {
+  private static int countRows(EventStatus status) {
+    return Math.max(1, status.spans().size())
+        + status.getChange().displaced().size()
+        + status.getChange().atRisk().size();
+  }
+
+  private DispatchReply.FleetStatus describeFleet(DispatchRequest.GetFleet query) {
     long timeMillis = log.getTimeMillis();
     return new DispatchReply.FleetStatus(
         log.getAppliedIndex(),
@@ -156,20 +196,16 @@ final class QueryProcessor {
         state.getShardCount(),
         seals.getLastSealNumber(),
         delivery.getRegionTelemetry().stream()
-            .map(telemetry -> describeRegion(telemetry, durationMillis, timeMillis))
+            .map(telemetry -> describeRegion(telemetry, query, timeMillis))
             .toList());
   }
 
   private RegionStatus describeRegion(
-      RegionTelemetry telemetry, long durationMillis, long timeMillis) {
+      RegionTelemetry telemetry, DispatchRequest.GetFleet query, long timeMillis) {
     int regionIndex = telemetry.regionIndex();
     Region region = state.getFleet().getRegion(regionIndex);
     int[] counts = region.countByState();
-    Optional<Schedule.Level> level =
-        state
-            .getSchedule()
-            .findStartedLevel(regionIndex, timeMillis)
-            .filter(started -> timeMillis < started.profile().getEndMillis());
+    Optional<Schedule.Level> level = state.getSchedule().findLevelInForce(regionIndex, timeMillis);
     long instructionIndex = level.map(Schedule.Level::instructionIndex).orElse(0L);
     long instructedWatts =
         level.map(current -> current.profile().computeWatts(timeMillis)).orElse(0L);
@@ -187,12 +223,59 @@ final class QueryProcessor {
         counts[RegionAvailability.SLOW_LINK],
         counts[RegionAvailability.NOT_DELIVERING],
         region.countExcluded(),
-        region.computeCapacity(Direction.EXPORT, durationMillis).totalWatts(),
-        region.computeCapacity(Direction.IMPORT, durationMillis).totalWatts(),
+        computeCapacityWatts(regionIndex, Direction.EXPORT, query, timeMillis),
+        computeCapacityWatts(regionIndex, Direction.IMPORT, query, timeMillis),
         instructionIndex,
         instructedWatts,
         instructedWatts - assignedWatts,
         telemetry.meteredWatts());
+  }
+
+  private long computeCapacityWatts(
+      int regionIndex, Direction direction, DispatchRequest.GetFleet query, long timeMillis) {
+    long startMillis = query.startMillis().orElse(timeMillis);
+    long durationMillis = query.durationSeconds() * 1000L;
+    return startMillis > timeMillis
+        ? createPlanner(timeMillis)
+            .computeCapacityWatts(
+                regionIndex, direction, new Span(startMillis, startMillis + durationMillis))
+        : state
+            .getFleet()
+            .getRegion(regionIndex)
+            .computeCapacity(direction, durationMillis)
+            .totalWatts();
+  }
+
+  private DispatchReply.RegionSchedule describeSchedule(String regionId) {
+    long timeMillis = log.getTimeMillis();
+    int regionIndex = state.getFleet().findRegionIndex(regionId);
+    List<DispatchReply.ScheduledSpan> spans = new ArrayList<>();
+    if (regionIndex >= 0) {
+      List<Schedule.Level> levels = state.getSchedule().getLevels(regionIndex);
+      long[] missingWattHours =
+          createPlanner(timeMillis).getProjection().computeMissingWattHours(regionIndex, levels);
+      for (int i = Schedule.findPosition(levels, timeMillis); i < levels.size(); i++) {
+        Schedule.Level level = levels.get(i);
+
+        spans.add(
+            new DispatchReply.ScheduledSpan(
+                level.instructionIndex(),
+                level.span(),
+                level.profile().extractPoints(level.span()),
+                missingWattHours[i]));
+      }
+    }
+    return new DispatchReply.RegionSchedule(
+        regionIndex >= 0,
+        log.getAppliedIndex(),
+        timeMillis,
+        spans,
+        state.createIdTable(
+            spans.stream().mapToLong(DispatchReply.ScheduledSpan::instructionIndex)));
+  }
+
+  private BookingPlanner createPlanner(long timeMillis) {
+    return new BookingPlanner(state, state.getSchedule(), transfers, timeMillis);
   }
 
   private BatteryStatus describeBattery(int batteryIndex) {

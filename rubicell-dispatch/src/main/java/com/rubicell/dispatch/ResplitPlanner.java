@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Journals a re-split when an instruction starts, or when a region's setpoints no longer fit its
- * batteries.
+ * Journals a re-split when a region's setpoints no longer fit its batteries, or when {@link
+ * BookingStarter} needs one.
  */
 final class ResplitPlanner {
   /**
@@ -24,6 +24,7 @@ final class ResplitPlanner {
 
   private final LeaderLog log;
   private final DispatchState state;
+  private final BookingStarter starter;
   private final Map<Integer, Check> lastCheckByRegion = new TreeMap<>();
 
   /**
@@ -44,6 +45,7 @@ final class ResplitPlanner {
   ResplitPlanner(LeaderLog log, DispatchState state) {
     this.log = log;
     this.state = state;
+    starter = new BookingStarter(state, this);
     startMillis = log.getTimeMillis();
   }
 
@@ -59,7 +61,9 @@ final class ResplitPlanner {
       int regionIndex = nextRegionIndex % regionCount;
       nextRegionIndex = regionIndex + 1;
       // A re-split after an unapplied instruction would bring back the level that it replaces.
-      if (!log.hasUnappliedSplit(regionIndex) && planRegion(regionIndex, timeMillis)) {
+      if (!log.hasUnappliedSplit(regionIndex)
+          && (starter.followSchedule(regionIndex, timeMillis)
+              || planRegion(regionIndex, timeMillis))) {
         batteryCount += state.getBatteryCount(regionIndex);
       }
     }
@@ -67,24 +71,19 @@ final class ResplitPlanner {
 
   /** Returns whether the region's batteries had to be read. */
   private boolean planRegion(int regionIndex, long timeMillis) {
-    Schedule.Level level =
-        state.getSchedule().findStartedLevel(regionIndex, timeMillis).orElse(null);
-    if (level == null) {
+    Schedule schedule = state.getSchedule();
+    Schedule.Level accepted = schedule.findLevelInForce(regionIndex, timeMillis).orElse(null);
+    if (accepted == null || !schedule.isAssigned(accepted)) {
       return false;
     }
-    Schedule.Assignment assignment = state.getSchedule().findAssignment(regionIndex).orElse(null);
-    if (assignment == null || assignment.instructionIndex() != level.instructionIndex()) {
-      appendResplit(level, timeMillis);
-      return true;
-    }
+    Schedule.Assignment assignment = schedule.findAssignment(regionIndex).orElseThrow();
     Check check = lastCheckByRegion.get(regionIndex);
-    if (timeMillis >= level.profile().getEndMillis()
-        || timeMillis
-                - Math.max(
-                    assignment.timeMillis(), check == null ? startMillis : check.timeMillis())
-            < CHECK_INTERVAL_MILLIS) {
+    if (timeMillis
+            - Math.max(assignment.timeMillis(), check == null ? startMillis : check.timeMillis())
+        < CHECK_INTERVAL_MILLIS) {
       return false;
     }
+    Schedule.Level level = accepted.getRemainder(timeMillis, assignment.profile().getEndMillis());
     Region region = state.getFleet().getRegion(regionIndex);
     boolean hasReadBatteries = false;
     if (check == null
@@ -95,14 +94,14 @@ final class ResplitPlanner {
               timeMillis,
               region.getChangeCount(),
               assignment.setpointIndex(),
-              assessMisfit(region, level, assignment, timeMillis));
+              assessMisfit(region, level, assignment));
       lastCheckByRegion.put(regionIndex, check);
       hasReadBatteries = true;
     }
     if (check.misfit() == Misfit.MATERIAL
         || (check.misfit() == Misfit.MINOR
             && timeMillis - assignment.timeMillis() >= MINOR_ERROR_DELAY_MILLIS)) {
-      appendResplit(level, timeMillis);
+      appendResplit(level, assignment.startIndex(), timeMillis);
       return true;
     }
     return hasReadBatteries;
@@ -114,8 +113,8 @@ final class ResplitPlanner {
    * whichever is greater.
    */
   private static Misfit assessMisfit(
-      Region region, Schedule.Level level, Schedule.Assignment assignment, long timeMillis) {
-    Profile remaining = level.profile().dropSegmentsBefore(timeMillis);
+      Region region, Schedule.Level level, Schedule.Assignment assignment) {
+    Profile remaining = level.profile();
     int droppedPointCount = assignment.profile().watts().length - remaining.watts().length;
     Misfit misfit = Misfit.NONE;
     for (Direction direction : Direction.values()) {
@@ -126,7 +125,7 @@ final class ResplitPlanner {
       int[] setpoints = assignment.split().decodeSetpoints(droppedPointCount + peakIndex);
       Capacity capacity =
           region.computeResplitCapacity(
-              direction, Splitter.MIN_HORIZON_MILLIS, level.instructionIndex());
+              direction, Splitter.MIN_HORIZON_MILLIS, assignment.startIndex());
       long deliverableWatts = 0;
       for (int i = 0; i < setpoints.length; i++) {
         deliverableWatts += Math.min(Math.abs(setpoints[i]), capacity.getWatts(i));
@@ -144,11 +143,15 @@ final class ResplitPlanner {
     return misfit;
   }
 
-  private void appendResplit(Schedule.Level level, long timeMillis) {
-    Profile remaining = level.profile().dropSegmentsBefore(timeMillis);
+  /**
+   * Appends setpoints for a level from {@link Schedule.Level#getRemainder}. They leave out the
+   * batteries that moved into the region after the entry {@code startIndex}.
+   */
+  void appendResplit(Schedule.Level level, long startIndex, long timeMillis) {
+    Profile remaining = level.profile();
     RegionSplit split =
         Splitter.splitLevel(
-            state.getFleet(), level.regionIndex(), level.instructionIndex(), remaining, timeMillis);
+            state.getFleet(), level.regionIndex(), startIndex, remaining, timeMillis);
     long[] shortfallWatts = new long[remaining.watts().length];
     Arrays.setAll(shortfallWatts, point -> remaining.watts()[point] - split.levelWatts()[point]);
     log.appendEntry(

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 
 /** Divides a profile among regions and their batteries, pro rata to what each can deliver. */
 final class Splitter {
@@ -56,18 +58,10 @@ final class Splitter {
             capacities[i][getCapacityIndex(peakWatts)] = capacity;
             regionWatts[i] = capacity.totalWatts();
           });
-      long availableWatts = Arrays.stream(regionWatts).sum();
-      if (availableWatts < Math.abs(peakWatts)) {
-        return new Infeasible(peakWatts, direction.getSign() * availableWatts, durationMillis);
-      }
-      for (int point = 0; point < profile.watts().length; point++) {
-        long watts = direction.getMagnitude(profile.watts()[point]);
-        if (watts > 0) {
-          long[] shares = Proportions.divideTotal(watts, regionWatts);
-          for (int i = 0; i < regionCount; i++) {
-            levelWatts[i][point] = direction.getSign() * shares[i];
-          }
-        }
+      Optional<Infeasible> infeasible =
+          divideAmongRegions(profile, direction, regionWatts, levelWatts);
+      if (infeasible.isPresent()) {
+        return infeasible.get();
       }
     }
     RegionSplit[] splits = new RegionSplit[regionCount];
@@ -116,6 +110,50 @@ final class Splitter {
 
   private static RegionSplit encodeSplit(
       Fleet fleet, int regionIndex, long[] levelWatts, Capacity[] capacities) {
+    return createSplit(
+        regionIndex,
+        levelWatts,
+        watts -> {
+          Capacity capacity =
+              watts == 0
+                  ? fleet
+                      .getRegion(regionIndex)
+                      .computeCapacity(Direction.EXPORT, MIN_HORIZON_MILLIS)
+                  : capacities[getCapacityIndex(watts)];
+          return capacity.encodeSetpoints(Math.abs(watts));
+        });
+  }
+
+  /**
+   * Divides the profile's points in one direction pro rata to the capacities {@code regionWatts},
+   * into {@code levelWatts[region][point]}, unless its peak exceeds their sum.
+   */
+  static Optional<Infeasible> divideAmongRegions(
+      Profile profile, Direction direction, long[] regionWatts, long[][] levelWatts) {
+    long peakWatts = profile.watts()[profile.findPeakIndex(direction)];
+    long availableWatts = Arrays.stream(regionWatts).sum();
+    if (availableWatts < Math.abs(peakWatts)) {
+      return Optional.of(
+          new Infeasible(
+              peakWatts,
+              direction.getSign() * availableWatts,
+              profile.computeFullPowerMillis(direction, profile.startMillis())));
+    }
+    for (int point = 0; point < profile.watts().length; point++) {
+      long watts = direction.getMagnitude(profile.watts()[point]);
+      if (watts > 0) {
+        long[] shares = Proportions.divideTotal(watts, regionWatts);
+        for (int i = 0; i < shares.length; i++) {
+          levelWatts[i][point] = direction.getSign() * shares[i];
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Creates a split with one column, from {@code columnEncoder}, for each distinct level. */
+  static RegionSplit createSplit(
+      int regionIndex, long[] levelWatts, LongFunction<byte[]> columnEncoder) {
     var distinctLevels = new LongArrayList();
     List<byte[]> columns = new ArrayList<>();
     byte[] columnIndexes = new byte[levelWatts.length];
@@ -123,11 +161,7 @@ final class Splitter {
       long watts = levelWatts[point];
       if (!distinctLevels.contains(watts)) {
         distinctLevels.add(watts);
-        Capacity capacity =
-            watts == 0
-                ? fleet.getRegion(regionIndex).computeCapacity(Direction.EXPORT, MIN_HORIZON_MILLIS)
-                : capacities[getCapacityIndex(watts)];
-        columns.add(capacity.encodeSetpoints(Math.abs(watts)));
+        columns.add(columnEncoder.apply(watts));
       }
       columnIndexes[point] = (byte) distinctLevels.indexOf(watts);
     }

@@ -86,7 +86,7 @@ class EventStoreTest {
           index,
           timeMillis,
           new DispatchEvent.InstructionRefused(
-              "i" + index, Digest.ZERO, RefusalReason.EXPIRED, 0, ""));
+              "i" + index, "operator:test", Digest.ZERO, RefusalReason.EXPIRED, 0, ""));
     }
   }
 }

@@ -1,8 +1,10 @@
 package com.rubicell.dispatch.request;
 
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.Since;
 import java.util.BitSet;
 
 /** An element of the operator's feed: the outcome of an instruction, or a published statement. */
@@ -10,10 +12,27 @@ public sealed interface DispatchEvent
     permits DispatchEvent.Decision, DispatchEvent.StatementPublished {
 
   /** The entry that decided an instruction id. */
-  sealed interface Decision extends DispatchEvent permits InstructionAccepted, InstructionRefused {
+  sealed interface Decision extends DispatchEvent
+      permits InstructionAccepted, InstructionRefused, CancellationAccepted {
     String instructionId();
 
+    /** Returns who submitted it, or "" if it was stored in format version 1. */
+    String caller();
+
     Digest requestDigest();
+  }
+
+  /** A decision that is acknowledged with a receipt. */
+  interface Acceptance {
+    Digest entryHash();
+
+    ScheduleChange change();
+
+    /**
+     * Returns the regions whose older setpoints the acknowledgement waits for, given the entry's
+     * time.
+     */
+    int[] getBarrierRegions(long timeMillis);
   }
 
   /**
@@ -24,22 +43,52 @@ public sealed interface DispatchEvent
    */
   record InstructionAccepted(
       String instructionId,
+      @Since(2) String caller,
       Digest requestDigest,
       Digest entryHash,
       long startMillis,
       int durationMillis,
       long peakWatts,
       long price,
-      byte[] regionBitmap)
-      implements Decision {
+      byte[] regionBitmap,
+      @Since(2) ScheduleChange change)
+      implements Decision, Acceptance {
+    /** Older setpoints stay valid until a future start. */
+    @Override
+    public int[] getBarrierRegions(long timeMillis) {
+      return startMillis <= timeMillis ? getRegionIndexes() : new int[0];
+    }
+
+    public Span getSpan() {
+      return new Span(startMillis, startMillis + durationMillis);
+    }
+
     public int[] getRegionIndexes() {
       return BitSet.valueOf(regionBitmap).stream().toArray();
+    }
+  }
+
+  /** A committed cancellation. {@code regionIndexes} are those of its target. */
+  @Since(2)
+  record CancellationAccepted(
+      String instructionId,
+      String caller,
+      Digest requestDigest,
+      Digest entryHash,
+      String targetId,
+      int[] regionIndexes,
+      ScheduleChange change)
+      implements Decision, Acceptance {
+    @Override
+    public int[] getBarrierRegions(long timeMillis) {
+      return regionIndexes;
     }
   }
 
   /** A final refusal. */
   record InstructionRefused(
       String instructionId,
+      @Since(2) String caller,
       Digest requestDigest,
       RefusalReason reason,
       long availableWatts,

@@ -2,8 +2,10 @@ package com.rubicell.dispatch.request;
 
 import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +16,7 @@ public sealed interface DispatchReply
         DispatchReply.CommandResult,
         DispatchReply.Events,
         DispatchReply.FleetStatus,
+        DispatchReply.RegionSchedule,
         DispatchReply.Batteries,
         DispatchReply.Rulesets {
 
@@ -21,14 +24,19 @@ public sealed interface DispatchReply
   sealed interface Outcome extends DispatchReply
       permits Accepted, Refused, Pending, OutcomeUnknown {}
 
-  /** The acknowledgement: the instruction is committed and has passed the barrier. */
+  /**
+   * The acknowledgement: the entry is committed and has passed the barrier. A cancellation starts
+   * and ends at its entry's time.
+   */
   record Accepted(
       long index,
       Digest entryHash,
       Digest requestDigest,
       long startMillis,
       long endMillis,
-      long barrierWaitMicros)
+      long barrierWaitMicros,
+      ScheduleChange change,
+      IdTable ids)
       implements Outcome {}
 
   /** A refusal. {@code index} is the entry that decided the id, or 0 if the reason is not final. */
@@ -61,9 +69,10 @@ public sealed interface DispatchReply
    * Events in ascending order of index.
    *
    * @param expiredIndex the highest index of an event that is no longer retained, or 0
-   * @param regionIds by region index
+   * @param lastIndex the index of the last entry, of any type, at journal time {@code timeMillis}
    */
-  record Events(List<EventStatus> events, long expiredIndex, List<String> regionIds)
+  record Events(
+      List<EventStatus> events, long expiredIndex, long lastIndex, long timeMillis, IdTable ids)
       implements DispatchReply {}
 
   /**
@@ -76,7 +85,28 @@ public sealed interface DispatchReply
       long timeMillis,
       DispatchEvent event,
       DeliveryCounts delivery,
-      long maxShortfallWatts) {}
+      long maxShortfallWatts,
+      List<SpanInForce> spans) {
+    public ScheduleChange getChange() {
+      return event instanceof DispatchEvent.Acceptance acceptance
+          ? acceptance.change()
+          : ScheduleChange.NONE;
+    }
+  }
+
+  /** The spans of a region that have not ended at journal time {@code timeMillis}, in order. */
+  record RegionSchedule(
+      boolean isKnownRegion, long index, long timeMillis, List<ScheduledSpan> spans, IdTable ids)
+      implements DispatchReply {}
+
+  /**
+   * One span of a region's schedule.
+   *
+   * @param level the region's power during the span
+   * @param missingWattHours the energy that the region is projected to lack for the span
+   */
+  record ScheduledSpan(
+      long instructionIndex, Span span, ProfilePoints level, long missingWattHours) {}
 
   /** The fleet at journal time {@code timeMillis}, with {@code regions} by region index. */
   record FleetStatus(

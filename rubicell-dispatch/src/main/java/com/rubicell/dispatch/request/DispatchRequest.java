@@ -4,6 +4,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OperatorRequest;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,16 +15,13 @@ public sealed interface DispatchRequest
     permits DispatchRequest.Submit, DispatchRequest.Command, DispatchRequest.Query {
 
   /**
-   * Submits an instruction.
+   * Submits an instruction or a cancellation.
    *
    * @param afterId an id whose entry should precede this instruction's
    * @param afterTimeoutMillis how long the leader waits for that entry
    */
   record Submit(
-      String caller,
-      InstructionRequest instruction,
-      Optional<String> afterId,
-      int afterTimeoutMillis)
+      String caller, OperatorRequest instruction, Optional<String> afterId, int afterTimeoutMillis)
       implements DispatchRequest {
     public static final int DEFAULT_AFTER_TIMEOUT_MILLIS = 100;
     public static final int MAX_AFTER_TIMEOUT_MILLIS = 3000;
@@ -32,7 +30,7 @@ public sealed interface DispatchRequest
       Fields.requireRange("after_timeout_ms", afterTimeoutMillis, 0, MAX_AFTER_TIMEOUT_MILLIS);
     }
 
-    public Submit(String caller, InstructionRequest instruction, Optional<String> afterId) {
+    public Submit(String caller, OperatorRequest instruction, Optional<String> afterId) {
       this(caller, instruction, afterId, DEFAULT_AFTER_TIMEOUT_MILLIS);
     }
   }
@@ -70,7 +68,13 @@ public sealed interface DispatchRequest
 
   /** A read that reflects every entry committed before it was sent. */
   sealed interface Query extends DispatchRequest
-      permits FindOutcome, ListEvents, GetFleet, FindBatteries, ListRulesets, FindImportConflicts {}
+      permits FindOutcome,
+          ListEvents,
+          GetFleet,
+          GetSchedule,
+          FindBatteries,
+          ListRulesets,
+          FindImportConflicts {}
 
   /** Answered with {@link DispatchReply.Events} that holds the id's outcome, or nothing. */
   record FindOutcome(String instructionId) implements Query {}
@@ -89,14 +93,21 @@ public sealed interface DispatchRequest
 
   /**
    * Answered with {@link DispatchReply.FleetStatus}, whose capacities hold for {@code
-   * durationSeconds}.
+   * durationSeconds}: from now or, beside the schedule, from {@code startMillis}.
    */
-  record GetFleet(int durationSeconds) implements Query {
+  record GetFleet(int durationSeconds, Optional<Long> startMillis) implements Query {
+    public GetFleet(int durationSeconds) {
+      this(durationSeconds, Optional.empty());
+    }
+
     public GetFleet {
       Fields.requireRange(
           "duration_s", durationSeconds, 1, InstructionRequest.MAX_DURATION_MILLIS / 1000);
     }
   }
+
+  /** Answered with {@link DispatchReply.RegionSchedule}. */
+  record GetSchedule(String regionId) implements Query {}
 
   /** Answered with {@link DispatchReply.Batteries}, which omits unknown ids. */
   record FindBatteries(List<String> batteryIds) implements Query {

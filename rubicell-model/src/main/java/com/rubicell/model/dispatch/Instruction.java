@@ -54,6 +54,10 @@ public record Instruction(
     return Optional.of(this);
   }
 
+  public int[] getRegionIndexes() {
+    return regions.stream().mapToInt(RegionSplit::regionIndex).toArray();
+  }
+
   /** Returns the span in each region at acceptance. */
   public Span getSpan() {
     return new Span(startMillis, getEndMillis());

@@ -29,6 +29,7 @@ public record InstructionRequest(
   public static final int MAX_POINT_COUNT = 8;
   public static final int MAX_REGION_COUNT = 1024;
   public static final int MAX_DURATION_MILLIS = 86_400_000;
+  public static final long MAX_LEAD_MILLIS = 48 * 3_600_000L;
   public static final long MAX_WATTS = 1_000_000_000_000L;
 
   /** One million GBP per MWh. */
@@ -46,9 +47,9 @@ public record InstructionRequest(
       }
     }
     Fields.requireRange("price (0.00001 GBP per MWh)", price, -MAX_PRICE, MAX_PRICE);
-    if (startAtMillis.isPresent() && startAtMillis.get() > issuedAtMillis + MAX_DURATION_MILLIS) {
+    if (startAtMillis.isPresent() && startAtMillis.get() > issuedAtMillis + MAX_LEAD_MILLIS) {
       throw new IllegalArgumentException(
-          "start_at must be at most 24 hours after issued_at, but was "
+          "start_at must be at most 48 hours after issued_at, but was "
               + Instant.ofEpochMilli(startAtMillis.get()));
     }
     Fields.requireRange(

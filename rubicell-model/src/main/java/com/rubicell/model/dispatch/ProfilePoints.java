@@ -5,6 +5,14 @@ import java.util.Arrays;
 
 /** The points of a profile, with offsets that satisfy {@link Instruction#requireValidOffsets}. */
 public record ProfilePoints(int[] offsetsMillis, long[] watts) {
+  /** Creates constant power. 0 W for one second repeats its last point, so that it is no cease. */
+  public static ProfilePoints createConstant(long watts, int durationMillis) {
+    var points = new ProfilePoints(new int[] {0, durationMillis}, new long[] {watts, watts});
+    return points.isCease()
+        ? new ProfilePoints(new int[] {0, durationMillis, durationMillis}, new long[3])
+        : points;
+  }
+
   public int getDurationMillis() {
     return offsetsMillis[offsetsMillis.length - 1];
   }

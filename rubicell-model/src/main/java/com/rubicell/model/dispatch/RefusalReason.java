@@ -15,7 +15,11 @@ public enum RefusalReason {
   OVERLOADED(false),
   INVALID(false),
   /** Settlement could not carry the instruction beside the unexpired ones. */
-  TOO_MANY_UNEXPIRED(true);
+  TOO_MANY_UNEXPIRED(true),
+  /** A cancellation names an id that has no outcome. */
+  UNKNOWN_INSTRUCTION(true),
+  /** The ruleset in force cannot settle a cancellation. */
+  UNSUPPORTED_BY_RULESET(true);
 
   private final boolean isFinal;
 

@@ -1,0 +1,364 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.dispatch.Schedule.Level;
+import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.seal.SealCoordinator;
+import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.CancellationRequest;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.model.dispatch.Refusal;
+import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Span;
+import com.rubicell.model.dispatch.SpanInstruction;
+import com.rubicell.protocol.Digest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Builds the entry that accepts or refuses one submission. It changes no state. */
+final class InstructionDecision {
+  /**
+   * Two days of five-minute blocks are 576 spans. Each acceptance reads all of its regions' spans.
+   */
+  static final int MAX_REGION_SPAN_COUNT = 1024;
+
+  /** Bounds the answer to a fleet-wide cease, which names every span, and the carried state. */
+  static final int MAX_SPAN_COUNT = 65_536;
+
+  private final Context context;
+  private final DispatchState state;
+  private final Fleet fleet;
+  private final Schedule schedule;
+  private final Submit submission;
+  private final Digest requestDigest;
+  private final long timeMillis;
+  private final boolean hasSpanRule;
+
+  /** What the decisions of one leadership read. */
+  record Context(
+      DispatchState state,
+      AppendedDecisions appended,
+      LeaderLog log,
+      SealCoordinator seals,
+      PlannedTransfers transfers,
+      ParallelLoop parallelLoop) {}
+
+  InstructionDecision(Context context, Submit submission, Digest requestDigest, long timeMillis) {
+    this.context = context;
+    this.submission = submission;
+    this.requestDigest = requestDigest;
+    this.timeMillis = timeMillis;
+    state = context.state();
+    fleet = state.getFleet();
+    schedule = context.appended().getSchedule();
+    hasSpanRule = state.isSpanRuleInForce(timeMillis);
+  }
+
+  DispatchEntry createEntry() {
+    long ageMillis = timeMillis - submission.instruction().issuedAtMillis();
+    if (ageMillis > InstructionProcessor.MAX_AGE_MILLIS) {
+      return createRefusal(
+          RefusalReason.EXPIRED,
+          "issued_at is "
+              + ageMillis
+              + " ms before journal time; the limit is "
+              + InstructionProcessor.MAX_AGE_MILLIS);
+    }
+    if (-ageMillis > InstructionProcessor.MAX_CLOCK_LEAD_MILLIS) {
+      return createRefusal(
+          RefusalReason.ISSUED_IN_FUTURE,
+          "issued_at is "
+              + -ageMillis
+              + " ms after journal time; the limit is "
+              + InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
+    }
+    return switch (submission.instruction()) {
+      case InstructionRequest request -> decideRegions(request);
+      case CancellationRequest request -> decideCancellation(request);
+    };
+  }
+
+  private DispatchEntry decideRegions(InstructionRequest request) {
+    for (String regionId : request.regionIds()) {
+      if (fleet.findRegionIndex(regionId) < 0) {
+        return createRefusal(RefusalReason.UNKNOWN_REGION, "there is no region '" + regionId + "'");
+      }
+    }
+    if (fleet.getRegionCount() == 0) {
+      return createRefusal(
+          RefusalReason.UNKNOWN_REGION, "there is no region, because no battery is enrolled");
+    }
+    int[] regionIndexes =
+        request.regionIds().isEmpty()
+            ? IntStream.range(0, fleet.getRegionCount()).toArray()
+            : request.regionIds().stream().mapToInt(fleet::findRegionIndex).sorted().toArray();
+    int[] lateIndexes =
+        schedule
+            .getIssueOrder()
+            .findOutOfOrderRegions(
+                submission, regionIndexes, id -> context.appended().findIndex(id) > 0);
+    if (lateIndexes.length == 0) {
+      return decideSpan(request, regionIndexes, lateIndexes);
+    }
+    if (!hasSpanRule || !request.isCease() || lateIndexes.length == regionIndexes.length) {
+      return createOutOfOrderRefusal(lateIndexes);
+    }
+    return decideSpan(
+        request,
+        Arrays.stream(regionIndexes)
+            .filter(index -> Arrays.binarySearch(lateIndexes, index) < 0)
+            .toArray(),
+        lateIndexes);
+  }
+
+  private DispatchEntry decideSpan(
+      InstructionRequest request, int[] regionIndexes, int[] skippedIndexes) {
+    long statedStartMillis = request.startAtMillis().orElse(timeMillis);
+    long startMillis = Math.max(timeMillis, statedStartMillis);
+    boolean isLate = statedStartMillis < timeMillis && !request.isCease();
+    if (isLate && statedStartMillis <= timeMillis - request.getDurationMillis()) {
+      return createRefusal(
+          RefusalReason.EXPIRED,
+          "the span from start_at ended at "
+              + Instant.ofEpochMilli(statedStartMillis + request.getDurationMillis())
+              + ", and journal time is "
+              + Instant.ofEpochMilli(timeMillis));
+    }
+    boolean isRemainder = isLate && hasSpanRule;
+    ProfilePoints points =
+        isRemainder
+            ? request.getPoints().dropBefore((int) (timeMillis - statedStartMillis))
+            : request.getPoints();
+    var profile = new Profile(startMillis, points.offsetsMillis(), points.watts());
+    Optional<Refusal> exceededLimit =
+        request.isCease() ? Optional.empty() : findExceededLimit(regionIndexes, profile.getSpan());
+    if (exceededLimit.isPresent()) {
+      return exceededLimit.get();
+    }
+    boolean isBooking = startMillis > timeMillis;
+    Splitter.Result result =
+        isBooking
+            ? createPlanner().splitBooking(regionIndexes, profile)
+            : Splitter.splitInstruction(fleet, regionIndexes, profile, context.parallelLoop());
+    if (result instanceof Splitter.Infeasible infeasible) {
+      return createCapacityRefusal(infeasible, isBooking);
+    }
+    var instruction =
+        new Instruction(
+            request.instructionId(),
+            submission.caller(),
+            requestDigest,
+            request.issuedAtMillis(),
+            request.price(),
+            request.regionIds().isEmpty(),
+            request.startAtMillis(),
+            startMillis,
+            points.offsetsMillis(),
+            points.watts(),
+            ((Splitter.Feasible) result).regions());
+    if (!hasSpanRule) {
+      return instruction;
+    }
+    List<EnergyDeficit> atRisk = request.isCease() ? List.of() : findBookingsAtRisk(instruction);
+    if (isBooking && !atRisk.isEmpty()) {
+      return createDeficitRefusal(atRisk.getFirst());
+    }
+    return new SpanInstruction(
+        instruction,
+        isRemainder ? request.pointOffsetsMillis() : new int[0],
+        isRemainder ? request.totalWatts() : new long[0],
+        skippedIndexes,
+        atRisk);
+  }
+
+  private Optional<Refusal> findExceededLimit(int[] regionIndexes, Span span) {
+    return context
+        .seals()
+        .findExceededLimit(span.endMillis() - timeMillis)
+        .or(() -> findExceededSpanLimit(regionIndexes, span))
+        .map(detail -> createRefusal(RefusalReason.TOO_MANY_UNEXPIRED, detail));
+  }
+
+  /** Only a booking that adds to the number of spans is limited, so an amendment always fits. */
+  private Optional<String> findExceededSpanLimit(int[] regionIndexes, Span span) {
+    if (span.startMillis() <= timeMillis) {
+      return Optional.empty();
+    }
+    int addedCount = 0;
+    for (int regionIndex : regionIndexes) {
+      int oldCount = schedule.getLevels(regionIndex).size();
+      int newCount =
+          schedule
+              .previewInsertion(
+                  Level.createCandidate(regionIndex, Profile.createStop(span.startMillis()), span),
+                  hasSpanRule ? span.endMillis() : Span.INFINITE_MILLIS,
+                  timeMillis)
+              .size();
+      if (newCount > Math.max(oldCount, MAX_REGION_SPAN_COUNT)) {
+        return Optional.of(
+            "region "
+                + getRegionId(regionIndex)
+                + " has "
+                + oldCount
+                + " open spans; the limit is "
+                + MAX_REGION_SPAN_COUNT);
+      }
+      addedCount += newCount - oldCount;
+    }
+    int spanCount = schedule.countLevels() + addedCount;
+    return addedCount > 0 && spanCount > MAX_SPAN_COUNT
+        ? Optional.of(
+            "the regions would have " + spanCount + " open spans; the limit is " + MAX_SPAN_COUNT)
+        : Optional.empty();
+  }
+
+  private List<EnergyDeficit> findBookingsAtRisk(Instruction instruction) {
+    List<EnergyDeficit> atRisk = new ArrayList<>();
+    Span span = instruction.getSpan();
+    for (RegionSplit split : instruction.regions()) {
+      if (schedule.hasBookingAfter(split.regionIndex(), span.endMillis(), timeMillis)) {
+        Level level =
+            Level.createCandidate(split.regionIndex(), Profile.ofRegion(instruction, split), span);
+        atRisk.addAll(
+            createPlanner()
+                .getProjection()
+                .findIncreasedDeficits(
+                    split.regionIndex(),
+                    schedule.previewInsertion(level, span.endMillis(), timeMillis)));
+      }
+    }
+    return atRisk;
+  }
+
+  private DispatchEntry decideCancellation(CancellationRequest request) {
+    if (!hasSpanRule) {
+      return createRefusal(
+          RefusalReason.UNSUPPORTED_BY_RULESET,
+          "cancel needs a ruleset of pay-as-instructed/2 or gb-balancing/2 to be in force; use cease until then");
+    }
+    long targetIndex = context.appended().findIndex(request.targetId());
+    if (targetIndex == 0) {
+      return createRefusal(
+          RefusalReason.UNKNOWN_INSTRUCTION,
+          "cancel names '" + request.targetId() + "', but no retained outcome has that id");
+    }
+    List<RegionSplit> stops = new ArrayList<>();
+    List<EnergyDeficit> atRisk = new ArrayList<>();
+    for (int regionIndex : context.appended().listRegionIndexes(targetIndex)) {
+      if (mayFollow(regionIndex, targetIndex)) {
+        stops.add(
+            Splitter.createSplit(
+                regionIndex,
+                new long[2],
+                _ -> IntColumn.encode(new int[fleet.getRegion(regionIndex).getOffsetCount()])));
+      }
+      if (schedule.hasBookingAfter(regionIndex, timeMillis, timeMillis)) {
+        List<Level> remainingLevels =
+            schedule.getLevels(regionIndex).stream()
+                .filter(level -> level.instructionIndex() != targetIndex)
+                .toList();
+        atRisk.addAll(
+            createPlanner().getProjection().findIncreasedDeficits(regionIndex, remainingLevels));
+      }
+    }
+    return new Cancellation(
+        request.instructionId(),
+        submission.caller(),
+        requestDigest,
+        request.issuedAtMillis(),
+        request.targetId(),
+        targetIndex,
+        stops,
+        atRisk);
+  }
+
+  /**
+   * Returns whether the region's newest setpoints belong to the instruction and may still have
+   * power. Its span does not tell: setpoints start shortly after it, and can outlast it.
+   */
+  private boolean mayFollow(int regionIndex, long instructionIndex) {
+    OptionalLong unappliedIndex = context.log().findUnappliedAssignment(regionIndex);
+    return unappliedIndex.isPresent()
+        ? unappliedIndex.getAsLong() == instructionIndex
+        : state
+            .getSchedule()
+            .findAssignment(regionIndex)
+            .filter(assignment -> assignment.instructionIndex() == instructionIndex)
+            .filter(assignment -> assignment.profile().hasPowerAfter(timeMillis))
+            .isPresent();
+  }
+
+  private BookingPlanner createPlanner() {
+    return new BookingPlanner(state, schedule, context.transfers(), timeMillis);
+  }
+
+  private Refusal createOutOfOrderRefusal(int[] regionIndexes) {
+    String otherIds =
+        Arrays.stream(regionIndexes)
+            .skip(1)
+            .mapToObj(this::getRegionId)
+            .collect(Collectors.joining(", "));
+    return createRefusal(
+        RefusalReason.OUT_OF_ORDER,
+        "region "
+            + getRegionId(regionIndexes[0])
+            + " has accepted an instruction issued later, at "
+            + Instant.ofEpochMilli(schedule.getIssueOrder().getLatestIssueMillis(regionIndexes[0]))
+            + (otherIds.isEmpty() ? "" : "; so have: " + otherIds));
+  }
+
+  private Refusal createCapacityRefusal(Splitter.Infeasible infeasible, boolean isBooking) {
+    return new Refusal(
+        submission.instruction().instructionId(),
+        submission.caller(),
+        requestDigest,
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        infeasible.availableWatts(),
+        infeasible.requestedWatts()
+            + " W was requested, but "
+            + infeasible.availableWatts()
+            + " W is available for "
+            + Math.ceilDiv(infeasible.durationMillis(), 1000)
+            + (isBooking ? " s from start_at, beside the energy that is already booked" : " s"));
+  }
+
+  private Refusal createDeficitRefusal(EnergyDeficit deficit) {
+    return createRefusal(
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        "the booking '"
+            + context
+                .appended()
+                .findId(deficit.instructionIndex())
+                .orElse("#" + deficit.instructionIndex())
+            + "' would then lack "
+            + deficit.missingWattHours()
+            + " Wh in region "
+            + getRegionId(deficit.regionIndex())
+            + "; amend or cancel it first");
+  }
+
+  private Refusal createRefusal(RefusalReason reason, String detail) {
+    return new Refusal(
+        submission.instruction().instructionId(),
+        submission.caller(),
+        requestDigest,
+        reason,
+        0,
+        detail);
+  }
+
+  private String getRegionId(int regionIndex) {
+    return fleet.getRegion(regionIndex).getRegionId();
+  }
+}

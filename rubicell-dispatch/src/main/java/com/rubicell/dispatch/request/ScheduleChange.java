@@ -1,0 +1,31 @@
+package com.rubicell.dispatch.request;
+
+import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.Span;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * What an accepted instruction or cancellation did to older instructions.
+ *
+ * @param skippedRegionIndexes the regions that a cease left unchanged
+ */
+public record ScheduleChange(
+    List<Displacement> displaced, List<EnergyDeficit> atRisk, int[] skippedRegionIndexes) {
+  public static final ScheduleChange NONE = new ScheduleChange(List.of(), List.of(), new int[0]);
+
+  /**
+   * The instruction {@code instructionIndex} lost {@code span} in each of the regions.
+   *
+   * @param wasBooking whether its span in those regions had not started
+   */
+  public record Displacement(
+      long instructionIndex, Span span, boolean wasBooking, int[] regionIndexes) {}
+
+  /** Returns the indexes of the instructions that this change names, with repeats. */
+  public LongStream streamInstructionIndexes() {
+    return LongStream.concat(
+        displaced.stream().mapToLong(Displacement::instructionIndex),
+        atRisk.stream().mapToLong(EnergyDeficit::instructionIndex));
+  }
+}

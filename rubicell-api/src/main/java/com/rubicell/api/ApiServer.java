@@ -1,5 +1,6 @@
 package com.rubicell.api;
 
+import com.rubicell.transport.CertificateSummary;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.NodeContext;
 import io.vertx.core.Context;
@@ -15,15 +16,21 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The operator API, which requires a client certificate, on one thread beside the node thread. */
 public final class ApiServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
+  private static final long CERTIFICATE_CHECK_INTERVAL_MILLIS = 250;
+
   private final NodeContext node;
   private final CallerLimits limits;
   private final BooleanSupplier hasLoadedRevocations;
-  private final Map<HttpConnection, X509Certificate> certificates = new HashMap<>();
+  private final Map<HttpConnection, CertificateSummary> certificates = new HashMap<>();
   private final long startNanos = System.nanoTime();
   private List<ApiRouter.Endpoint> endpoints = List.of();
 
@@ -56,7 +63,11 @@ public final class ApiServer {
     // The name selects the thread's scheduling class.
     context.runOnContext(_ -> Thread.currentThread().setName("operator-http"));
     node.getRevocations()
-        .addListener(() -> context.runOnContext(_ -> server.closeRevokedConnections()));
+        .addListener(() -> context.runOnContext(_ -> server.closeRefusedConnections()));
+    context.runOnContext(
+        _ ->
+            vertx.setPeriodic(
+                CERTIFICATE_CHECK_INTERVAL_MILLIS, _ -> server.closeRefusedConnections()));
     HttpListeners.startListener(
         node,
         vertx,
@@ -85,8 +96,10 @@ public final class ApiServer {
     if (node.getTlsProvider().isEmpty()) {
       return new Identity(Collections.min(endpoint.allowedRoles()), "plaintext");
     }
-    X509Certificate certificate = Identity.getPeerCertificate(routing.request().sslSession());
-    Identity caller = Identity.fromCertificate(certificate);
+    var certificate =
+        CertificateSummary.fromCertificate(
+            Identity.getPeerCertificate(routing.request().sslSession()));
+    Identity caller = certificate.identity();
     limits.checkRequestRate(caller);
     // Any other POST goes to the leader, and has its own form of refusal without one.
     boolean mayBypassLeader =
@@ -97,8 +110,9 @@ public final class ApiServer {
           "no_quorum",
           node.getNodeId() + " has not yet loaded the revocations from a dispatch leader");
     }
-    if (node.getRevocations().isRevoked(certificate)) {
-      throw new ApiException(403, "forbidden", "the certificate of " + caller + " is revoked");
+    Optional<String> refusal = findRefusal(certificate);
+    if (refusal.isPresent()) {
+      throw new ApiException(403, "forbidden", refusal.get());
     }
     return caller;
   }
@@ -109,7 +123,7 @@ public final class ApiServer {
     }
     X509Certificate certificate = Identity.getPeerCertificate(connection.sslSession());
     Identity caller = Identity.fromCertificate(certificate);
-    certificates.put(connection, certificate);
+    certificates.put(connection, CertificateSummary.fromCertificate(certificate));
     connection.closeHandler(
         _ -> {
           certificates.remove(connection);
@@ -120,13 +134,21 @@ public final class ApiServer {
     }
   }
 
-  private void closeRevokedConnections() {
+  private void closeRefusedConnections() {
     new HashMap<>(certificates)
         .forEach(
             (connection, certificate) -> {
-              if (node.getRevocations().isRevoked(certificate)) {
+              Optional<String> refusal = findRefusal(certificate);
+              if (refusal.isPresent()) {
+                LOGGER.warn(
+                    "closing a connection from {}: {}", connection.remoteAddress(), refusal.get());
+                certificates.remove(connection);
                 connection.close();
               }
             });
+  }
+
+  private Optional<String> findRefusal(CertificateSummary certificate) {
+    return node.getRevocations().findRefusal(certificate, System.currentTimeMillis());
   }
 }

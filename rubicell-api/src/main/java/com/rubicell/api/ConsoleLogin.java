@@ -1,6 +1,7 @@
 package com.rubicell.api;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.rubicell.transport.CertificateSummary;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.NodeContext;
 import io.netty.util.NetUtil;
@@ -11,7 +12,6 @@ import io.vertx.ext.web.RoutingContext;
 import java.math.BigInteger;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Objects;
 
@@ -104,14 +104,13 @@ final class ConsoleLogin {
     sendCookie(routing, sessionToken, ConsoleSessions.SESSION_LIFETIME);
   }
 
-  private ConsoleSessions.Principal getPrincipal(ApiRequest request) {
+  private CertificateSummary getPrincipal(ApiRequest request) {
     if (node.getTlsProvider().isEmpty()) {
-      return new ConsoleSessions.Principal(request.getCaller(), BigInteger.ZERO, Instant.MAX);
+      return new CertificateSummary(request.getCaller(), BigInteger.ZERO, 0, Long.MAX_VALUE);
     }
     X509Certificate certificate =
         Identity.getPeerCertificate(request.getRouting().request().sslSession());
-    return new ConsoleSessions.Principal(
-        request.getCaller(), certificate.getSerialNumber(), certificate.getNotAfter().toInstant());
+    return CertificateSummary.fromCertificate(certificate);
   }
 
   private String getSessionToken(RoutingContext routing) {

@@ -1,9 +1,9 @@
 package com.rubicell.api;
 
 import com.rubicell.protocol.Digest;
+import com.rubicell.transport.CertificateSummary;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.Revocations;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -26,10 +26,7 @@ final class ConsoleSessions {
   /** Applies to links and sessions separately. One more token evicts the identity's oldest. */
   static final int MAX_TOKENS_PER_IDENTITY = 32;
 
-  /** The parts of a validated certificate on which a token depends. */
-  record Principal(Identity identity, BigInteger serialNumber, Instant notAfter) {}
-
-  private record Authorization(Principal principal, Instant expiry) {}
+  private record Authorization(CertificateSummary principal, Instant expiry) {}
 
   private final InstantSource clock;
   private final Revocations revocations;
@@ -42,7 +39,7 @@ final class ConsoleSessions {
     this.revocations = revocations;
   }
 
-  synchronized String createLinkToken(Principal principal) {
+  synchronized String createLinkToken(CertificateSummary principal) {
     return addToken(links, principal, LINK_LIFETIME);
   }
 
@@ -64,7 +61,7 @@ final class ConsoleSessions {
   }
 
   private String addToken(
-      Map<Digest, Authorization> tokens, Principal principal, Duration lifetime) {
+      Map<Digest, Authorization> tokens, CertificateSummary principal, Duration lifetime) {
     tokens.values().removeIf(authorization -> !isValid(authorization));
     List<Digest> ownTokens =
         tokens.entrySet().stream()
@@ -84,8 +81,7 @@ final class ConsoleSessions {
   private boolean isValid(Authorization authorization) {
     Instant now = clock.instant();
     return now.isBefore(authorization.expiry())
-        && now.isBefore(authorization.principal().notAfter())
-        && !revocations.isRevoked(authorization.principal().serialNumber());
+        && revocations.findRefusal(authorization.principal(), now.toEpochMilli()).isEmpty();
   }
 
   private static Digest hashToken(String token) {

@@ -2,8 +2,8 @@ package com.rubicell.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.rubicell.api.ConsoleSessions.Principal;
 import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.CertificateSummary;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.Revocations;
 import java.math.BigInteger;
@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 final class ConsoleSessionsTest {
   private static final Identity OPERATOR = new Identity(AccessRole.OPERATOR, "control-room");
-  private static final Principal PRINCIPAL = new Principal(OPERATOR, BigInteger.TEN, Instant.MAX);
+  private static final CertificateSummary PRINCIPAL =
+      new CertificateSummary(OPERATOR, BigInteger.TEN, 0, Long.MAX_VALUE);
 
   private Instant now = Instant.EPOCH;
   private final Revocations revocations = new Revocations();
@@ -34,7 +35,7 @@ final class ConsoleSessionsTest {
 
   @Test
   void endsASessionWhenItsCertificateExpires() {
-    String session = startSession(new Principal(OPERATOR, BigInteger.ONE, now.plusSeconds(1)));
+    String session = startSession(new CertificateSummary(OPERATOR, BigInteger.ONE, 0, 1));
     now = now.plusSeconds(1);
     assertEquals(Optional.empty(), sessions.findIdentity(session));
   }
@@ -56,7 +57,8 @@ final class ConsoleSessionsTest {
   void evictsOnlyTheOldestSessionOfTheSameIdentity() {
     String operatorSession = startSession(PRINCIPAL);
     var viewer =
-        new Principal(new Identity(AccessRole.VIEWER, "wall"), BigInteger.ONE, Instant.MAX);
+        new CertificateSummary(
+            new Identity(AccessRole.VIEWER, "wall"), BigInteger.ONE, 0, Long.MAX_VALUE);
     List<String> viewerSessions =
         Stream.generate(() -> startSession(viewer))
             .limit(ConsoleSessions.MAX_TOKENS_PER_IDENTITY + 1)
@@ -66,7 +68,7 @@ final class ConsoleSessionsTest {
     assertEquals(Optional.of(OPERATOR), sessions.findIdentity(operatorSession));
   }
 
-  private String startSession(Principal principal) {
+  private String startSession(CertificateSummary principal) {
     return sessions.startSession(sessions.createLinkToken(principal)).orElseThrow();
   }
 }

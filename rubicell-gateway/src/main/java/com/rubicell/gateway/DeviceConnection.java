@@ -7,6 +7,7 @@ import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.CertificateSummary;
 import com.rubicell.transport.mqtt.ByteStream;
 import com.rubicell.transport.mqtt.MqttConnection;
 import com.rubicell.transport.mqtt.MqttProtocolException;
@@ -22,7 +23,6 @@ import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -55,12 +55,13 @@ final class DeviceConnection extends MqttConnection {
   long flushQueuedMillis;
 
   private final Gateway gateway;
-  private final @Nullable BigInteger serialNumber;
+
   private final InputLimiter limiter = new InputLimiter();
 
   /** Dropped at CONNECT, to save memory. */
   private @Nullable X509Certificate certificate;
 
+  private @Nullable CertificateSummary certificateSummary;
   private @Nullable ConnectRequest request;
   private @Nullable Device device;
   private CommandWriter commands = new CommandWriter(PayloadFormat.BINARY);
@@ -81,7 +82,7 @@ final class DeviceConnection extends MqttConnection {
     this.gateway = gateway;
     this.id = id;
     this.certificate = certificate.orElse(null);
-    serialNumber = certificate.map(X509Certificate::getSerialNumber).orElse(null);
+
     inputMillis = gateway.getTickMillis();
   }
 
@@ -211,12 +212,22 @@ final class DeviceConnection extends MqttConnection {
   }
 
   void checkCertificate() {
-    if (serialNumber != null && gateway.revocations.isRevoked(serialNumber)) {
-      terminate(Disconnect.NOT_AUTHORIZED, "the certificate is revoked");
+    if (certificateSummary == null || isClosed()) {
+      return;
+    }
+    Optional<String> refusal =
+        gateway.revocations.findRefusal(certificateSummary, System.currentTimeMillis());
+    if (refusal.isPresent()) {
+      // A refused client retries, so only the end of an established session is a warning.
+      if (device != null) {
+        LOGGER.warn("closing a connection: {}", refusal.get());
+      }
+      terminate(Disconnect.NOT_AUTHORIZED, refusal.get());
     }
   }
 
   void checkTimers(long nowMillis) {
+    checkCertificate();
     trimBuffers();
     long timeoutMillis =
         request == null || device == null
@@ -303,7 +314,8 @@ final class DeviceConnection extends MqttConnection {
       return;
     }
     if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
-      LOGGER.error("closing {} after an unexpected failure", request, cause);
+      // State that all connections share, such as the barrier's, may be partly updated.
+      gateway.stopNode(cause);
     }
     closeConnection();
   }
@@ -311,6 +323,8 @@ final class DeviceConnection extends MqttConnection {
   private void handleConnect(MqttConnectMessage message) {
     ConnectRequest parsed = ConnectRequest.parsePacket(message, certificate);
     request = parsed;
+    certificateSummary =
+        certificate == null ? null : CertificateSummary.fromCertificate(certificate);
     certificate = null;
     checkCertificate();
     if (isClosed()) {

@@ -123,6 +123,10 @@ public final class Gateway {
     return tickMillis;
   }
 
+  void stopNode(Throwable cause) {
+    environment.stopNode(cause);
+  }
+
   @Nullable DeviceConnection findConnection(int connectionId) {
     return connectionsById.get(connectionId);
   }

@@ -1,12 +1,16 @@
 package com.rubicell.gateway;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.CertificateAuthority;
 import com.rubicell.transport.Identity;
+import com.rubicell.transport.mqtt.ChannelStream;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttVersion;
@@ -14,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -66,6 +71,35 @@ class GatewayConnectionTest {
             .build());
 
     client.expectPacket("CONNACK", 0x01, "");
+  }
+
+  @Test
+  void endsASessionWhenItsCertificateExpires() throws InterruptedException {
+    X509Certificate certificate =
+        CertificateAuthority.createInMemory("test")
+            .issueCertificate(
+                new Identity(AccessRole.BATTERY, "b1"),
+                CertificateAuthority.generateKeyPair().getPublic(),
+                List.of(),
+                Duration.ofSeconds(4));
+    var battery = new JsonClient(fixture, Optional.of(certificate));
+    battery.sendConnect("battery:b1");
+    battery.expectPacket("CONNACK", 0, "");
+
+    Thread.sleep(Duration.between(Instant.now(), certificate.getNotAfter().toInstant()));
+
+    battery.expectPacket("DISCONNECT", 0x87, "the certificate of battery:b1 expired");
+  }
+
+  @Test
+  void stopsTheNodeAfterAnExceptionThatIsNotTheClientsFault() {
+    var cause = new IllegalStateException("violated invariant");
+    var receiver =
+        fixture.gateway.acceptStream(new ChannelStream(new EmbeddedChannel()), Optional.empty());
+    receiver.handleFailure(new IOException("connection reset"));
+    assertEquals(
+        cause,
+        assertThrows(IllegalStateException.class, () -> receiver.handleFailure(cause)).getCause());
   }
 
   @Test

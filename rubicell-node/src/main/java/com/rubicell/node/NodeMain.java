@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.nio.file.Path;
+import java.security.Security;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -28,6 +30,7 @@ public final class NodeMain {
 
   public static void runNode(Path nodeDirectory) throws InterruptedException {
     LoggingConfigurator.selectServerFormat();
+    limitAddressCaching();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltNode(failure));
     try {
       SoftHeapLimit heapLimit = SoftHeapLimit.startAdjusting();
@@ -61,6 +64,17 @@ public final class NodeMain {
   /** Returns whether a whole cluster runs on a few cores, where warm-ups would delay its start. */
   static boolean sharesFewCores(NodeContext context) {
     return context.getConfiguration().getTopology().isLoopbackOnly() && JvmOptions.isSmallMachine();
+  }
+
+  /**
+   * The JVM would keep a host's old address for 30 s after its name has moved. The last address is
+   * still used while the name server does not answer.
+   */
+  private static void limitAddressCaching() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Security.setProperty(
+        "networkaddress.cache.stale.ttl", Long.toString(Duration.ofDays(1).toSeconds()));
   }
 
   private static void startRole(NodeContext context) throws Exception {

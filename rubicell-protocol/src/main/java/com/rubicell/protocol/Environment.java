@@ -67,4 +67,12 @@ public interface Environment {
    * threads may call.
    */
   void execute(Runnable task);
+
+  /**
+   * Has the effect of an exception in a task. It is for code that runs on the node thread but
+   * outside a handler or task, such as the input of a client's socket.
+   */
+  default void stopNode(Throwable cause) {
+    throw new IllegalStateException("stopping " + getNodeId(), cause);
+  }
 }

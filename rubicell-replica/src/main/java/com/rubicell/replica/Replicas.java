@@ -72,6 +72,7 @@ public final class Replicas {
     FileDisk disk =
         new FileDisk(createJournalDirectory(context.getDataDirectory()), environment::execute);
     JournalReplica replica = new JournalReplica(environment, context.getSettings(), options, disk);
+    context.getClusterMarker().writeFile();
     context.setStatusSource(() -> describeStatus(replica.getStatus()));
     registerMetrics(environment, context.getMeterRegistry(), replica);
     context.addShutdownTask(

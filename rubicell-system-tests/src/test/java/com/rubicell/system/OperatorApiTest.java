@@ -240,7 +240,8 @@ class OperatorApiTest {
 
   @Test
   void namesLineOfConflictingRowAndImportsNothing() throws IOException {
-    String file = "Fleet in March\n" + FLEET_HEADER + "e3,east,1,1,1\n\ne2,west,1,1,1\n";
+    String file =
+        "Fleet in March\n" + FLEET_HEADER + "e3,east,100,100,100\n\ne2,west,100,100,100\n";
     String detail = post(administrator, "/v1/fleet", file, 422).get("detail").asText();
     assertTrue(detail.contains("line 5: e2"), detail);
     get("/v1/batteries/e3", 404);
@@ -257,7 +258,7 @@ class OperatorApiTest {
   void namesConflictsInEveryPartOfAnImport() throws IOException {
     String newRows =
         IntStream.range(0, 4_500)
-            .mapToObj(index -> "new-" + index + ",east,1,1,1\n")
+            .mapToObj(index -> "new-" + index + ",east,100,100,100\n")
             .collect(Collectors.joining());
     String file = FLEET_HEADER + "e1,east,2,2,2\n" + newRows + "e2,east,2,2,2\n";
     String detail = post(administrator, "/v1/fleet", file, 422).get("detail").asText();
@@ -317,7 +318,7 @@ class OperatorApiTest {
           200);
       waitUntil(
           "the certificate is revoked",
-          () -> apiContext.getRevocations().isRevoked(credentials.certificate()));
+          () -> apiContext.getRevocations().findRefusal(credentials.certificate()).isPresent());
       assertThrows(IOException.class, () -> viewer.getJson("/v1/regions"));
     }
   }

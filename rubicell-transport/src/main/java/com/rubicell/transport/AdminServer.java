@@ -94,7 +94,7 @@ final class AdminServer {
           channel,
           HttpResponseStatus.FORBIDDEN,
           TEXT,
-          "this endpoint needs an unrevoked certificate with a role in " + allowedRoles + "\n");
+          "this endpoint needs a valid certificate with a role in " + allowedRoles + "\n");
       return;
     }
     String route = request.method() + " " + target.path();
@@ -154,7 +154,7 @@ final class AdminServer {
     }
     X509Certificate certificate =
         Identity.getPeerCertificate(channel.pipeline().get(SslHandler.class).engine().getSession());
-    return !revocations.isRevoked(certificate)
+    return revocations.findRefusal(certificate).isEmpty()
         && allowedRoles.contains(Identity.fromCertificate(certificate).role());
   }
 

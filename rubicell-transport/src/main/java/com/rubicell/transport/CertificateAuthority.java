@@ -104,6 +104,10 @@ public final class CertificateAuthority {
     }
   }
 
+  static Instant getIssueTime(X509Certificate certificate) {
+    return certificate.getNotBefore().toInstant().plus(CLOCK_TOLERANCE);
+  }
+
   public X509Certificate getCertificate() {
     return certificate;
   }

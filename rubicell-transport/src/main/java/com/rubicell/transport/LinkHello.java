@@ -1,6 +1,5 @@
 package com.rubicell.transport;
 
-import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.Lane;
@@ -13,6 +12,8 @@ import io.netty.buffer.ByteBuf;
 /**
  * The first message in each direction of a node link. The version range stays first in every format
  * version, so that any release can name the range of a peer that it refuses.
+ *
+ * @param destinationInstallationMillis the latest that the source knows; see {@link Installations}
  */
 @MessageId(1)
 record LinkHello(
@@ -21,22 +22,13 @@ record LinkHello(
     String clusterId,
     int epoch,
     NodeId source,
+    long sourceInstallationMillis,
     NodeId destination,
+    long destinationInstallationMillis,
     Lane lane)
     implements Message {
-  static LinkHello create(ClusterSettings settings, NodeId source, NodeId destination, Lane lane) {
-    return new LinkHello(
-        FormatVersion.COMMON,
-        FormatVersion.LATEST,
-        settings.clusterId(),
-        settings.epoch(),
-        source,
-        destination,
-        lane);
-  }
-
-  /** Decodes a frame, and checks its version range, cluster, epoch and destination. */
-  static LinkHello decode(ByteBuf frame, ClusterSettings settings, NodeId localNode) {
+  /** Decodes a frame whose version range overlaps that of this release. */
+  static LinkHello decode(ByteBuf frame) {
     // Version 1 had a checksum of the class name instead of the message id and version.
     boolean isFirstVersion = frame.readShort() != MessageRouter.getMessageId(LinkHello.class);
     int frameVersion = frame.readShort();
@@ -54,21 +46,7 @@ record LinkHello(
               + " to "
               + FormatVersion.LATEST);
     }
-    LinkHello hello = RecordCodec.of(LinkHello.class, frameVersion).decode(frame.nioBuffer());
-    if (!hello.clusterId.equals(settings.clusterId())
-        || hello.epoch != settings.epoch()
-        || !hello.destination.equals(localNode)) {
-      throw new FormatException(
-          "expected clusterId "
-              + settings.clusterId()
-              + ", epoch "
-              + settings.epoch()
-              + " and destination "
-              + localNode
-              + ", but got "
-              + hello);
-    }
-    return hello;
+    return RecordCodec.of(LinkHello.class, frameVersion).decode(frame.nioBuffer());
   }
 
   /** Returns the newest version that both this release and the sender support. */

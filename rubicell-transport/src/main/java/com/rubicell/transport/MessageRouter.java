@@ -9,6 +9,7 @@ import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RecordCodec;
+import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -49,6 +50,12 @@ final class MessageRouter {
 
   private final Map<Short, Route<?>> routes = new ConcurrentHashMap<>();
   private final Set<Short> loggedUnknownIds = ConcurrentHashMap.newKeySet();
+
+  private final Counter unknownMessages;
+
+  MessageRouter(Counter unknownMessages) {
+    this.unknownMessages = unknownMessages;
+  }
 
   static short getMessageId(Class<? extends Message> type) {
     return MESSAGE_IDS.get(type);
@@ -94,7 +101,7 @@ final class MessageRouter {
 
   /**
    * Decodes a frame without its length, and returns the call of its handler. A message id without a
-   * handler is logged once, and its messages are dropped.
+   * handler is logged once, and its messages are counted and dropped.
    */
   Runnable decodeDelivery(NodeId source, ByteBuf frame) {
     short messageId = frame.readShort();
@@ -103,6 +110,7 @@ final class MessageRouter {
     if (route != null) {
       return route.decodeDelivery(source, version, frame.nioBuffer());
     }
+    unknownMessages.increment();
     if (loggedUnknownIds.add(messageId)) {
       LOGGER.warn(
           "dropping messages with the unknown id {}, first received from {}", messageId, source);

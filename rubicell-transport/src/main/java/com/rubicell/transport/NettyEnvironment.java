@@ -27,7 +27,7 @@ final class NettyEnvironment implements Environment {
   private final NodeId nodeId;
   private final EventLoop eventLoop;
   private final Consumer<Throwable> failureHandler;
-  private final MessageRouter router = new MessageRouter();
+  private final MessageRouter router;
   private final RandomGenerator random = new SecureRandom();
   private final PeerLinks links;
   private final LinkThreads linkThreads;
@@ -43,7 +43,9 @@ final class NettyEnvironment implements Environment {
       EventLoop keepaliveEventLoop,
       EventLoopGroup linkGroup,
       BiFunction<EventLoop, BiConsumer<NodeId, ByteBuf>, PeerLinks> linksFactory,
+      MessageRouter router,
       Consumer<Throwable> failureHandler) {
+    this.router = router;
     this.nodeId = nodeId;
     this.eventLoop = eventLoop;
     this.failureHandler = failureHandler;
@@ -81,7 +83,7 @@ final class NettyEnvironment implements Environment {
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime();
+    return BootClock.getNanos();
   }
 
   @Override
@@ -159,6 +161,14 @@ final class NettyEnvironment implements Environment {
     }
   }
 
+  @Override
+  public void stopNode(Throwable cause) {
+    if (!hasFailed) {
+      hasFailed = true;
+      failureHandler.accept(cause);
+    }
+  }
+
   private void receiveFrame(NodeId source, ByteBuf frame) {
     // A malformed frame throws before runTask, and closes its link instead of stopping the node.
     runTask(decodeFrame(source, frame));
@@ -179,8 +189,7 @@ final class NettyEnvironment implements Environment {
       task.run();
       links.endBatch();
     } catch (RuntimeException | Error e) {
-      hasFailed = true;
-      failureHandler.accept(e);
+      stopNode(e);
     }
   }
 

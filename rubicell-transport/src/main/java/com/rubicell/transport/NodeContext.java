@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +75,11 @@ public final class NodeContext implements AutoCloseable {
   private final ScheduledExecutorService backgroundExecutor =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("background-", 0).daemon().factory());
+  private final ExecutorService fileExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("installations").daemon().factory());
+  private final ClusterMarker clusterMarker;
+  private final LinkAuthenticator linkAuthenticator;
   private final NettyEnvironment environment;
   private final List<Runnable> shutdownTasks = new CopyOnWriteArrayList<>();
   private volatile ClusterConfiguration configuration;
@@ -102,6 +108,25 @@ public final class NodeContext implements AutoCloseable {
     if (lockFile.tryLock() == null) {
       throw new IOException("another process is running the node in " + nodeDirectory);
     }
+    Files.createDirectories(getDataDirectory());
+    clusterMarker =
+        new ClusterMarker(
+            getDataDirectory(),
+            Pem.readCertificate(nodeDirectory.resolve(Credentials.AUTHORITY_FILE)));
+    if (clusterMarker.isForeign()) {
+      throw new IOException(
+          getDataDirectory()
+              + " holds the data of another cluster, which has another certificate authority; move it aside");
+    }
+    linkAuthenticator =
+        new LinkAuthenticator(
+            nodeId,
+            getSettings(),
+            revocations,
+            new Installations(nodeDirectory, nodeId, !clusterMarker.isWritten(), fileExecutor));
+    if (nodeId.role() != NodeRole.DISPATCH && nodeId.role() != NodeRole.METERING) {
+      clusterMarker.writeFile();
+    }
     environment =
         new NettyEnvironment(
             nodeId,
@@ -109,6 +134,7 @@ public final class NodeContext implements AutoCloseable {
             keepaliveGroup.next(),
             linkGroup,
             this::createLinks,
+            new MessageRouter(meterRegistry.counter("rubicell.link.unknown.messages")),
             failureHandler);
   }
 
@@ -117,7 +143,7 @@ public final class NodeContext implements AutoCloseable {
         nodeId,
         this::getConfiguration,
         tlsProvider,
-        revocations,
+        linkAuthenticator,
         eventLoop,
         backgroundExecutor,
         meterRegistry,
@@ -128,7 +154,6 @@ public final class NodeContext implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic task handles its own failures.
   public void start(RoleStarter starter)
       throws IOException, InterruptedException, ExecutionException {
-    Files.createDirectories(getDataDirectory());
     getEventLoop()
         .submit(
             () -> {
@@ -201,6 +226,11 @@ public final class NodeContext implements AutoCloseable {
     return nodeDirectory.resolve(DATA_DIRECTORY);
   }
 
+  /** Returns the marker of the data directory. A replica writes it once its log is verified. */
+  public ClusterMarker getClusterMarker() {
+    return clusterMarker;
+  }
+
   /** Returns the address on which to listen for MQTT or HTTP clients. */
   public InetSocketAddress getServiceAddress() {
     return getListenAddress(configuration.getTopology().getServiceAddress(nodeId));
@@ -249,6 +279,7 @@ public final class NodeContext implements AutoCloseable {
     linkGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     nodeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     backgroundExecutor.shutdownNow();
+    fileExecutor.close();
     lockFile.close();
   }
 

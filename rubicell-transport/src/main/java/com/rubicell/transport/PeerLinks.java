@@ -21,7 +21,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +32,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -54,6 +54,12 @@ final class PeerLinks {
   private static final long MIN_RECONNECT_DELAY_MILLIS = 50;
   private static final long MAX_RECONNECT_DELAY_MILLIS = 500;
   private static final long WARM_UP_INTERVAL_MILLIS = 500;
+  private static final long PEER_CHECK_INTERVAL_MILLIS = 250;
+
+  /** Each name look-up has its own thread, so that a slow one delays no other link. */
+  private static final Executor LOOKUP_EXECUTOR =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 0).daemon().factory());
+
   private static final int MAX_FRAMES_WHILE_CONNECTING = 64;
   private static final WriteBufferWaterMark QUEUE_LIMIT =
       new WriteBufferWaterMark(16 << 20, 32 << 20);
@@ -63,9 +69,9 @@ final class PeerLinks {
   private final NodeId localNode;
   private final Supplier<ClusterConfiguration> configuration;
   private final Optional<TlsProvider> tlsProvider;
-  private final Revocations revocations;
+  private final LinkAuthenticator authenticator;
   private final EventLoop eventLoop;
-  private final Executor blockingExecutor;
+  private final Executor handshakeExecutor;
   private final BiConsumer<NodeId, ByteBuf> frameConsumer;
   private final Counter droppedFrames;
   private final Counter unsupportedMessages;
@@ -77,27 +83,30 @@ final class PeerLinks {
   private Consumer<LinkKey> acceptListener = _ -> {};
   private long lastWarningNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
 
-  /** {@code blockingExecutor} runs name look-ups and the expensive steps of TLS handshakes. */
+  /** {@code handshakeExecutor} runs the expensive steps of TLS handshakes. */
   PeerLinks(
       NodeId localNode,
       Supplier<ClusterConfiguration> configuration,
       Optional<TlsProvider> tlsProvider,
-      Revocations revocations,
+      LinkAuthenticator authenticator,
       EventLoop eventLoop,
-      Executor blockingExecutor,
+      Executor handshakeExecutor,
       MeterRegistry meterRegistry,
       BiConsumer<NodeId, ByteBuf> frameConsumer) {
     this.localNode = localNode;
     this.configuration = configuration;
     this.tlsProvider = tlsProvider;
-    this.revocations = revocations;
+    this.authenticator = authenticator;
     this.eventLoop = eventLoop;
-    this.blockingExecutor = blockingExecutor;
+    this.handshakeExecutor = handshakeExecutor;
     this.frameConsumer = frameConsumer;
     this.droppedFrames = meterRegistry.counter("rubicell.link.dropped.messages");
     this.unsupportedMessages = meterRegistry.counter("rubicell.link.unsupported.messages");
-    revocations.addListener(
-        () -> eventLoop.execute(() -> List.copyOf(openLinks).forEach(Link::closeIfRevoked)));
+    eventLoop.scheduleWithFixedDelay(
+        () -> List.copyOf(openLinks).forEach(Link::closeIfRefused),
+        PEER_CHECK_INTERVAL_MILLIS,
+        PEER_CHECK_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Sets the receiver of the peer and lane of each accepted connection. */
@@ -114,7 +123,7 @@ final class PeerLinks {
         tls ->
             channel
                 .pipeline()
-                .addLast(tls.getServerContext().newHandler(channel.alloc(), blockingExecutor)));
+                .addLast(tls.getServerContext().newHandler(channel.alloc(), handshakeExecutor)));
     new Link(null).attachChannel(channel);
   }
 
@@ -204,10 +213,10 @@ final class PeerLinks {
                                               channel.alloc(),
                                               address.getHostString(),
                                               address.getPort(),
-                                              blockingExecutor)));
+                                              handshakeExecutor)));
                       link.attachChannel(channel);
                     }));
-    blockingExecutor.execute(
+    LOOKUP_EXECUTOR.execute(
         () ->
             bootstrap
                 .connect(new InetSocketAddress(address.getHostString(), address.getPort()))
@@ -236,7 +245,8 @@ final class PeerLinks {
     private final ArrayDeque<Message> waitingMessages = new ArrayDeque<>();
     private @Nullable LinkKey key;
     private @Nullable Channel readyChannel;
-    private @Nullable X509Certificate peerCertificate;
+    private @Nullable CertificateSummary peerCertificate;
+    private @Nullable LinkHello peerHello;
     private boolean isClosed;
     private int formatVersion;
 
@@ -306,9 +316,7 @@ final class PeerLinks {
         return;
       }
       if (readyChannel == null) {
-        handleHello(
-            context.channel(),
-            LinkHello.decode(frame, configuration.get().getSettings(), localNode));
+        handleHello(context.channel(), authenticator.decodeHello(frame));
       } else {
         frameConsumer.accept(Objects.requireNonNull(key).peer(), frame);
       }
@@ -332,12 +340,16 @@ final class PeerLinks {
       discardLink();
     }
 
-    void closeIfRevoked() {
-      if (readyChannel != null
-          && peerCertificate != null
-          && revocations.isRevoked(peerCertificate)) {
-        readyChannel.close();
-        discardLink();
+    /** Closes an open link whose peer has since been revoked or replaced, or has expired. */
+    void closeIfRefused() {
+      LinkHello hello = Objects.requireNonNull(peerHello);
+      try {
+        if (peerCertificate != null) {
+          authenticator.checkValidity(peerCertificate);
+        }
+        authenticator.checkInstallations(hello);
+      } catch (FormatException e) {
+        Objects.requireNonNull(readyChannel).pipeline().fireExceptionCaught(e);
       }
     }
 
@@ -363,24 +375,26 @@ final class PeerLinks {
 
     private void sendHello(Channel channel, LinkKey linkKey) {
       authenticatePeer(channel, linkKey.peer());
-      LinkHello hello =
-          LinkHello.create(
-              configuration.get().getSettings(), localNode, linkKey.peer(), linkKey.lane());
+      LinkHello hello = authenticator.createHello(linkKey.peer(), linkKey.lane());
       channel.writeAndFlush(MessageRouter.encodeFrame(hello), channel.voidPromise());
     }
 
     private void handleHello(Channel channel, LinkHello hello) {
+      var acceptedKey = new LinkKey(hello.source(), hello.lane());
       if (key == null) {
-        var acceptedKey = new LinkKey(hello.source(), hello.lane());
-        sendHello(channel, acceptedKey);
-        if (isClosed) {
-          return; // The write failed.
-        }
+        sendHello(channel, acceptedKey); // Also tells a replaced peer why it is refused.
+      }
+      authenticator.checkInstallations(hello);
+      if (isClosed) {
+        return; // The write failed.
+      }
+      if (key == null) {
         key = acceptedKey;
         sendingLinks.put(acceptedKey, this);
         acceptListener.accept(acceptedKey);
       }
       NodeId peer = key.peer();
+      peerHello = hello;
       formatVersion = hello.selectVersion();
       readyChannel = channel;
       reconnectDelaysMillis.keySet().removeIf(delayedKey -> delayedKey.peer().equals(peer));
@@ -393,16 +407,10 @@ final class PeerLinks {
     private void authenticatePeer(Channel channel, NodeId peer) {
       if (tlsProvider.isPresent()) {
         peerCertificate =
-            Identity.getPeerCertificate(
-                channel.pipeline().get(SslHandler.class).engine().getSession());
-        Identity identity = Identity.fromCertificate(peerCertificate);
-        if (!identity.equals(Identity.forNode(peer))) {
-          throw new FormatException(
-              "expected the certificate of " + Identity.forNode(peer) + ", but got " + identity);
-        }
-        if (revocations.isRevoked(peerCertificate)) {
-          throw new FormatException("the certificate of " + identity + " is revoked");
-        }
+            CertificateSummary.fromCertificate(
+                Identity.getPeerCertificate(
+                    channel.pipeline().get(SslHandler.class).engine().getSession()));
+        authenticator.checkCertificate(peer, peerCertificate);
       }
     }
   }

@@ -3,6 +3,7 @@ package com.rubicell.transport;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.protocol.Environment;
@@ -28,6 +29,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -177,7 +182,8 @@ class NodeContextTest {
     assertFalse(
         isAnswered(
             credentials,
-            new LinkHello(FormatVersion.LATEST + 1, 100, "test", 1, CLIENT, SERVER, Lane.CONTROL),
+            new LinkHello(
+                FormatVersion.LATEST + 1, 100, "test", 1, CLIENT, 1, SERVER, 0, Lane.CONTROL),
             new Echo(new byte[0])));
     assertFalse(
         isAnswered(
@@ -188,7 +194,9 @@ class NodeContextTest {
                 "test",
                 2,
                 CLIENT,
+                1,
                 SERVER,
+                0,
                 Lane.CONTROL),
             new Echo(new byte[0])));
     assertTrue(isAnswered(credentials, createHello(), new Echo(new byte[0])));
@@ -205,10 +213,13 @@ class NodeContextTest {
                 "test",
                 1,
                 CLIENT,
+                1,
                 SERVER,
+                0,
                 Lane.CONTROL),
             new BulkEcho(1),
             new Echo(new byte[0])));
+    assertEquals(1, server.getMeterRegistry().counter("rubicell.link.unknown.messages").count());
   }
 
   @Test
@@ -220,6 +231,54 @@ class NodeContextTest {
       assertEquals(-1, socket.getInputStream().read());
     }
     assertFalse(isAnswered(credentials, createHello(), new Echo(new byte[0])));
+  }
+
+  @Test
+  void closesALinkWhenItsCertificateExpires() throws Exception {
+    KeyPair keys = CertificateAuthority.generateKeyPair();
+    X509Certificate certificate =
+        authority.issueCertificate(
+            Identity.forNode(CLIENT),
+            keys.getPublic(),
+            List.of("127.0.0.1"),
+            Duration.ofSeconds(5));
+    var credentials = new Credentials(authority.getCertificate(), certificate, keys.getPrivate());
+    try (Socket socket = sendMessages(credentials, createHello(), new Echo(new byte[0]))) {
+      assertTrue(readHelloAndAnswer(socket));
+      assertEquals(-1, socket.getInputStream().read());
+      assertFalse(Instant.now().isBefore(certificate.getNotAfter().toInstant()));
+    }
+  }
+
+  @Test
+  void refusesAReplacedInstallationAlsoAfterARestart() throws Exception {
+    Credentials credentials = issueCredentials(AccessRole.NODE, CLIENT.toString());
+    try (Socket oldLink = sendMessages(credentials, createHello(1), new Echo(new byte[0]))) {
+      assertTrue(readHelloAndAnswer(oldLink));
+      assertTrue(isAnswered(credentials, createHello(2), new Echo(new byte[0])));
+      assertEquals(-1, oldLink.getInputStream().read());
+    }
+    nodes.removeFirst().close();
+    server =
+        startNode(
+            SERVER,
+            context ->
+                context
+                    .getEnvironment()
+                    .registerHandler(
+                        Echo.class, Set.of(NodeRole.GATEWAY), context.getEnvironment()::send));
+    assertFalse(isAnswered(credentials, createHello(1), new Echo(new byte[0])));
+    assertTrue(isAnswered(credentials, createHello(2), new Echo(new byte[0])));
+  }
+
+  @Test
+  void refusesTheDataDirectoryOfAnotherClusterWithTheSameId() throws Exception {
+    nodes.removeFirst().close();
+    authority = CertificateAuthority.createInMemory("test");
+    assertTrue(
+        assertThrows(IOException.class, () -> startNode(SERVER, _ -> {}))
+            .getMessage()
+            .contains("holds the data of another cluster"));
   }
 
   @Test
@@ -290,7 +349,20 @@ class NodeContextTest {
   }
 
   private LinkHello createHello() {
-    return LinkHello.create(server.getSettings(), CLIENT, SERVER, Lane.CONTROL);
+    return createHello(1);
+  }
+
+  private static LinkHello createHello(long installationMillis) {
+    return new LinkHello(
+        FormatVersion.COMMON,
+        FormatVersion.LATEST,
+        "test",
+        1,
+        CLIENT,
+        installationMillis,
+        SERVER,
+        0,
+        Lane.CONTROL);
   }
 
   private Socket sendMessages(Credentials credentials, Message... messages) throws IOException {

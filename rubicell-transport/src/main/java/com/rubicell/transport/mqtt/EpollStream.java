@@ -123,7 +123,7 @@ final class EpollStream implements ByteStream {
       if (!isClosed) {
         readSocket();
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       Objects.requireNonNull(receiver).handleFailure(e);
     }
   }

@@ -114,7 +114,11 @@ public abstract class MqttConnection implements ByteStream.Receiver {
   @Override
   public final void handleStreamClosed() {
     isClosed = true;
-    handleClosed();
+    try {
+      handleClosed();
+    } catch (RuntimeException | Error e) {
+      handleFailure(e);
+    }
   }
 
   /** See {@link ByteStream#delayAcknowledgements}. */

@@ -1,0 +1,110 @@
+package com.rubicell.transport;
+
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.FormatVersion;
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.NodeId;
+import io.netty.buffer.ByteBuf;
+import java.time.Instant;
+import java.util.Optional;
+
+/** Decides whether a peer may have a link with this node. Thread-safe. */
+final class LinkAuthenticator {
+  private final NodeId localNode;
+  private final ClusterSettings settings;
+  private final Revocations revocations;
+  private final Installations installations;
+
+  LinkAuthenticator(
+      NodeId localNode,
+      ClusterSettings settings,
+      Revocations revocations,
+      Installations installations) {
+    this.localNode = localNode;
+    this.settings = settings;
+    this.revocations = revocations;
+    this.installations = installations;
+  }
+
+  LinkHello createHello(NodeId peer, Lane lane) {
+    return new LinkHello(
+        FormatVersion.COMMON,
+        FormatVersion.LATEST,
+        settings.clusterId(),
+        settings.epoch(),
+        localNode,
+        installations.getTimeMillis(localNode),
+        peer,
+        installations.getTimeMillis(peer),
+        lane);
+  }
+
+  /** Decodes a hello, and throws {@link FormatException} unless it is meant for this node. */
+  LinkHello decodeHello(ByteBuf frame) {
+    LinkHello hello = LinkHello.decode(frame);
+    if (!hello.clusterId().equals(settings.clusterId())
+        || hello.epoch() != settings.epoch()
+        || !hello.destination().equals(localNode)) {
+      throw new FormatException(
+          "expected clusterId "
+              + settings.clusterId()
+              + ", epoch "
+              + settings.epoch()
+              + " and destination "
+              + localNode
+              + ", but got "
+              + hello);
+    }
+    return hello;
+  }
+
+  /**
+   * Throws {@link FormatException} unless {@code certificate} is valid now and names {@code peer}.
+   */
+  void checkCertificate(NodeId peer, CertificateSummary certificate) {
+    if (!certificate.identity().equals(Identity.forNode(peer))) {
+      throw new FormatException(
+          "expected the certificate of "
+              + Identity.forNode(peer)
+              + ", but got "
+              + certificate.identity());
+    }
+    checkValidity(certificate);
+  }
+
+  /** Throws {@link FormatException} if {@code certificate} is revoked or has expired. */
+  void checkValidity(CertificateSummary certificate) {
+    Optional<String> refusal = revocations.findRefusal(certificate, System.currentTimeMillis());
+    if (refusal.isPresent()) {
+      throw new FormatException(refusal.get());
+    }
+  }
+
+  /**
+   * Records the installation in an authenticated peer's hello, and throws {@link FormatException}
+   * if either end of the link has been replaced.
+   */
+  void checkInstallations(LinkHello hello) {
+    installations.recordInstallation(hello.source(), hello.sourceInstallationMillis());
+    requireLatest(
+        hello.source(),
+        hello.sourceInstallationMillis(),
+        installations.getTimeMillis(hello.source()));
+    requireLatest(
+        localNode, installations.getTimeMillis(localNode), hello.destinationInstallationMillis());
+  }
+
+  private static void requireLatest(NodeId node, long timeMillis, long latestTimeMillis) {
+    if (timeMillis < latestTimeMillis) {
+      throw new FormatException(
+          "the installation of "
+              + node
+              + " from "
+              + Instant.ofEpochMilli(timeMillis)
+              + " was replaced at "
+              + Instant.ofEpochMilli(latestTimeMillis)
+              + "; stop the old machine");
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package com.rubicell.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BootClockTest {
+  /** A time namespace in which the host seems to have been suspended for a day. */
+  private static final List<String> SUSPENDED_HOST =
+      List.of("unshare", "--map-root-user", "--time", "--boottime", "86400", "--fork");
+
+  private static final Path UPTIME_FILE = Path.of("/proc/uptime");
+
+  @Test
+  void countsSuspendedTimeAsTheKernelsUptimeDoes() throws Exception {
+    assumeTrue(Files.exists(UPTIME_FILE));
+    List<String> command = new ArrayList<>();
+    // Some containers forbid namespaces. The clock must then agree with the host's own uptime.
+    if (new ProcessBuilder("sh", "-c", String.join(" ", SUSPENDED_HOST) + " true").start().waitFor()
+        == 0) {
+      command.addAll(SUSPENDED_HOST);
+    }
+    command.addAll(
+        List.of(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            BootClockTest.class.getName()));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertEquals(0, process.waitFor(), output);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    long earlierCentiseconds = readUptimeCentiseconds();
+    long centiseconds = BootClock.getNanos() / 10_000_000;
+    // The estimate of the suspended time is too low by any preemption between its two clocks.
+    assertTrue(
+        centiseconds > earlierCentiseconds - 6_000 && centiseconds <= readUptimeCentiseconds(),
+        centiseconds + " against " + earlierCentiseconds);
+  }
+
+  private static long readUptimeCentiseconds() throws IOException {
+    return Long.parseLong(Files.readString(UPTIME_FILE).split(" ", 2)[0].replace(".", ""));
+  }
+}

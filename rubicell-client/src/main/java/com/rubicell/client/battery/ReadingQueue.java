@@ -1,5 +1,7 @@
 package com.rubicell.client.battery;
 
+import com.rubicell.model.battery.ProtocolLimits;
+import com.rubicell.model.dispatch.Fields;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** A first-in, first-out queue of readings in one primitive array. Row 0 is the oldest. */
@@ -12,6 +14,9 @@ public final class ReadingQueue {
 
   /** {@code second} must fit 32 unsigned bits, as it must on the wire. */
   public void addReading(int slot, long second, int energyJoules, long instructionIndex) {
+    // The gateway rejects a whole message for one such value, which would block the backlog.
+    Fields.requireRange("second", second, 0, ProtocolLimits.MAX_SECOND);
+    Fields.requireRange("instructionIndex", instructionIndex, 0, ProtocolLimits.MAX_SAFE_INTEGER);
     reserveCapacity(1);
     int offset = getOffset(readingCount++);
     values[offset] = slot;

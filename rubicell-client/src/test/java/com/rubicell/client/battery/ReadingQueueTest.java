@@ -1,6 +1,7 @@
 package com.rubicell.client.battery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadingQueueTest {
+  @Test
+  void rejectsValuesThatTheProtocolCannotCarry() {
+    var queue = new ReadingQueue();
+
+    assertThrows(IllegalArgumentException.class, () -> queue.addReading(0, 1L << 32, 0, 0));
+    assertThrows(IllegalArgumentException.class, () -> queue.addReading(0, 1, 0, -1));
+    assertThrows(IllegalArgumentException.class, () -> queue.addReading(0, 1, 0, 1L << 53));
+    assertEquals(0, queue.getReadingCount());
+  }
+
   @Test
   void movesReadingsInOrderWithoutLossOrSharing() {
     var random = new SplittableRandom(1);

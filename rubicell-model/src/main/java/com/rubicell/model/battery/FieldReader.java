@@ -6,8 +6,6 @@ import java.util.Locale;
 
 /** Reads the records of one payload. Every method throws {@link FormatException} on bad input. */
 abstract sealed class FieldReader permits BinaryFieldReader, JsonFieldReader {
-  /** Bounds times and indexes, so that sums cannot overflow and JSON numbers stay exact. */
-  static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
 
   static final List<RecordType> RECORD_TYPES = List.of(RecordType.values());
 
@@ -46,11 +44,12 @@ abstract sealed class FieldReader permits BinaryFieldReader, JsonFieldReader {
   }
 
   final long readSignedLong(String name) {
-    return readInteger(name, Long.BYTES, -MAX_SAFE_INTEGER, MAX_SAFE_INTEGER);
+    return readInteger(
+        name, Long.BYTES, -ProtocolLimits.MAX_SAFE_INTEGER, ProtocolLimits.MAX_SAFE_INTEGER);
   }
 
   final long readNonNegativeLong(String name) {
-    return readInteger(name, Long.BYTES, 0, MAX_SAFE_INTEGER);
+    return readInteger(name, Long.BYTES, 0, ProtocolLimits.MAX_SAFE_INTEGER);
   }
 
   final int readSignedInt(String name) {

@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 public final class PayloadDecoder {
   private static final List<ConfirmationResult> RESULTS = List.of(ConfirmationResult.values());
   private static final Pattern BATTERY_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
-  private static final long MAX_SECOND = 0xFFFF_FFFFL;
 
   private PayloadDecoder() {}
 
@@ -163,7 +162,7 @@ public final class PayloadDecoder {
   }
 
   private static long readSecond(FieldReader fields) {
-    return fields.readInteger("second", Integer.BYTES, 0, MAX_SECOND);
+    return fields.readInteger("second", Integer.BYTES, 0, ProtocolLimits.MAX_SECOND);
   }
 
   private static String readLastText(FieldReader fields, String name) {

@@ -20,5 +20,10 @@ public final class ProtocolLimits {
   /** The most readings that one credit allows. */
   public static final int MAX_CREDIT = 32 * MESSAGE_READING_COUNT;
 
+  /** Bounds times and indexes, so that sums cannot overflow and JSON numbers stay exact. */
+  public static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+
+  public static final long MAX_SECOND = 0xFFFF_FFFFL;
+
   private ProtocolLimits() {}
 }

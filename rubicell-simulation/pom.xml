@@ -11,16 +11,13 @@
   <dependencies>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-dispatch</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-metering</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-      <version>2.20.0</version>
+      <artifactId>rubicell-simulator</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>ch.qos.logback</groupId>
+          <artifactId>logback-classic</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -8,6 +8,7 @@ import com.rubicell.metering.CutResponse;
 import com.rubicell.metering.UploadCommitted;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.testkit.NetworkConditions;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedNetwork;
@@ -63,7 +64,11 @@ final class FaultInjector {
     BATTERY_NOT_DELIVERING,
     READING_REPLAY,
     REPEATED_LEADER_ISOLATION,
-    GATEWAY_LOSS_WITH_SETPOINTS_IN_FLIGHT
+    GATEWAY_LOSS_WITH_SETPOINTS_IN_FLIGHT,
+    REPEATED_PAUSE,
+    ROLE_PARTITION,
+    BATTERY_AT_RATED_POWER,
+    WITHHELD_READINGS
   }
 
   private record Partition(Set<NodeId> sources, Set<NodeId> destinations) {}
@@ -145,6 +150,7 @@ final class FaultInjector {
     cluster.replicas.forEach(replica -> restoreDisk(replica.getDisk()));
 
     cluster.batteries.forEach(SimulatedBattery::clearFaults);
+    cluster.devices.forEach(SimulatedDevice::clearFaults);
   }
 
   /** Acts as the service manager: at once after {@link #stopFaults}, and at random before. */
@@ -187,6 +193,17 @@ final class FaultInjector {
         long pauseNanos = TimeUnit.SECONDS.toNanos(7) + durationNanos;
         (context.drawBoolean(0.3) ? cluster.nodes : List.of(node))
             .forEach(target -> pauseNode(target, pauseNanos + context.drawDurationNanos(300)));
+      }
+      case REPEATED_PAUSE -> pauseRepeatedly(node, context.getNowNanos() + 4 * durationNanos);
+      case ROLE_PARTITION -> {
+        List<NodeRole> roles =
+            Arrays.stream(NodeRole.values()).filter(_ -> context.drawBoolean(0.5)).toList();
+        Set<NodeId> peers = selectNodes(other -> roles.contains(other.role()));
+        addPartitions(
+            List.of(
+                new Partition(Set.of(node.nodeId), peers),
+                new Partition(peers, Set.of(node.nodeId))),
+            4 * durationNanos);
       }
       case KILL -> node.getEnvironment().crash();
       case POWER_LOSS -> replica.losePower();
@@ -246,14 +263,17 @@ final class FaultInjector {
         }
       }
       case BATTERY_REBOOT -> battery.reboot();
-      case BATTERY_RECONNECT -> battery.reconnect();
-      case BATTERY_OUTAGE -> battery.disconnectFor(context.drawDurationNanos(4 * maxFaultMillis));
-      case BATTERY_LINK_STALL -> battery.stallLink(context.drawDurationNanos(1500));
-      case BATTERY_SLOW_LINK -> battery.setLinkDelay(context.drawDurationNanos(600));
+      case BATTERY_RECONNECT -> battery.device.disconnectFor(0);
+      case BATTERY_OUTAGE ->
+          battery.device.disconnectFor(context.drawDurationNanos(4 * maxFaultMillis));
+      case BATTERY_LINK_STALL -> battery.device.stallLink(context.drawDurationNanos(1500));
+      case BATTERY_SLOW_LINK -> battery.device.setRoundTrip(context.drawDurationNanos(1200));
       case BATTERY_EMPTY_OR_FULL ->
           battery.setStateOfCharge(
               context.getRandom().nextInt(3) * SimulatedBattery.CAPACITY_WATT_HOURS / 2);
       case BATTERY_NOT_DELIVERING -> battery.stopDelivering();
+      case BATTERY_AT_RATED_POWER -> battery.meterRatedPower();
+      case WITHHELD_READINGS -> battery.withholdReadings();
       case READING_REPLAY -> battery.replayReadings();
     }
   }
@@ -327,6 +347,21 @@ final class FaultInjector {
     context.simulation().schedule(durationNanos, node.getEnvironment()::resume);
   }
 
+  /**
+   * Lets {@code node} run for only 40 ms between pauses of up to 700 ms, until {@code endNanos}.
+   */
+  void pauseRepeatedly(SimulatedNode node, long endNanos) {
+    if (!stopped && context.getNowNanos() < endNanos) {
+      long pauseNanos = TimeUnit.MILLISECONDS.toNanos(context.getRandom().nextInt(100, 700));
+      pauseNode(node, pauseNanos);
+      context
+          .simulation()
+          .schedule(
+              pauseNanos + TimeUnit.MILLISECONDS.toNanos(40),
+              () -> pauseRepeatedly(node, endNanos));
+    }
+  }
+
   private void isolateNodes(Set<NodeId> side, long durationNanos) {
     Set<NodeId> others = selectNodes(other -> !side.contains(other));
     addPartitions(List.of(new Partition(side, others), new Partition(others, side)), durationNanos);
@@ -354,8 +389,8 @@ final class FaultInjector {
    */
   private void loseGatewayWithSetpointsInFlight(long durationNanos) {
     long windowNanos = TimeUnit.MILLISECONDS.toNanos(context.settings().deliveryWindowMillis());
-    cluster.batteries.forEach(
-        battery -> battery.stallLink(context.getRandom().nextLong(windowNanos / 2, windowNanos)));
+    cluster.devices.forEach(
+        device -> device.stallLink(context.getRandom().nextLong(windowNanos / 2, windowNanos)));
     operator.submitRandomInstruction();
     context.scheduleWithin(
         50,

@@ -3,9 +3,11 @@ package com.rubicell.simulation;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.protocol.ClusterSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,15 +18,20 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The fleet as the dispatch journal defines it, computed independently of the state machine. */
 final class FleetModel {
   /** A battery's position in a region's setpoint columns. */
   record Position(int regionIndex, int regionOffset) {}
 
-  private record Battery(int shard, NavigableMap<Long, Position> positionByFirstIndex) {}
+  private record Rating(long firstSecond, int watts) {}
+
+  private record Battery(
+      int shard, NavigableMap<Long, Position> positionByFirstIndex, List<Rating> ratings) {}
 
   private final long periodMillis;
   private final List<String> batteryIds = new ArrayList<>();
@@ -53,6 +60,21 @@ final class FleetModel {
 
   List<BatteryMove> listPendingMoves() {
     return List.copyOf(pendingMoves);
+  }
+
+  /**
+   * Returns the greatest rating that was in force during a second, or nothing before the enrolment.
+   */
+  OptionalInt findRatedWatts(String batteryId, long second) {
+    List<Rating> ratings =
+        batteryById.containsKey(batteryId) ? getBattery(batteryId).ratings() : List.of();
+    return IntStream.range(0, ratings.size())
+        .filter(
+            i ->
+                ratings.get(i).firstSecond() <= second
+                    && (i + 1 == ratings.size() || second <= ratings.get(i + 1).firstSecond()))
+        .map(i -> ratings.get(i).watts())
+        .max();
   }
 
   int getShard(String batteryId) {
@@ -101,16 +123,31 @@ final class FleetModel {
               List.of(),
               new int[0],
               new int[0]));
+    } else if (payload instanceof RatingChange change) {
+      for (int i = 0; i < change.batteryIndexes().length; i++) {
+        addRating(
+            getBatteryId(change.batteryIndexes()[i]),
+            header.timeMillis() / 1000,
+            change.ratings().get(i));
+      }
     } else if (payload instanceof Enrolment enrolment) {
       for (Enrolment.Battery battery : enrolment.batteries()) {
         batteryIds.add(battery.batteryId());
         Check.P5_AGREEMENT.require(
-            batteryById.put(battery.batteryId(), new Battery(battery.shard(), new TreeMap<>()))
+            batteryById.put(
+                    battery.batteryId(),
+                    new Battery(battery.shard(), new TreeMap<>(), new ArrayList<>()))
                 == null,
             () -> battery.batteryId() + " is enrolled twice");
+        addRating(battery.batteryId(), Long.MIN_VALUE, battery.rating());
         assignPosition(battery.batteryId(), battery.regionIndex(), header.index());
       }
     }
+  }
+
+  /** The administrator gives both directions the same rating. */
+  private void addRating(String batteryId, long firstSecond, BatteryRating rating) {
+    getBattery(batteryId).ratings().add(new Rating(firstSecond, rating.maxDischargeWatts()));
   }
 
   private void assignPosition(String batteryId, int regionIndex, long entryIndex) {

@@ -1,14 +1,21 @@
 package com.rubicell.simulation;
 
+import com.rubicell.gateway.Gateway;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.transport.Revocations;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway machine. Connections belong to one of its processes and end with it. */
+/** A gateway machine that runs the production {@link Gateway}. Connections end with its process. */
 final class GatewayNode extends SimulatedNode {
-  private @Nullable GatewayProcess process;
+  private final List<SimulatedSocket> sockets = new ArrayList<>();
+  private @Nullable Gateway gateway;
 
   GatewayNode(RunContext context, int index) {
     super(context, NodeId.of(NodeRole.GATEWAY, index));
@@ -16,10 +23,18 @@ final class GatewayNode extends SimulatedNode {
 
   @Override
   void startProcess(Environment newEnvironment) {
-    process = new GatewayProcess(context, getEnvironment());
+    sockets.forEach(SimulatedSocket::sendEndOfStream);
+    sockets.clear();
+    gateway = new Gateway(newEnvironment, context.settings(), new Revocations());
   }
 
-  GatewayProcess getProcess() {
-    return Objects.requireNonNull(process, "the node has not been started");
+  /** Connects {@code clientSocket} to the running process. */
+  void acceptConnection(SimulatedSocket clientSocket, LongSupplier delayNanosSupplier) {
+    Gateway process = Objects.requireNonNull(gateway, "the node has not been started");
+    var socket = new SimulatedSocket(context, getEnvironment()::execute, delayNanosSupplier);
+    socket.connectTo(clientSocket);
+    sockets.add(socket);
+    getEnvironment()
+        .execute(() -> socket.startReceiving(process.acceptStream(socket, Optional.empty())));
   }
 }

@@ -2,6 +2,7 @@ package com.rubicell.simulation;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.model.reading.ReadingBatch;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,15 +34,20 @@ final class ReadingChecker {
     validReadings.add(reading);
   }
 
-  boolean isAfterRetirement(Reading reading) {
-    return fleet.isRetiredAt(reading.batteryId(), reading.second());
+  void checkRefusal(Reading reading, String reason) {
+    int ratedWatts = fleet.findRatedWatts(reading.batteryId(), reading.second()).orElseThrow();
+    Check.P3_READING.require(
+        Math.abs(reading.energyJoules()) > ratedWatts * 110 / 100
+            || (reason.equals(ReadingRefusal.AFTER_RETIREMENT.getLabel())
+                && fleet.isRetiredAt(reading.batteryId(), reading.second())),
+        () -> "the valid " + reading + " was refused as " + reason);
   }
 
-  void checkAcknowledgement(Reading reading) {
+  void checkAcknowledgement(String batteryId, long second) {
+    var key = new ReadingKey(batteryId, second);
     context.statistics().incrementCount("readings acknowledged");
     Check.P3_READING.require(
-        committedKeys.contains(new ReadingKey(reading.batteryId(), reading.second())),
-        () -> reading + " was acknowledged, but is not committed");
+        committedKeys.contains(key), () -> key + " was acknowledged, but is not committed");
   }
 
   List<Reading> decodeReadings(Entry entry) {

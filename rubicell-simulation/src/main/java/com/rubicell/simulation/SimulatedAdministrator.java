@@ -36,12 +36,19 @@ final class SimulatedAdministrator {
     this.context = context;
     this.cluster = cluster;
     int batteryCount = cluster.regionIds.size() + context.getRandom().nextInt(1, 8);
+    double hubProbability = context.drawElement(List.of(0.0, 0.3));
+    while (cluster.batteries.size() < batteryCount) {
+      cluster.addDevice(
+          context.drawBoolean(hubProbability)
+              ? Math.min(4, batteryCount - cluster.batteries.size())
+              : 1);
+    }
     importRows(
         IntStream.range(0, batteryCount)
             .mapToObj(
                 index ->
                     createRow(
-                        cluster.addBattery(),
+                        cluster.batteries.get(index),
                         cluster.regionIds.get(index % cluster.regionIds.size())))
             .toList());
   }
@@ -59,7 +66,7 @@ final class SimulatedAdministrator {
         context.drawElement(
             List.of(Ruleset.createDefault(1, 1), new Ruleset.GbBalancing(1, 5_000_000, 2)));
     switch (context.getRandom().nextInt(10)) {
-      case 0 -> importRows(List.of(createRow(cluster.addBattery(), regionId)));
+      case 0 -> importRows(List.of(createRow(cluster.addDevice(1).getFirst(), regionId)));
       case 1, 8 -> importRows(List.of(createRow(battery, regionId)));
       case 2 ->
           enqueueCommand(
@@ -84,22 +91,22 @@ final class SimulatedAdministrator {
         if (cluster.getJournalCount() < MAX_JOURNAL_COUNT) {
           enqueueCommand(new Append(new ShardAddition(CALLER, cluster.getJournalCount() - 1)));
           cluster.addJournal();
-          importRows(List.of(createRow(cluster.addBattery(), regionId)));
+          importRows(
+              cluster.addDevice(context.getRandom().nextInt(1, 3)).stream()
+                  .map(added -> createRow(added, regionId))
+                  .toList());
         }
       }
     }
   }
 
   private Row createRow(SimulatedBattery battery, String regionId) {
-    int dischargeWatts = SimulatedBattery.RATED_WATTS + context.getRandom().nextInt(2);
+    boolean isEnrolled = cluster.fleet.findRatedWatts(battery.batteryId, 0).isPresent();
+    int watts = SimulatedBattery.RATED_WATTS + (isEnrolled ? context.getRandom().nextInt(2) : 0);
     return new Row(
         battery.batteryId,
         regionId,
-        new BatteryRating(
-            SimulatedBattery.RATED_WATTS,
-            dischargeWatts,
-            SimulatedBattery.CAPACITY_WATT_HOURS,
-            ""));
+        new BatteryRating(watts, watts, SimulatedBattery.CAPACITY_WATT_HOURS, battery.hubId));
   }
 
   private void importRows(List<Row> rows) {
@@ -150,6 +157,11 @@ final class SimulatedAdministrator {
               && rejected.batteryErrors().isEmpty()),
           () -> "an import with no invalid row got " + answer);
       unansweredCommands.remove();
+      if (command instanceof Append(FleetImportPart _)) {
+        // A client that was refused before its enrolment would back off for most of the run.
+        context.scheduleWithin(
+            500, () -> cluster.devices.forEach(SimulatedDevice::connectUnlessInOutage));
+      }
       if (!unansweredCommands.isEmpty()) {
         sendUntilAnswered(unansweredCommands.element());
       }

@@ -1,88 +1,99 @@
 package com.rubicell.simulation;
 
+import com.rubicell.client.battery.BatteryDevice;
+import com.rubicell.client.battery.ReadingQueue;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.SetpointView;
-import com.rubicell.simulation.GatewayProcess.Connection;
+import com.rubicell.model.csv.FleetRow;
+import com.rubicell.simulator.field.Inverter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A battery that follows the production {@link BatteryState}, meters every second, and keeps each
  * reading, also across reboots, until it is acknowledged or refused.
  */
-final class SimulatedBattery {
+final class SimulatedBattery implements BatteryDevice {
   static final int CAPACITY_WATT_HOURS = 10_000;
   static final int RATED_WATTS = 5000;
 
   private static final int INVALID_JOULES = 100 * RATED_WATTS;
-  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final String batteryId;
+  final String hubId;
+  final SimulatedDevice device;
+
   private final RunContext context;
-  private final List<GatewayNode> gateways;
-  private final SetpointChecker setpointChecker;
-  private final ReadingChecker readingChecker;
+  private final SimulatedCluster cluster;
+  private final int slot;
   private final int driftPpm;
   private final int skewSeconds;
+  private final Inverter inverter;
   private final NavigableMap<Long, Reading> bufferedReadings = new TreeMap<>();
   private final List<Reading> acknowledgedReadings = new ArrayList<>();
   private BatteryState state;
   private long bootNanos;
   private long nextSecond;
-  private long nextConnectNanos;
-  private long linkDelayNanos;
-  private int stateOfChargeWattHours;
-  private boolean deliversPower;
-  private @Nullable Connection connection;
-  private boolean connected;
+  private boolean deliversPower = true;
+  private boolean metersRatedPower;
+  private boolean withholdsReadings;
 
   SimulatedBattery(
       RunContext context,
+      SimulatedCluster cluster,
+      SimulatedDevice device,
+      int slot,
       String batteryId,
-      List<GatewayNode> gateways,
-      SetpointChecker setpointChecker,
-      ReadingChecker readingChecker) {
+      String hubId) {
     this.context = context;
+    this.cluster = cluster;
+    this.device = device;
+    this.slot = slot;
     this.batteryId = batteryId;
-    this.gateways = gateways;
-    this.setpointChecker = setpointChecker;
-    this.readingChecker = readingChecker;
+    this.hubId = hubId;
     this.driftPpm = context.drawDriftPpm();
     this.skewSeconds = context.drawBoolean(0.1) ? context.getRandom().nextInt(-2, 4) : 0;
+    this.inverter =
+        new Inverter(
+            cluster.batteryModel,
+            new FleetRow(
+                batteryId,
+                "any",
+                RATED_WATTS,
+                RATED_WATTS,
+                CAPACITY_WATT_HOURS,
+                CAPACITY_WATT_HOURS / 2,
+                0,
+                Optional.empty()),
+            context.getRandom());
     this.state = new BatteryState(context.getRandom().nextLong());
     this.bootNanos = -context.drawDurationNanos(100_000);
     this.nextSecond = context.settings().settlementStartSecond();
-    clearFaults();
-    context.simulation().schedule(context.getRandom().nextLong(SECOND_NANOS), this::handleTick);
   }
 
-  /** Restores a fast link and a working, half-full battery. */
+  /** Restores a working, half-full battery. */
   void clearFaults() {
-    stateOfChargeWattHours = CAPACITY_WATT_HOURS / 2;
+    inverter.setChargeWattHours(CAPACITY_WATT_HOURS / 2);
     deliversPower = true;
-    long maxDelayMillis = context.settings().deliveryWindowMillis() / 8;
-    if (!connected || linkDelayNanos > TimeUnit.MILLISECONDS.toNanos(maxDelayMillis)) {
-      setLinkDelay(context.drawDurationNanos(maxDelayMillis));
+    metersRatedPower = false;
+    if (withholdsReadings) {
+      withholdsReadings = false;
+      replayReadings();
     }
   }
 
-  void setLinkDelay(long delayNanos) {
-    linkDelayNanos = delayNanos;
-    reconnect();
-  }
-
   void setStateOfCharge(int wattHours) {
-    stateOfChargeWattHours = wattHours;
+    inverter.setChargeWattHours(wattHours);
   }
 
   /** Makes the battery confirm setpoints without delivering them. */
@@ -90,34 +101,23 @@ final class SimulatedBattery {
     deliversPower = false;
   }
 
-  void stallLink(long durationNanos) {
-    if (connection != null) {
-      (context.drawBoolean(0.7) ? connection.downlink : connection.uplink).stallFor(durationNanos);
-    }
+  /** Makes each reading as large as the journaled rating at its second allows. */
+  void meterRatedPower() {
+    metersRatedPower = true;
+  }
+
+  /** Keeps new readings from the client until they are replayed. */
+  void withholdReadings() {
+    withholdsReadings = true;
   }
 
   void reboot() {
     state = new BatteryState(context.getRandom().nextLong());
     bootNanos = context.getNowNanos();
-    // Behind a hub, the connection outlives the boot.
-    if (context.drawBoolean(0.5)) {
-      reconnect();
+    // With a hub or a separate modem, the connection outlives the boot.
+    if (hubId.isEmpty() && context.drawBoolean(0.7)) {
+      device.disconnectFor(0);
     }
-  }
-
-  /** Connects to a random gateway. */
-  void reconnect() {
-    disconnectFor(SECOND_NANOS);
-    connection = context.drawElement(gateways).getProcess().openConnection(this, linkDelayNanos);
-  }
-
-  void disconnectFor(long durationNanos) {
-    if (connection != null) {
-      connection.closeConnection(context.drawBoolean(0.5));
-    }
-    connection = null;
-    connected = false;
-    nextConnectNanos = context.getNowNanos() + durationNanos;
   }
 
   /** Sends the buffered readings again, shuffled with altered copies of acknowledged ones. */
@@ -129,25 +129,52 @@ final class SimulatedBattery {
       }
     }
     Collections.shuffle(readings, context.getRandom());
-    sendIfConnected(current -> current.sendReadings(readings, /* backlog= */ true));
+    var backlog = new ReadingQueue();
+    readings.forEach(
+        reading ->
+            backlog.addReading(
+                slot, reading.second(), reading.energyJoules(), reading.instructionIndex()));
+    device.client.addBacklog(slot, backlog);
   }
 
   boolean hasBufferedReadingBefore(long second) {
     return bufferedReadings.lowerKey(second) != null;
   }
 
+  /** Returns the commanded power. */
   int getPowerWatts() {
     return state.getPowerWatts(getUptimeMillis());
   }
 
-  void handleConnected() {
-    connected = true;
-    sendStatus();
-    replayReadings();
+  /** Returns the instruction that the battery follows; 0 when idle. */
+  long getInstructionIndex() {
+    return state.getInstructionIndex(getUptimeMillis());
   }
 
-  void handleSetpoint(SetpointView setpoint) {
-    setpointChecker.checkReceivedSetpoint(batteryId, setpoint);
+  @Override
+  public String getBatteryId() {
+    return batteryId;
+  }
+
+  @Override
+  public long getBootId() {
+    return state.getBootId();
+  }
+
+  @Override
+  public long getUptimeMillis() {
+    long trueNanos = context.getNowNanos() - bootNanos;
+    return TimeUnit.NANOSECONDS.toMillis(trueNanos + trueNanos * driftPpm / 1_000_000);
+  }
+
+  @Override
+  public int getStateOfChargeWattHours() {
+    return inverter.getChargeWattHours();
+  }
+
+  @Override
+  public ConfirmationResult applySetpoint(SetpointView setpoint) {
+    cluster.setpointChecker.checkReceivedSetpoint(batteryId, setpoint);
     long uptimeMillis = getUptimeMillis();
     boolean isRunning =
         state.isActive(uptimeMillis) && state.getSetpointIndex() == setpoint.setpointIndex();
@@ -161,95 +188,88 @@ final class SimulatedBattery {
                 + result
                 + " setpoint "
                 + setpoint.setpointIndex()
-                + " from "
-                + connection);
+                + " of "
+                + setpoint.pointWatts(0)
+                + " W");
     if (result == ConfirmationResult.APPLIED && !isRunning) {
-      setpointChecker.checkStartedSetpoint(batteryId, setpoint);
+      cluster.setpointChecker.checkStartedSetpoint(batteryId, setpoint);
     }
-    sendIfConnected(
-        current ->
-            current.sendConfirmation(
-                setpoint.bootId(),
-                setpoint.setpointIndex(),
-                setpoint.applyByUptimeMillis(),
-                result));
+    return result;
   }
 
-  void handleRenewal(LeaseRenewal renewal) {
-    if (!state.renewLease(renewal, getUptimeMillis())) {
-      sendIfConnected(
-          current ->
-              current.sendConfirmation(
-                  renewal.bootId(),
-                  renewal.setpointIndex(),
-                  renewal.holdUntilUptimeMillis(),
-                  ConfirmationResult.EXPIRED));
-    }
+  @Override
+  public boolean renewLease(LeaseRenewal renewal) {
+    return state.renewLease(renewal, getUptimeMillis());
   }
 
-  void handleAcknowledgement(List<Reading> readings) {
-    for (Reading reading : readings) {
-      readingChecker.checkAcknowledgement(reading);
-      Reading original = bufferedReadings.remove(reading.second());
-      if (original != null) {
-        acknowledgedReadings.add(original);
+  @Override
+  public void collectReadings() {
+    if (getPowerWatts() != 0) {
+      cluster.setpointChecker.checkHeldSetpoint(batteryId, state.getSetpointIndex());
+    }
+    long endSecond = device.client.toJournalTimeMillis(context.getNowNanos()) / 1000 + skewSeconds;
+    boolean isBacklog = endSecond - nextSecond > 2;
+    for (; nextSecond < endSecond; nextSecond++) {
+      Reading reading = createReading();
+      bufferedReadings.put(nextSecond, reading);
+      if (!withholdsReadings && !isBacklog) {
+        device.client.addReading(
+            slot, nextSecond, reading.energyJoules(), reading.instructionIndex());
       }
     }
+    if (isBacklog && !withholdsReadings) {
+      replayReadings();
+    }
   }
 
-  void handleRefusal(long second, ReadingRefusal reason) {
-    context.statistics().incrementCount("readings refused: " + reason.getLabel());
+  @Override
+  public void handleAttached() {
+    context
+        .statistics()
+        .incrementCount(hubId.isEmpty() ? "attachments: direct" : "attachments: through a hub");
+  }
+
+  @Override
+  public void handleDetached() {
+    context.traceEvent(() -> "battery " + batteryId + " is detached");
+  }
+
+  @Override
+  public void handleReadingAcknowledged(long second, int energyJoules) {
+    cluster.readingChecker.checkAcknowledgement(batteryId, second);
+    Reading original = bufferedReadings.remove(second);
+    if (original != null) {
+      acknowledgedReadings.add(original);
+    }
+  }
+
+  @Override
+  public void handleReadingRefused(long second, int energyJoules, String reason) {
+    context.statistics().incrementCount("readings refused: " + reason);
     Reading reading = bufferedReadings.remove(second);
-    Check.P3_READING.require(
-        reading == null
-            || reading.energyJoules() == INVALID_JOULES
-            || (reason == ReadingRefusal.AFTER_RETIREMENT
-                && readingChecker.isAfterRetirement(reading))
-            || (reason == ReadingRefusal.IN_FUTURE && skewSeconds > 0),
-        () -> "the valid " + reading + " was refused as " + reason);
+    if (reading != null
+        && !(reason.equals(ReadingRefusal.IN_FUTURE.getLabel()) && skewSeconds > 0)) {
+      cluster.readingChecker.checkRefusal(reading, reason);
+    }
   }
 
-  private void handleTick() {
-    context.simulation().schedule(SECOND_NANOS, this::handleTick);
+  private Reading createReading() {
     long instructionIndex =
         context.drawBoolean(0.02)
-            ? Long.MAX_VALUE >> context.getRandom().nextInt(63)
-            : state.getInstructionIndex(getUptimeMillis());
-    if (getPowerWatts() != 0) {
-      setpointChecker.checkHeldSetpoint(batteryId, state.getSetpointIndex());
+            ? ProtocolLimits.MAX_SAFE_INTEGER >> context.getRandom().nextInt(53)
+            : getInstructionIndex();
+    int joules =
+        (int) (inverter.advanceTime(1000, deliversPower ? getPowerWatts() * 1000L : 0) / 1000);
+    if (metersRatedPower) {
+      joules = cluster.fleet.findRatedWatts(batteryId, nextSecond).orElse(0);
     }
-    sendStatus();
-    for (; nextSecond < context.simulation().getTimeMillis() / 1000 + skewSeconds; nextSecond++) {
-      int joules = (deliversPower ? getPowerWatts() : 0) + context.getRandom().nextInt(-5, 6);
-      boolean isValid = context.drawBoolean(0.99);
-      var reading =
-          new Reading(batteryId, nextSecond, isValid ? joules : INVALID_JOULES, instructionIndex);
-      if (isValid) {
-        readingChecker.recordValidReading(reading);
-      }
-      bufferedReadings.put(nextSecond, reading);
-      sendIfConnected(current -> current.sendReadings(List.of(reading), /* backlog= */ false));
+    if (context.drawBoolean(0.01)) {
+      return new Reading(batteryId, nextSecond, INVALID_JOULES, instructionIndex);
     }
-    if ((connection != null && connection.isGatewayCrashed())
-        || (!connected && context.getNowNanos() >= nextConnectNanos)) {
-      reconnect();
-    }
-  }
-
-  private void sendStatus() {
-    sendIfConnected(
-        current ->
-            current.sendStatus(state.getBootId(), getUptimeMillis(), stateOfChargeWattHours));
-  }
-
-  private void sendIfConnected(Consumer<Connection> sender) {
-    if (connected && connection != null) {
-      sender.accept(connection);
-    }
-  }
-
-  private long getUptimeMillis() {
-    long trueNanos = context.getNowNanos() - bootNanos;
-    return TimeUnit.NANOSECONDS.toMillis(trueNanos + trueNanos * driftPpm / 1_000_000);
+    var reading =
+        new Reading(
+            batteryId, nextSecond, joules + context.getRandom().nextInt(-5, 6), instructionIndex);
+    cluster.readingChecker.recordValidReading(reading);
+    return reading;
   }
 }

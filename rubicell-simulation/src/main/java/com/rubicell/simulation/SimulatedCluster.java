@@ -4,12 +4,22 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.simulator.field.BatteryModel;
+import com.rubicell.simulator.field.LinkModel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Every node and battery of one run, with the checkers that observe them. */
 final class SimulatedCluster {
+  private static final List<LinkModel> LINK_MODELS =
+      List.of(LinkModel.FIELD, LinkModel.CONSTANT.withParameters("jitter_percent=10"));
+
+  /** A battery that delivers nothing is an injected fault here, so that it ends. */
+  private static final List<BatteryModel> BATTERY_MODELS =
+      List.of(BatteryModel.IDEAL, BatteryModel.FIELD.withParameters("failed_percent=0"));
+
   final CommittedJournals journals;
   final FleetModel fleet;
   final SetpointChecker setpointChecker;
@@ -20,6 +30,10 @@ final class SimulatedCluster {
   final List<GatewayNode> gateways = new ArrayList<>();
   final List<ClientNode> apis = new ArrayList<>();
   final List<SimulatedBattery> batteries = new ArrayList<>();
+  final List<SimulatedDevice> devices = new ArrayList<>();
+  final SimulatedEventLoop clientEventLoop;
+  final LinkModel linkModel;
+  final BatteryModel batteryModel;
   final List<String> regionIds;
   final SettlerNode settler;
   private final RunContext context;
@@ -28,6 +42,9 @@ final class SimulatedCluster {
 
   SimulatedCluster(RunContext context) {
     this.context = context;
+    clientEventLoop = new SimulatedEventLoop(context.simulation());
+    linkModel = context.drawElement(LINK_MODELS);
+    batteryModel = context.drawElement(BATTERY_MODELS);
     journals = new CommittedJournals(context);
     journals.addDispatchListener(
         (header, payload) -> context.traceEvent(() -> "commit " + header.index() + " " + payload));
@@ -70,12 +87,18 @@ final class SimulatedCluster {
     }
   }
 
-  /** Starts a battery, which keeps trying to connect until it is enrolled. */
-  SimulatedBattery addBattery() {
-    batteries.add(
-        new SimulatedBattery(
-            context, "b" + batteries.size(), gateways, setpointChecker, readingChecker));
-    return batteries.getLast();
+  /** Starts one battery with its own connection, or several behind a hub, and returns them. */
+  List<SimulatedBattery> addDevice(int batteryCount) {
+    devices.add(
+        new SimulatedDevice(
+            context,
+            this,
+            batteryCount == 1 ? "" : "h" + devices.size(),
+            IntStream.range(batteries.size(), batteries.size() + batteryCount)
+                .mapToObj(index -> "b" + index)
+                .toList()));
+    batteries.addAll(devices.getLast().batteries);
+    return devices.getLast().batteries;
   }
 
   /** Returns the ids of the matching batteries that have no journaled retirement. */

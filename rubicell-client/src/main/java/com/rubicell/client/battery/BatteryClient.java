@@ -8,10 +8,11 @@ import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +57,8 @@ public final class BatteryClient {
   private final ReadingStore store;
   private final GatewaySelector selector;
   private final boolean isHub;
-  private final int phaseMillis =
-      ThreadLocalRandom.current().nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
+  private final RandomGenerator random;
+  private final int phaseMillis;
 
   private @Nullable GatewayConnection connection;
 
@@ -86,6 +87,16 @@ public final class BatteryClient {
       BatteryClientOptions options,
       List<? extends BatteryDevice> devices,
       Consumer<String> failureListener) {
+    this(eventLoop, options, devices, failureListener, new SplittableRandom());
+  }
+
+  /** Creates a client that draws its report phase, backoffs and gateways from {@code random}. */
+  public BatteryClient(
+      EventLoop eventLoop,
+      BatteryClientOptions options,
+      List<? extends BatteryDevice> devices,
+      Consumer<String> failureListener,
+      RandomGenerator random) {
     isHub = options.identity().role() == AccessRole.HUB;
     int maxCount = isHub ? ProtocolLimits.MAX_SLOT_COUNT : 1;
     if (devices.isEmpty() || devices.size() > maxCount) {
@@ -100,7 +111,9 @@ public final class BatteryClient {
     this.options = options;
     this.devices = List.copyOf(devices);
     this.failureListener = failureListener;
-    this.selector = new GatewaySelector(options.gateways(), options.preferredGateway());
+    this.selector = new GatewaySelector(options.gateways(), options.preferredGateway(), random);
+    this.random = random;
+    this.phaseMillis = random.nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
     this.store = new ReadingStore(this.devices);
   }
 
@@ -179,7 +192,7 @@ public final class BatteryClient {
 
   /** Delay only ever makes a time record too early, so a large step back is never applied. */
   void setJournalTime(long unixMillis) {
-    long stepMillis = unixMillis - toJournalTimeMillis(System.nanoTime());
+    long stepMillis = unixMillis - toJournalTimeMillis(getTimerNanos());
     journalOffsetMillis +=
         hasJournalTime ? Math.max(stepMillis, -MAX_BACKWARD_STEP_MILLIS) : stepMillis;
     if (!hasJournalTime) {
@@ -266,7 +279,7 @@ public final class BatteryClient {
     }
     reportFailure(reason);
     failureCount = wasStable ? 0 : failureCount + 1;
-    ThreadLocalRandom random = ThreadLocalRandom.current();
+
     selector.selectOther();
     long backoffMillis =
         Math.min(
@@ -344,7 +357,7 @@ public final class BatteryClient {
 
   private void scheduleTick() {
     long delayMillis =
-        computeTickDelayMillis(toJournalTimeMillis(System.nanoTime()), computePhaseMillis());
+        computeTickDelayMillis(toJournalTimeMillis(getTimerNanos()), computePhaseMillis());
     TimerWheel.getWheel(eventLoop)
         .scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::handleTick);
   }
@@ -370,7 +383,7 @@ public final class BatteryClient {
 
   /** Returns whether a report was due. */
   private boolean sendReportIfDue() {
-    long second = toJournalTimeMillis(System.nanoTime()) / 1000;
+    long second = toJournalTimeMillis(getTimerNanos()) / 1000;
     if (second <= reportedSecond) {
       return false;
     }

@@ -2,7 +2,7 @@ package com.rubicell.client.battery;
 
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /** Chooses a client's gateway so that a fleet spreads evenly again after a failure or a change. */
 final class GatewaySelector {
@@ -11,16 +11,19 @@ final class GatewaySelector {
 
   private static final int MAX_RETURN_DELAY_SECONDS = 150;
 
+  private final RandomGenerator random;
   private List<InetSocketAddress> gateways;
   private List<InetSocketAddress> untriedGateways = List.of();
   private InetSocketAddress preferred;
   private InetSocketAddress current;
-  private int returnDelaySeconds = drawReturnDelaySeconds();
+  private int returnDelaySeconds;
 
-  GatewaySelector(List<InetSocketAddress> gateways, int preferredIndex) {
+  GatewaySelector(List<InetSocketAddress> gateways, int preferredIndex, RandomGenerator random) {
+    this.random = random;
     this.gateways = gateways;
     preferred = gateways.get(preferredIndex);
     current = preferred;
+    returnDelaySeconds = drawReturnDelaySeconds();
   }
 
   InetSocketAddress getCurrent() {
@@ -75,11 +78,11 @@ final class GatewaySelector {
     return true;
   }
 
-  private static InetSocketAddress drawAddress(List<InetSocketAddress> addresses) {
-    return addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
+  private InetSocketAddress drawAddress(List<InetSocketAddress> addresses) {
+    return addresses.get(random.nextInt(addresses.size()));
   }
 
-  private static int drawReturnDelaySeconds() {
-    return ThreadLocalRandom.current().nextInt(MIN_RETURN_DELAY_SECONDS, MAX_RETURN_DELAY_SECONDS);
+  private int drawReturnDelaySeconds() {
+    return random.nextInt(MIN_RETURN_DELAY_SECONDS, MAX_RETURN_DELAY_SECONDS);
   }
 }

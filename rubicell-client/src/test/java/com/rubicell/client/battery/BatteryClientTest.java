@@ -19,6 +19,7 @@ import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -224,7 +225,7 @@ class BatteryClientTest {
     var added = InetSocketAddress.createUnresolved("third", 1);
     int movedCount = 0;
     for (int count = 0; count < 9000; count++) {
-      var selector = new GatewaySelector(GATEWAYS, 0);
+      var selector = new GatewaySelector(GATEWAYS, 0, new SplittableRandom(count));
       selector.setGateways(List.of(GATEWAYS.get(0), GATEWAYS.get(1), added));
       assertNotEquals(GATEWAYS.get(1), selector.getPreferred());
       movedCount += selector.getPreferred().equals(added) ? 1 : 0;

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +17,7 @@ class GatewaySelectorTest {
         IntStream.rangeClosed(1, 20)
             .mapToObj(port -> InetSocketAddress.createUnresolved("localhost", port))
             .toList();
-    var selector = new GatewaySelector(gateways, 1);
+    var selector = new GatewaySelector(gateways, 1, new SplittableRandom(1));
     selector.selectGateway(gateways.getFirst());
     selector.selectOther();
     assertEquals(gateways.get(1), selector.getCurrent());

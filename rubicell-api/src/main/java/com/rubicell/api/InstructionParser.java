@@ -35,8 +35,9 @@ final class InstructionParser {
     var fields = new JsonFields(json, FIELDS);
     OperatorRequest request =
         isCancellation ? parseCancellation(fields) : parseInstruction(json, fields);
+    // By default, a cancellation waits for its target, which may still be on its way.
     Optional<String> afterId =
-        fields.hasField("after") ? Optional.of(fields.getText("after")) : Optional.empty();
+        Stream.of("after", "cancel").filter(fields::hasField).findFirst().map(fields::getText);
     afterId.ifPresent(id -> Fields.requireIdentifier("after", id));
     long afterTimeoutMillis =
         fields.hasField("after_timeout_ms")

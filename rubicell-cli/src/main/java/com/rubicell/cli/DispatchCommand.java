@@ -1,21 +1,20 @@
 package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
-import com.rubicell.client.operator.InstructionResult;
-import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,41 +28,24 @@ import picocli.CommandLine.Parameters;
 /** Sends instructions and reads their outcomes. */
 @Command(
     name = "dispatch",
-    description = "Send an instruction, or show outcomes and capacity.",
+    description = "Send or cancel an instruction, or show outcomes, schedules and capacity.",
     subcommands = {
       DispatchCommand.Send.class,
+      DispatchCommand.Cancel.class,
       DispatchCommand.Status.class,
+      DispatchCommand.Schedule.class,
       DispatchCommand.Regions.class,
       DispatchCommand.Events.class
     })
 public final class DispatchCommand {
   private DispatchCommand() {}
 
-  private static void printOutcome(JsonNode outcome) {
-    String details =
-        outcome.has("start_at")
-            ? "from " + outcome.get("start_at").asText() + " to " + outcome.path("end_at").asText()
-            : outcome.path("reason").asText() + ": " + outcome.path("detail").asText();
-    System.out.println(
-        (outcome.path("instruction_id").asText()
-                + " "
-                + outcome.path("outcome").asText("failed")
-                + (outcome.has("index") ? " at index " + outcome.get("index") : "")
-                + ", "
-                + details)
-            .strip());
-  }
-
   @Command(
       name = "send",
       description =
           "Send one instruction. Exits 0 if accepted, 1 if refused and 3 if the outcome is unknown.")
   static final class Send implements Callable<Integer> {
-    @Mixin private ConnectionOptions connection = new ConnectionOptions();
-    @Mixin private JsonOption output = new JsonOption();
-
-    @Option(names = "--id", paramLabel = "ID", description = "Instruction id (default: random).")
-    private String instructionId = UUID.randomUUID().toString();
+    @Mixin private SubmissionOptions submission = new SubmissionOptions();
 
     @Option(
         names = "--regions",
@@ -88,14 +70,8 @@ public final class DispatchCommand {
     @Option(
         names = "--start-at",
         paramLabel = "TIME",
-        description = "RFC 3339 start (default: on acceptance).")
+        description = "RFC 3339 start, up to 48 hours ahead (default: on acceptance).")
     private @Nullable Instant startAt;
-
-    @Option(
-        names = "--issued-at",
-        paramLabel = "TIME",
-        description = "The original issue time, when repeating an id (default: now).")
-    private @Nullable Instant issuedAt;
 
     static final class Power {
       @Option(
@@ -111,7 +87,9 @@ public final class DispatchCommand {
           description = "Points of a ramped profile, such as 0:0,60:5000,600:5000.")
       private @Nullable List<String> points;
 
-      @Option(names = "--cease", description = "End all instructions in the regions.")
+      @Option(
+          names = "--cease",
+          description = "End all instructions in the regions, bookings included.")
       private boolean isCease;
     }
 
@@ -121,45 +99,34 @@ public final class DispatchCommand {
         throw new IllegalArgumentException("--price-per-mwh is required");
       }
       List<OperatorInstruction.Point> profile = createProfile();
-      try (ApiClient apiClient = connection.createApiClient(AccessRole.OPERATOR)) {
-        var client = new OperatorClient(apiClient);
-        client.connect();
-        var instruction =
-            new OperatorInstruction(
-                instructionId,
-                Objects.requireNonNullElseGet(issuedAt, Instant::now),
-                regionIds,
-                Objects.requireNonNullElse(price, BigDecimal.ZERO),
-                profile,
-                Optional.ofNullable(startAt));
-        InstructionResult result = client.submit(instruction).join();
-        output.print(result.body(), DispatchCommand::printOutcome);
-        return switch (result.status()) {
-          case ACCEPTED -> 0;
-          case REFUSED -> 1;
-          case UNRESOLVED -> {
-            System.err.println(
-                "The instruction may take effect. To find out, repeat the command with --id "
-                    + instructionId
-                    + " --issued-at "
-                    + instruction.issuedAt());
-            yield 3;
-          }
-        };
-      }
+      return submission.submitRequest(
+          (client, instructionId, issuedAt) ->
+              client.submit(
+                  new OperatorInstruction(
+                      instructionId,
+                      issuedAt,
+                      regionIds,
+                      Objects.requireNonNullElse(price, BigDecimal.ZERO),
+                      profile,
+                      Optional.ofNullable(startAt))));
     }
 
     private List<OperatorInstruction.Point> createProfile() {
-      if ((power.watts == null) != (durationSeconds == null)) {
+      Long watts = power.watts;
+      if (watts != null && durationSeconds != null) {
+        Fields.requireRange(
+            "--duration-s", durationSeconds, 1, InstructionRequest.MAX_DURATION_MILLIS / 1000);
+        return Arrays.stream(
+                ProfilePoints.createConstant(watts, 1000 * durationSeconds).offsetsMillis())
+            .mapToObj(offset -> new OperatorInstruction.Point(offset, watts))
+            .toList();
+      }
+      if (watts != null || durationSeconds != null) {
         throw new IllegalArgumentException("--power-w and --duration-s must be given together");
       }
-      List<String> points =
-          power.points != null
-              ? power.points
-              : power.isCease
-                  ? List.of("0:0", "1:0")
-                  : List.of("0:" + power.watts, durationSeconds + ":" + power.watts);
-      return points.stream().map(Send::parsePoint).toList();
+      return Objects.requireNonNullElse(power.points, List.of("0:0", "1:0")).stream()
+          .map(Send::parsePoint)
+          .toList();
     }
 
     private static OperatorInstruction.Point parsePoint(String text) {
@@ -173,7 +140,45 @@ public final class DispatchCommand {
     }
   }
 
-  @Command(name = "status", description = "Show an instruction's outcome and delivery.")
+  @Command(
+      name = "cancel",
+      description = "End one instruction in all its regions. Exits as send does.")
+  static final class Cancel implements Callable<Integer> {
+    @Mixin private SubmissionOptions submission = new SubmissionOptions();
+
+    @Parameters(paramLabel = "TARGET", description = "The id of the instruction to end.")
+    private String targetId = "";
+
+    @Override
+    public Integer call() throws IOException {
+      Fields.requireIdentifier("TARGET", targetId);
+      return submission.submitRequest(
+          (client, cancellationId, issuedAt) ->
+              client.cancelInstruction(targetId, cancellationId, issuedAt));
+    }
+  }
+
+  @Command(name = "schedule", description = "Show a region's active instruction and bookings.")
+  static final class Schedule implements Callable<Integer> {
+    @Mixin private ConnectionOptions connection = new ConnectionOptions();
+    @Mixin private JsonOption output = new JsonOption();
+
+    @Parameters(paramLabel = "REGION")
+    private String regionId = "";
+
+    @Override
+    public Integer call() throws IOException {
+      Fields.requireIdentifier("REGION", regionId);
+      try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
+        output.print(
+            client.getJson("/v1/regions/" + regionId + "/schedule"),
+            DispatchPrinter::printSchedule);
+      }
+      return 0;
+    }
+  }
+
+  @Command(name = "status", description = "Show an instruction's outcome, state and delivery.")
   static final class Status implements Callable<Integer> {
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
     @Mixin private JsonOption output = new JsonOption();
@@ -186,12 +191,7 @@ public final class DispatchCommand {
       Fields.requireIdentifier("ID", instructionId);
       try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
         output.print(
-            client.getJson("/v1/instructions/" + instructionId),
-            outcome -> {
-              printOutcome(outcome);
-              JsonOption.printFields(outcome.path("delivery"));
-              JsonOption.printFields(((ObjectNode) outcome).retain("max_shortfall_w"));
-            });
+            client.getJson("/v1/instructions/" + instructionId), DispatchPrinter::printStatus);
       }
       return 0;
     }
@@ -220,11 +220,20 @@ public final class DispatchCommand {
         description = "How long the capacity must last (default: ${DEFAULT-VALUE}).")
     private int durationSeconds = 1800;
 
+    @Option(
+        names = "--start-at",
+        paramLabel = "TIME",
+        description = "Show the capacity for a booking from this RFC 3339 time (default: now).")
+    private @Nullable Instant startAt;
+
     @Override
     public Integer call() throws IOException {
       try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
         output.print(
-            client.getJson("/v1/regions?duration_s=" + durationSeconds),
+            client.getJson(
+                "/v1/regions?duration_s="
+                    + durationSeconds
+                    + (startAt == null ? "" : "&start_at=" + startAt)),
             fleet -> {
               System.out.printf(ROW_FORMAT, COLUMNS.toArray());
               fleet
@@ -262,30 +271,13 @@ public final class DispatchCommand {
         String query = afterIndex == null ? "" : "?after=" + afterIndex;
         while (true) {
           JsonNode page = client.getJson("/v1/events" + query);
-          page.path("events")
-              .forEach(
-                  event ->
-                      output.print(
-                          event,
-                          event.has("outcome")
-                              ? DispatchCommand::printOutcome
-                              : Events::printStatement));
-          if (!follows && (page.path("events").size() < 100 || query.isEmpty())) {
+          page.path("events").forEach(event -> output.print(event, DispatchPrinter::printEvent));
+          if (!follows && (page.path("events").isEmpty() || query.isEmpty())) {
             return 0;
           }
           query = "?after=" + page.path("next_after").asLong() + (follows ? "&wait_s=30" : "");
         }
       }
-    }
-
-    private static void printStatement(JsonNode event) {
-      System.out.println(
-          "statement of period "
-              + event.get("period")
-              + ", revision "
-              + event.get("revision")
-              + ", at index "
-              + event.get("index"));
     }
   }
 }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** The client's end of one HTTP/2 connection. Used only on its channel's event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes its stream.
 final class Http2Session extends Http2EventAdapter {
-  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+  /** The answer to a cease names up to 65,536 spans, each in at most 300 bytes. */
+  private static final int MAX_RESPONSE_BYTES = 32 << 20;
 
   private static final class Exchange {
     private final CompletableFuture<ApiResponse> response;

@@ -2,6 +2,7 @@ package com.rubicell.client.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.attestation.Receipt;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -35,5 +36,26 @@ public record InstructionResult(Status status, JsonNode body) {
 
   public Optional<Receipt> findReceipt() {
     return Optional.ofNullable(body.get("receipt")).map(Receipt::fromJson);
+  }
+
+  /** Returns each part of an older instruction that this one took out of force. */
+  public List<InstructionSpan> listDisplacedSpans() {
+    return body.path("displaced")
+        .valueStream()
+        .map(span -> InstructionSpan.fromJson(span.path("instruction_id").asText(), span))
+        .toList();
+  }
+
+  /** Returns the bookings whose missing energy this instruction increased. */
+  public List<BookingAtRisk> listBookingsAtRisk() {
+    return body.path("at_risk").valueStream().map(BookingAtRisk::fromJson).toList();
+  }
+
+  /**
+   * Returns the regions that a cease left unchanged, because an instruction issued later came
+   * first.
+   */
+  public List<String> listSkippedRegionIds() {
+    return body.path("skipped_regions").valueStream().map(JsonNode::asText).toList();
   }
 }

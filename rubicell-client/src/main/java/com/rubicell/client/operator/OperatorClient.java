@@ -1,7 +1,14 @@
 package com.rubicell.client.operator;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.model.dispatch.Fields;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +44,59 @@ public final class OperatorClient {
    * Submits without blocking. Call it in the order of {@code issuedAt}. The future never fails. It
    * completes on the I/O thread, so a dependent action must not block.
    */
-  public synchronized CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
+  public CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
+    return submitJson(instruction.toJson());
+  }
+
+  /**
+   * Ends the instruction {@code targetId} in all its regions. The cancellation is submitted like an
+   * instruction, under the new id {@code cancellationId}.
+   */
+  public CompletableFuture<InstructionResult> cancelInstruction(
+      String targetId, String cancellationId, Instant issuedAt) {
+    return submitJson(
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("instruction_id", cancellationId)
+            .put("issued_at", issuedAt.toString())
+            .put("cancel", targetId));
+  }
+
+  /** Returns the outcome and state of an id, if one is retained. It blocks. */
+  public Optional<InstructionStatus> fetchStatus(String instructionId) throws IOException {
+    Fields.requireIdentifier("instructionId", instructionId);
+    ApiResponse response = apiClient.get("/v1/instructions/" + instructionId);
+    return response.status() == 404
+        ? Optional.empty()
+        : Optional.of(new InstructionStatus(response.requireSuccess().parseJson()));
+  }
+
+  /** Returns the region's spans that have not ended, in order of time. It blocks. */
+  public List<ScheduledSpan> fetchSchedule(String regionId) throws IOException {
+    Fields.requireIdentifier("regionId", regionId);
+    return apiClient
+        .getJson("/v1/regions/" + regionId + "/schedule")
+        .path("spans")
+        .valueStream()
+        .map(ScheduledSpan::fromJson)
+        .toList();
+  }
+
+  /** Returns the constant power that each region can promise from {@code startAt}. It blocks. */
+  public List<RegionCapacity> fetchCapacity(Instant startAt, int durationSeconds)
+      throws IOException {
+    return apiClient
+        .getJson("/v1/regions?start_at=" + startAt + "&duration_s=" + durationSeconds)
+        .path("regions")
+        .valueStream()
+        .map(RegionCapacity::fromJson)
+        .toList();
+  }
+
+  private synchronized CompletableFuture<InstructionResult> submitJson(ObjectNode instruction) {
     var submission =
         new OrderedSubmission(
-            instruction.toJson(),
+            instruction,
             apiClient.getEndpoints(),
             (endpoint, body) -> getConnection(endpoint).postJson(body, ATTEMPT_TIMEOUT),
             RESOLUTION_TIMEOUT);

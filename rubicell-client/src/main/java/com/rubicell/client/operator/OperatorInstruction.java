@@ -3,8 +3,11 @@ package com.rubicell.client.operator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,15 +36,35 @@ public record OperatorInstruction(
       BigDecimal pricePerMegawattHour,
       long powerWatts,
       int durationSeconds) {
+    ProfilePoints points =
+        ProfilePoints.createConstant(powerWatts, Math.multiplyExact(durationSeconds, 1000));
     return new OperatorInstruction(
         instructionId,
         issuedAt,
         regionIds,
         pricePerMegawattHour,
-        List.of(
-            new Point(0, powerWatts),
-            new Point(Math.multiplyExact(durationSeconds, 1000), powerWatts)),
+        Arrays.stream(points.offsetsMillis())
+            .mapToObj(offset -> new Point(offset, powerWatts))
+            .toList(),
         Optional.empty());
+  }
+
+  /** Creates an instruction that ends all others in its regions, bookings included. */
+  public static OperatorInstruction createCease(
+      String instructionId, Instant issuedAt, List<String> regionIds) {
+    return new OperatorInstruction(
+        instructionId,
+        issuedAt,
+        regionIds,
+        BigDecimal.ZERO,
+        List.of(new Point(0, 0), new Point(InstructionRequest.CEASE_DURATION_MILLIS, 0)),
+        Optional.empty());
+  }
+
+  /** Returns this instruction as a booking from {@code start}. */
+  public OperatorInstruction withStartAt(Instant start) {
+    return new OperatorInstruction(
+        instructionId, issuedAt, regionIds, pricePerMegawattHour, profile, Optional.of(start));
   }
 
   public ObjectNode toJson() {

@@ -75,14 +75,15 @@ public record InstructionRequest(
       long watts,
       int durationSeconds) {
     Fields.requireRange("duration_s", durationSeconds, 1, MAX_DURATION_MILLIS / 1000);
+    ProfilePoints points = ProfilePoints.createConstant(watts, durationSeconds * 1000);
     return new InstructionRequest(
         instructionId,
         issuedAtMillis,
         regionIds,
         price,
         Optional.empty(),
-        new int[] {0, durationSeconds * 1000},
-        new long[] {watts, watts});
+        points.offsetsMillis(),
+        points.watts());
   }
 
   public ProfilePoints getPoints() {

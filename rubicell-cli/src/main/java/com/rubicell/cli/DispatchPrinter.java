@@ -1,0 +1,131 @@
+package com.rubicell.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.client.operator.OperatorInstruction;
+import com.rubicell.client.operator.ScheduledSpan;
+import java.util.Comparator;
+import java.util.stream.Collectors;
+
+/** Prints the operator API's answers as text. */
+final class DispatchPrinter {
+  private static final String SCHEDULE_ROW_FORMAT = "%-24s %-24s %-9s %12s %10s  %s%n";
+
+  private DispatchPrinter() {}
+
+  static void printOutcome(JsonNode outcome) {
+    printSummary(outcome);
+    outcome
+        .path("displaced")
+        .forEach(span -> System.out.println("  " + describeDisplacement(span)));
+    outcome.path("at_risk").forEach(deficit -> System.out.println("  " + describeDeficit(deficit)));
+    if (outcome.has("skipped_regions")) {
+      System.out.println(
+          "  NOT ceased, because an instruction issued later came first: "
+              + joinTexts(outcome.get("skipped_regions")));
+    }
+  }
+
+  static void printStatus(JsonNode status) {
+    printOutcome(status);
+    ObjectNode fields = status.<ObjectNode>deepCopy().retain("caller", "state");
+    if (status.has("ended_by")) {
+      fields.put("ended_by", describeInstruction(status.get("ended_by")));
+    }
+    status.path("spans").forEach(span -> fields.withArray("in_force").add(describeSpan(span)));
+    JsonOption.printFields(fields);
+    JsonOption.printFields(status.path("delivery"));
+    JsonOption.printFields(status.<ObjectNode>deepCopy().retain("max_shortfall_w"));
+  }
+
+  static void printEvent(JsonNode event) {
+    switch (event.path("event").asText()) {
+      case "outcome" -> printSummary(event);
+      case "displaced" -> System.out.println("  " + describeDisplacement(event));
+      case "at_risk" -> System.out.println("  " + describeDeficit(event));
+      case "statement" ->
+          System.out.println(
+              "statement of period "
+                  + event.get("period")
+                  + ", revision "
+                  + event.get("revision")
+                  + ", at index "
+                  + event.get("index"));
+      default -> System.out.println(event);
+    }
+  }
+
+  static void printSchedule(JsonNode schedule) {
+    System.out.printf(
+        SCHEDULE_ROW_FORMAT,
+        "start_at",
+        "end_at",
+        "state",
+        "peak_power_w",
+        "missing_wh",
+        "instruction_id");
+    for (JsonNode json : schedule.path("spans")) {
+      ScheduledSpan span = ScheduledSpan.fromJson(json);
+      System.out.printf(
+          SCHEDULE_ROW_FORMAT,
+          span.startAt(),
+          span.endAt(),
+          json.path("state").asText(),
+          span.profile().stream()
+              .map(OperatorInstruction.Point::powerWatts)
+              .max(Comparator.comparingLong(Math::abs))
+              .orElse(0L),
+          span.missingWattHours(),
+          describeInstruction(json));
+    }
+  }
+
+  private static void printSummary(JsonNode outcome) {
+    String details;
+    if (!outcome.has("start_at")) {
+      details = outcome.path("reason").asText() + ": " + outcome.path("detail").asText();
+    } else if (outcome.get("start_at").equals(outcome.get("end_at"))) {
+      details = "a cancellation at " + outcome.get("start_at").asText();
+    } else {
+      details = describeTimes(outcome);
+    }
+    System.out.println(
+        (outcome.path("instruction_id").asText()
+                + " "
+                + outcome.path("outcome").asText("failed")
+                + (outcome.has("index") ? " at index " + outcome.get("index") : "")
+                + ", "
+                + details)
+            .strip());
+  }
+
+  private static String describeDisplacement(JsonNode span) {
+    return "displaces " + describeInstruction(span) + " " + describeSpan(span);
+  }
+
+  private static String describeDeficit(JsonNode deficit) {
+    return "puts "
+        + describeInstruction(deficit)
+        + " at risk: "
+        + deficit.path("region_id").asText()
+        + " lacks "
+        + deficit.path("missing_wh")
+        + " Wh for it";
+  }
+
+  private static String describeInstruction(JsonNode reference) {
+    return reference.path("instruction_id").asText("entry " + reference.path("instruction_index"));
+  }
+
+  private static String describeSpan(JsonNode span) {
+    return describeTimes(span) + " in " + joinTexts(span.path("regions"));
+  }
+
+  private static String describeTimes(JsonNode span) {
+    return "from " + span.path("start_at").asText() + " to " + span.path("end_at").asText();
+  }
+
+  private static String joinTexts(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).collect(Collectors.joining(","));
+  }
+}

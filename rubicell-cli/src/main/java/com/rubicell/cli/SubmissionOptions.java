@@ -1,0 +1,62 @@
+package com.rubicell.cli;
+
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.InstructionResult;
+import com.rubicell.client.operator.OperatorClient;
+import com.rubicell.transport.AccessRole;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and exit status that an instruction and a cancellation share. */
+final class SubmissionOptions {
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private JsonOption output = new JsonOption();
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "The id of this request (default: random).")
+  private String instructionId = UUID.randomUUID().toString();
+
+  @Option(
+      names = "--issued-at",
+      paramLabel = "TIME",
+      description = "The original issue time, when repeating an id (default: now).")
+  private @Nullable Instant issuedAt;
+
+  /** Starts a submission under the given id and issue time. */
+  @FunctionalInterface
+  interface Submitter {
+    CompletableFuture<InstructionResult> startSubmission(
+        OperatorClient client, String instructionId, Instant issuedAt);
+  }
+
+  /** Submits a request, prints its outcome and returns the exit status. */
+  int submitRequest(Submitter submitter) throws IOException {
+    try (ApiClient apiClient = connection.createApiClient(AccessRole.OPERATOR)) {
+      var client = new OperatorClient(apiClient);
+      client.connect();
+      Instant issueTime = Objects.requireNonNullElseGet(issuedAt, Instant::now);
+      InstructionResult result = submitter.startSubmission(client, instructionId, issueTime).join();
+      output.print(result.body(), DispatchPrinter::printOutcome);
+      return switch (result.status()) {
+        case ACCEPTED -> 0;
+        case REFUSED -> 1;
+        case UNRESOLVED -> {
+          System.err.println(
+              "The instruction may take effect. To find out, repeat the command with --id "
+                  + instructionId
+                  + " --issued-at "
+                  + issueTime);
+          yield 3;
+        }
+      };
+    }
+  }
+}

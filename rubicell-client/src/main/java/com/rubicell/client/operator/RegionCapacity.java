@@ -1,0 +1,13 @@
+package com.rubicell.client.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** The greatest constant power that a region can promise in each direction, as magnitudes. */
+public record RegionCapacity(String regionId, long exportWatts, long importWatts) {
+  static RegionCapacity fromJson(JsonNode json) {
+    return new RegionCapacity(
+        json.path("region_id").asText(),
+        json.path("export_capacity_w").asLong(),
+        json.path("import_capacity_w").asLong());
+  }
+}

@@ -1,13 +1,16 @@
-"""pay-as-instructed/1 and gb-balancing/1: docs/spec/algorithms.md.
+"""Both versions of pay-as-instructed and gb-balancing: docs/spec/algorithms.md.
 
 Each settle function returns a region's net pence and its algorithm-specific statement member.
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import pairwise
 
 from encoding import JsonObject, format_decimals
-from period_inputs import PeriodInputs, RegionInputs, RegionInstruction
+from period_inputs import PeriodInputs, RegionInputs
+from schedules import NOT_DISPLACED, RegionSchedule
+from spans import Span
 
 PRICE_DIVISOR = 3_600_000_000_000
 
@@ -18,12 +21,25 @@ def divide_rounded(numerator: int, denominator: int) -> int:
     return magnitude if numerator >= 0 else -magnitude
 
 
-def _integrate_seconds(instruction: RegionInstruction, start_ms: int, end_ms: int) -> dict[int, int]:
+class _AmountRounder:
+    """Converts a region's amounts to pence in order. Version 2 rounds their running sum, and returns its increase."""
+
+    def __init__(self, inputs: PeriodInputs) -> None:
+        self._rounds_once = inputs.ruleset.is_version_2
+        self._scaled_total = 0
+
+    def round_amount(self, scaled_amount: int) -> int:
+        previous = self._scaled_total if self._rounds_once else 0
+        self._scaled_total = previous + scaled_amount
+        return divide_rounded(self._scaled_total, PRICE_DIVISOR) - divide_rounded(previous, PRICE_DIVISOR)
+
+
+def _integrate_seconds(instruction: Span, start_ms: int, end_ms: int) -> dict[int, int]:
     """Return the instructed joules by second offset in the period [start_ms, end_ms)."""
     fractions: dict[int, tuple[int, int]] = {}
     for (first_ms, first_w), (last_ms, last_w) in pairwise(instruction.points):
-        lower_ms = max(first_ms, start_ms)
-        limit_ms = min(last_ms, instruction.in_force_end_ms, end_ms)
+        lower_ms = max(first_ms, instruction.start_ms, start_ms)
+        limit_ms = min(last_ms, instruction.end_ms, end_ms)
         duration_ms = last_ms - first_ms
         while lower_ms < limit_ms:
             second = (lower_ms - start_ms) // 1000
@@ -44,9 +60,10 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
     prices_by_second: defaultdict[int, set[int]] = defaultdict(set)
     lines = []
     amount_pence = 0
-    for instruction in region.instructions.values():
+    rounder = _AmountRounder(inputs)
+    for instruction in region.schedule.instructions.values():
         delivered_j = region.attributed_by_instruction[instruction.entry_index]
-        if not instruction.is_in_force(start_ms, end_ms) and delivered_j == 0:
+        if not instruction.overlaps(start_ms, end_ms) and delivered_j == 0:
             continue
         energies = _integrate_seconds(instruction, start_ms, end_ms)
         for second, energy in energies.items():
@@ -54,7 +71,7 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
                 instructed_by_second[second] += energy
                 prices_by_second[second].add(instruction.price)
         instructed_j = sum(energies.values())
-        line_pence = divide_rounded(instructed_j * instruction.price, PRICE_DIVISOR)
+        line_pence = rounder.round_amount(instructed_j * instruction.price)
         amount_pence += line_pence
         decimals = format_decimals(
             entry_index=instruction.entry_index,
@@ -78,16 +95,53 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
             highest_price = max(direction * price for second in seconds for price in prices_by_second[second])
             shortfall_j += shortfall
             scaled_charge += shortfall * max(parameters["non_delivery_price"], highest_price)
-    charge_pence = divide_rounded(scaled_charge, PRICE_DIVISOR)
+    charge_pence = -rounder.round_amount(-scaled_charge)
     totals = format_decimals(amount_pence=amount_pence, shortfall_j=shortfall_j, non_delivery_charge_pence=charge_pence)
     return amount_pence - charge_pence, {"pay_as_instructed": {"lines": lines, **totals}}
 
 
-def _write_segment(values: list[int], start: int, end: int, start_w: int, end_w: int) -> None:
-    """Overwrite the part of `values` that lies in the second offsets [start, end)."""
+def _iterate_segment(seconds: range, start: int, end: int, start_w: int, end_w: int) -> Iterator[tuple[int, int]]:
+    """Yield the second offset and the joules of each of `seconds` that lies in [start, end)."""
     scale = 2 * (end - start)
-    for second in range(max(start, 0), min(end, len(values))):
-        values[second] = divide_rounded(scale * start_w + (end_w - start_w) * (2 * (second - start) + 1), scale)
+    for second in range(max(start, seconds.start), min(end, seconds.stop)):
+        yield second, divide_rounded(scale * start_w + (end_w - start_w) * (2 * (second - start) + 1), scale)
+
+
+def _round_up(time_ms: int, start_s: int) -> int:
+    return (time_ms + 999) // 1000 - start_s
+
+
+def _iterate_profile(span: Span, start_s: int, seconds: range) -> Iterator[tuple[int, int]]:
+    for (first_ms, first_w), (last_ms, last_w) in pairwise(span.points):
+        yield from _iterate_segment(seconds, _round_up(first_ms, start_s), _round_up(last_ms, start_s), first_w, last_w)
+
+
+def _iterate_instruction_changes(schedule: RegionSchedule, baseline: list[int], start_s: int) -> Iterator[int]:
+    """Yield every change of a second's scheduled joules under gb-balancing/1."""
+    values = baseline
+    for instruction in schedule.instructions.values():
+        unchanged_count = max(_round_up(instruction.start_ms, start_s), 0)
+        instructed = values[:unchanged_count] + baseline[unchanged_count:]
+        for second, joules in _iterate_profile(instruction, start_s, range(len(baseline))):
+            instructed[second] = joules
+        has_expired_successor = instruction.entry_index in schedule.indexes_with_expired_successor
+        for new_values in [instructed, baseline] if has_expired_successor else [instructed]:
+            yield from (new - old for new, old in zip(new_values, values) if new != old)
+            values = new_values
+
+
+def _iterate_span_changes(schedule: RegionSchedule, baseline: list[int], start_s: int) -> Iterator[int]:
+    """Yield every change of a second's scheduled joules under gb-balancing/2."""
+    values, displacing_indexes = list(baseline), [NOT_DISPLACED] * len(baseline)
+    for span, displacing_index in schedule.accepted_spans:
+        seconds = range(max(_round_up(span.start_ms, start_s), 0), min(_round_up(span.end_ms, start_s), len(baseline)))
+        for second, joules in _iterate_profile(span, start_s, seconds):
+            previous = values[second] if displacing_indexes[second] == span.entry_index else baseline[second]
+            yield from (previous - values[second], joules - previous)
+            values[second], displacing_indexes[second] = joules, displacing_index
+    yield from (
+        joules - value for joules, value, index in zip(baseline, values, displacing_indexes) if index != NOT_DISPLACED
+    )
 
 
 def get_system_price(inputs: PeriodInputs) -> int:
@@ -99,38 +153,34 @@ def get_system_price(inputs: PeriodInputs) -> int:
 def settle_gb_balancing(inputs: PeriodInputs, region: RegionInputs, metered_j: int) -> tuple[int, JsonObject]:
     baseline = [0] * inputs.period_seconds
     for segment in region.baseline:
-        _write_segment(baseline, *segment)
+        for second, joules in _iterate_segment(range(len(baseline)), *segment):
+            baseline[second] = joules
 
-    schedule = baseline
+    iterate_changes = _iterate_span_changes if inputs.ruleset.is_version_2 else _iterate_instruction_changes
     offer_j = bid_j = 0
-    for instruction in region.instructions.values():
-        points = [((time_ms + 999) // 1000 - inputs.start_s, level_w) for time_ms, level_w in instruction.points]
-        unchanged_count = max(points[0][0], 0)
-        instructed = schedule[:unchanged_count] + baseline[unchanged_count:]
-        for (start, start_w), (end, end_w) in pairwise(points):
-            _write_segment(instructed, start, end, start_w, end_w)
-        for new_schedule in [instructed, baseline] if instruction.has_expired_successor else [instructed]:
-            changes = [new - old for new, old in zip(new_schedule, schedule) if new != old]
-            offer_j += sum(change for change in changes if change > 0)
-            bid_j += sum(change for change in changes if change < 0)
-            schedule = new_schedule
+    for change in iterate_changes(region.schedule, baseline, inputs.start_s):
+        offer_j += max(change, 0)
+        bid_j += min(change, 0)
+    default_price = next((span.price for span, _ in region.schedule.accepted_spans), 0)
+    offer_price, bid_price = region.prices or (default_price, default_price)
 
-    gap_j = sum(baseline) + offer_j + bid_j - metered_j
+    gap_j = sum(baseline) + offer_j + bid_j - (metered_j - region.ineligible_j)
     non_delivered_offer_j = min(max(gap_j, 0), offer_j)
     non_delivered_bid_j = max(min(gap_j, 0), bid_j)
     imbalance_j = max(min(offer_j + bid_j, non_delivered_offer_j), non_delivered_bid_j)
     system_price = get_system_price(inputs)
     scaled_amounts = {
-        "offer_pence": offer_j * region.offer_price,
-        "bid_pence": bid_j * region.bid_price,
-        "non_delivery_pence": -non_delivered_offer_j * max(region.offer_price - system_price, 0)
-        - non_delivered_bid_j * min(region.bid_price - system_price, 0),
+        "offer_pence": offer_j * offer_price,
+        "bid_pence": bid_j * bid_price,
+        "non_delivery_pence": -non_delivered_offer_j * max(offer_price - system_price, 0)
+        - non_delivered_bid_j * min(bid_price - system_price, 0),
         "imbalance_pence": -imbalance_j * system_price,
     }
-    amounts = {name: divide_rounded(value, PRICE_DIVISOR) for name, value in scaled_amounts.items()}
+    rounder = _AmountRounder(inputs)
+    amounts = {name: rounder.round_amount(value) for name, value in scaled_amounts.items()}
     members = format_decimals(
-        offer_price=region.offer_price,
-        bid_price=region.bid_price,
+        offer_price=offer_price,
+        bid_price=bid_price,
         baseline_j=sum(baseline),
         offer_j=offer_j,
         bid_j=bid_j,

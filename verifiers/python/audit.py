@@ -4,12 +4,13 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from bundle import Bundle
+from closing_range import JournaledDigest
 from encoding import check_range, encode_json, get_member, parse_json_object
 from entries import DISPATCH_JOURNAL, EntryType, Seal, check_chain_rules, get_cut
 from errors import prefix_errors, require, require_equal
 from merkle import Checkpoint, Frontier, check_consistency_proof, read_signed_checkpoint
 from receipts import Receipt, check_request
-from replay import JournaledDigest, Replay, replay_bundle
+from replay import Replay, replay_bundle
 from statement import Revision
 from trust import MAX_SIGNATURE_COUNT, MAX_TRUST_FILE_BYTES, TrustFile, decode_base64
 

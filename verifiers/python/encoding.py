@@ -153,6 +153,11 @@ class RecordReader:
         return [read_element() for _ in range(count)]
 
 
+def encode_text(text: str) -> bytes:
+    content = text.encode()
+    return struct.pack("<i", len(content)) + content
+
+
 def encode_integers(format_character: str, values: list[int]) -> bytes:
     """Encode `[i32]` (format_character "i") or `[i64]` ("q")."""
     return struct.pack(f"<i{len(values)}{format_character}", len(values), *values)

@@ -16,6 +16,7 @@ NO_PERIOD = -1
 MAX_PAYLOAD_BYTES = 64 * MEBIBYTE
 MAX_MS = 253_402_300_799_999
 MAX_S = MAX_MS // 1000
+INFINITE_MS = 2**63 - 1
 
 
 class EntryType(IntEnum):
@@ -23,6 +24,7 @@ class EntryType(IntEnum):
     ENROLMENT = 18
     MOVE = 19
     RETIREMENT = 20
+    RATING_CHANGE = 21
     INSTRUCTION = 24
     RULESET = 31
     BASELINE = 32
@@ -30,10 +32,23 @@ class EntryType(IntEnum):
     SYSTEM_PRICE = 34
     SEAL = 35
     STATEMENT_DIGEST = 36
+    SPAN_INSTRUCTION = 43
+    CANCELLATION = 44
+    RULESET_WITHDRAWAL = 50
+    RATING_RESTATEMENT = 51
     READING_BATCH = 64
 
 
-REGISTRY_TYPES = {EntryType.GENESIS, EntryType.ENROLMENT, EntryType.MOVE, EntryType.RETIREMENT, EntryType.RULESET}
+REGISTRY_TYPES = {
+    EntryType.GENESIS,
+    EntryType.ENROLMENT,
+    EntryType.MOVE,
+    EntryType.RETIREMENT,
+    EntryType.RULESET,
+    EntryType.RULESET_WITHDRAWAL,
+    EntryType.RATING_RESTATEMENT,
+}
+"""A rating change is a registry entry too, once a version 2 ruleset is journaled."""
 MARKET_TYPES = {EntryType.BASELINE, EntryType.BID_OFFER_PRICES, EntryType.SYSTEM_PRICE}
 
 
@@ -163,6 +178,15 @@ def check_chain_rules(previous: Seal | None, seal: Seal) -> None:
             check_range(f"cuts[{journal}].index", seal.cuts[journal].entry_index, minimum, 2**53)
 
 
+def check_offsets(offsets: list[int]) -> list[int]:
+    check_range("count of offsets_ms", len(offsets), 2, 64)
+    require(
+        offsets[0] == 0 < offsets[-1] and offsets == sorted(offsets),
+        f"offsets_ms is {offsets}, expected a non-decreasing sequence from 0 to a positive value",
+    )
+    return offsets
+
+
 @dataclass(frozen=True)
 class RegionProfile:
     region_index: int
@@ -181,13 +205,8 @@ class Instruction:
     regions: list[RegionProfile]
 
     def __post_init__(self) -> None:
-        offsets = self.offsets_ms
+        offsets = check_offsets(self.offsets_ms)
         check_range("start_ms", self.start_ms, 0, MAX_MS)
-        check_range("count of offsets_ms", len(offsets), 2, 64)
-        require(
-            offsets[0] == 0 < offsets[-1] and offsets == sorted(offsets),
-            f"offsets_ms is {offsets}, expected a non-decreasing sequence from 0 to a positive value",
-        )
         require(self.regions, "regions is empty")
         for lower, upper in pairwise([-1, *(region.region_index for region in self.regions)]):
             check_range("region_index", upper, lower + 1, 2**20 - 1)
@@ -208,6 +227,54 @@ class InstructionEntry:
     issued_at_ms: int
     requests_all_regions: bool
     start_at_ms: int | None
+    caller: str
+    requested_offsets_ms: list[int]
+    requested_total_w: list[int]
+    """The request's profile, of which `instruction` may be only the remainder."""
+    skipped_region_indexes: list[int]
+    is_cease: bool
+
+
+@dataclass(frozen=True)
+class CancellationEntry:
+    instruction_id: str
+    caller: str
+    request_digest: bytes
+    issued_at_ms: int
+    target_id: str
+
+
+def _read_split(reader: RecordReader) -> tuple[int, list[int], bytes, list[bytes]]:
+    region_index, level_w = reader.read_i32(), reader.read_list(reader.read_i64)
+    column_indexes, columns = reader.read_bytes(), reader.read_list(reader.read_bytes)
+    require_equal("count of column_indexes", len(column_indexes), len(level_w))
+    check_range("count of columns", len(columns), max(column_indexes, default=0) + 1, len(level_w))
+    return region_index, level_w, column_indexes, columns
+
+
+def _skip_at_risk(reader: RecordReader) -> None:
+    reader.read_list(lambda: (reader.read_i64(), reader.read_i32(), reader.read_i64()))
+
+
+def decode_cancellation(entry: Entry) -> CancellationEntry:
+    reader = RecordReader(entry.payload)
+    result = CancellationEntry(
+        reader.read_id(), reader.read_text(), reader.read_hash(), reader.read_i64(), reader.read_id()
+    )
+    _target_index, _stops = reader.read_i64(), reader.read_list(lambda: _read_split(reader))
+    _skip_at_risk(reader)
+    reader.require_end()
+    return result
+
+
+def _compute_remainder(offsets_ms: list[int], total_w: list[int], elapsed_ms: int) -> tuple[list[int], list[int]]:
+    """Return the offsets and powers of a profile from `elapsed_ms` on."""
+    check_range("start_ms - start_at_ms", elapsed_ms, 1, check_offsets(offsets_ms)[-1] - 1)
+    k = max(point for point, offset in enumerate(offsets_ms) if offset <= elapsed_ms)
+    scaled_change = (total_w[k + 1] - total_w[k]) * (elapsed_ms - offsets_ms[k])
+    magnitude = abs(scaled_change) // (offsets_ms[k + 1] - offsets_ms[k])
+    first_w = total_w[k] + (magnitude if scaled_change >= 0 else -magnitude)
+    return [0, *(offset - elapsed_ms for offset in offsets_ms[k + 1 :])], [first_w, *total_w[k + 1 :]]
 
 
 def decode_instruction(entry: Entry, last_instruction: list[int]) -> InstructionEntry:
@@ -215,22 +282,50 @@ def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction
     reader = RecordReader(entry.payload)
 
     def read_region() -> RegionProfile:
-        region_index, level_w = reader.read_i32(), reader.read_list(reader.read_i64)
-        column_indexes, columns = reader.read_bytes(), reader.read_list(reader.read_bytes)
-        check_range("count of columns", len(columns), max(column_indexes, default=0) + 1, len(level_w))
+        region_index, level_w, column_indexes, columns = _read_split(reader)
         sums = [sum_column(column) for column in columns]
         require_equal(f"level_w of region {region_index}", level_w, [sums[index] for index in column_indexes])
         previous_index = last_instruction[region_index] if 0 <= region_index < len(last_instruction) else 0
         return RegionProfile(region_index, previous_index, level_w)
 
-    instruction_id, _caller, request_digest = reader.read_id(), reader.read_text(), reader.read_hash()
+    instruction_id, caller, request_digest = reader.read_id(), reader.read_text(), reader.read_hash()
     issued_at_ms, price, requests_all_regions = reader.read_i64(), reader.read_i64(), reader.read_bool("all_regions")
     start_at_ms = reader.read_i64() if reader.read_bool("has_start") else None
     start_ms = reader.read_i64()
     offsets_ms, total_w = reader.read_list(reader.read_i32), reader.read_list(reader.read_i64)
     regions = reader.read_list(read_region)
+    requested_offsets_ms: list[int] = []
+    requested_total_w: list[int] = []
+    skipped_indexes: list[int] = []
+    is_cease = (offsets_ms, total_w) == ([0, 1000], [0, 0])
+    if entry.header.entry_type == EntryType.SPAN_INSTRUCTION:
+        requested_offsets_ms, requested_total_w = reader.read_list(reader.read_i32), reader.read_list(reader.read_i64)
+        skipped_indexes = reader.read_list(reader.read_i32)
+        _skip_at_risk(reader)
+        require_equal("count of requested_total_w", len(requested_total_w), len(requested_offsets_ms))
+        is_cease = is_cease and not requested_offsets_ms
+        require(is_cease or not skipped_indexes, "only a cease may have skipped_region_indexes")
+        elapsed_ms = 0 if start_at_ms is None else start_ms - start_at_ms
+        if requested_offsets_ms:
+            remainder = _compute_remainder(requested_offsets_ms, requested_total_w, elapsed_ms)
+            require_equal("(offsets_ms, total_w)", (offsets_ms, total_w), remainder)
+        else:
+            require(
+                elapsed_ms == 0 or (is_cease and elapsed_ms > 0), f"start_at_ms is {start_at_ms}, expected {start_ms}"
+            )
     reader.require_end()
     instruction = Instruction(instruction_id, price, start_ms, offsets_ms, regions)
     require_equal("total_w", total_w, [sum(levels) for levels in zip(*(region.level_w for region in regions))])
     check_range("start_ms", start_ms, entry.header.time_ms, MAX_MS)
-    return InstructionEntry(instruction, request_digest, issued_at_ms, requests_all_regions, start_at_ms)
+    return InstructionEntry(
+        instruction,
+        request_digest,
+        issued_at_ms,
+        requests_all_regions,
+        start_at_ms,
+        caller,
+        requested_offsets_ms or offsets_ms,
+        requested_total_w or total_w,
+        skipped_indexes,
+        is_cease,
+    )

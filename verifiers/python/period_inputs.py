@@ -7,27 +7,11 @@ from typing import NamedTuple
 
 from carried_state import CarriedState
 from columns import decode_readings
-from encoding import RecordReader, check_range
-from entries import Entry, EntryType, Instruction
+from encoding import RecordReader
+from entries import Entry, EntryType
 from errors import require_equal
 from registry import Battery, Registry
-
-
-@dataclass(frozen=True)
-class RegionInstruction:
-    """An instruction in one region. It is in force during [start_ms, in_force_end_ms)."""
-
-    instruction_id: str
-    entry_index: int
-    price: int
-    start_ms: int
-    in_force_end_ms: int
-    points: list[tuple[int, int]]
-    """Unix milliseconds and watts."""
-    has_expired_successor: bool
-
-    def is_in_force(self, start_ms: int, end_ms: int) -> bool:
-        return start_ms < self.in_force_end_ms and self.start_ms < end_ms and self.start_ms < self.in_force_end_ms
+from schedules import NOT_FIXED, RegionSchedule, build_schedules
 
 
 class BaselineSegment(NamedTuple):
@@ -39,13 +23,13 @@ class BaselineSegment(NamedTuple):
 
 @dataclass
 class RegionInputs:
-    instructions: dict[int, RegionInstruction] = field(default_factory=dict)
-    """By ascending entry index."""
+    schedule: RegionSchedule = field(default_factory=RegionSchedule)
     attributed_by_second: defaultdict[int, int] = field(default_factory=lambda: defaultdict(int))
     attributed_by_instruction: defaultdict[int, int] = field(default_factory=lambda: defaultdict(int))
     baseline: list[BaselineSegment] = field(default_factory=list)
-    offer_price: int = 0
-    bid_price: int = 0
+    prices: tuple[int, int] | None = None
+    """The offer price and the bid price."""
+    ineligible_j: int = 0
 
 
 class FleetTotals:
@@ -79,35 +63,8 @@ class PeriodInputs:
         self._totals = FleetTotals(self.period_seconds)
         self.duplicate_count = 0
         self.system_price: int | None = None
-        self._add_instructions(closing_state)
-
-    def _add_instructions(self, state: CarriedState) -> None:
-        region_count = len(self.registry.region_ids)
-        check_range("count of last_instruction", len(state.last_instruction), 0, region_count)
-        linked_indexes = dict(enumerate(state.last_instruction))
-        replacement_times_ms: dict[int, int] = {}
-        for item in reversed(state.inputs):
-            instruction = item.content
-            if not isinstance(instruction, Instruction):
-                continue
-            times_ms = [instruction.start_ms + offset for offset in instruction.offsets_ms]
-            for profile in instruction.regions:
-                region = check_range("region_index", profile.region_index, 0, region_count - 1)
-                has_expired_successor = linked_indexes.get(region, 0) != item.entry_index
-                replacement_ms = 0 if has_expired_successor else replacement_times_ms.get(region, 2**63)
-                self.regions[region].instructions[item.entry_index] = RegionInstruction(
-                    instruction.instruction_id,
-                    item.entry_index,
-                    instruction.price,
-                    instruction.start_ms,
-                    min(instruction.end_ms, replacement_ms),
-                    list(zip(times_ms, profile.level_w)),
-                    has_expired_successor,
-                )
-                linked_indexes[region] = profile.previous_index
-                replacement_times_ms[region] = min(replacement_ms, instruction.start_ms)
-        for inputs in self.regions.values():
-            inputs.instructions = dict(reversed(inputs.instructions.items()))
+        for region_index, schedule in build_schedules(closing_state, registry).items():
+            self.regions[region_index].schedule = schedule
 
     def get_totals(self) -> FleetTotals:
         """Return the totals, extended to the batteries enrolled since. No battery moves in a closed period."""
@@ -123,16 +80,17 @@ class PeriodInputs:
 
     def _find_attributed_offsets(self, region: RegionInputs, instruction_index: int) -> tuple[int, int]:
         """Return the start and end of the second offsets whose readings are attributed to an instruction."""
-        instruction = region.instructions.get(instruction_index)
-        if not instruction or instruction.in_force_end_ms <= instruction.start_ms:
+        instruction = region.schedule.instructions.get(instruction_index)
+        if not instruction or instruction.end_ms <= instruction.start_ms:
             return 0, 0
         grace_s = self.ruleset.parameters["attribution_grace_s"]
-        start_s, end_s = instruction.start_ms // 1000, (instruction.in_force_end_ms + 999) // 1000
+        start_s, end_s = instruction.start_ms // 1000, (instruction.end_ms + 999) // 1000
         return start_s - grace_s - self.start_s, end_s + grace_s - self.start_s
 
     def _count_readings(self, entry: Entry) -> None:
         shard, totals = entry.header.journal - 1, self.get_totals()
         shards, region_indexes, battery_count = totals.shards, totals.region_indexes, len(totals.shards)
+        batteries, checks_eligibility = self.registry.batteries, self.ruleset.is_version_2
         current_region = current_instruction = -1
         for battery_index, second, energy, instruction_index in decode_readings(entry.payload, self.period_seconds):
             if battery_index >= battery_count or shards[battery_index] != shard:
@@ -149,9 +107,12 @@ class PeriodInputs:
             masks[battery_index] |= bit
             totals.reading_counts[battery_index] += 1
             totals.metered_j[battery_index] += energy
+            is_eligible = not checks_eligibility or batteries[battery_index].is_eligible(self.start_s + second, energy)
+            if not is_eligible:
+                region.ineligible_j += energy
             if instruction_index == 0:
                 totals.uninstructed_j[battery_index] += energy
-            elif start_offset <= second < end_offset:
+            elif is_eligible and start_offset <= second < end_offset:
                 region.attributed_by_second[second] += energy
                 region.attributed_by_instruction[instruction_index] += energy
             else:
@@ -171,7 +132,11 @@ class PeriodInputs:
             return reader.read_i32(), reader.read_i64(), reader.read_i64()
 
         if entry.header.entry_type == EntryType.BASELINE:
-            segments = reader.read_list(read_segment)
+            segments = [
+                pair
+                for pair in reader.read_list(read_segment)
+                if entry.header.index < self.regions[pair[0]].schedule.fixing_index
+            ]
             if precedes_period:
                 for region, _ in segments:
                     self.regions[region].baseline.clear()
@@ -179,8 +144,11 @@ class PeriodInputs:
                     self.regions[region].baseline.append(segment)
         elif entry.header.entry_type == EntryType.BID_OFFER_PRICES:
             for region, offer_price, bid_price in reader.read_list(read_prices):
-                if precedes_period:
-                    self.regions[region].offer_price, self.regions[region].bid_price = offer_price, bid_price
+                inputs = self.regions[region]
+                fixing_index = inputs.schedule.fixing_index
+                is_missing = inputs.prices is None and fixing_index != NOT_FIXED
+                if entry.header.index < fixing_index and (precedes_period or is_missing):
+                    inputs.prices = offer_price, bid_price
         else:
             self.system_price = reader.read_i64()
         reader.require_end()

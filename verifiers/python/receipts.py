@@ -3,8 +3,17 @@
 import struct
 from typing import NamedTuple
 
-from encoding import compute_hash, decode_text, encode_integers, get_member, parse_decimal, parse_json_sequence
-from entries import InstructionEntry
+from encoding import (
+    check_range,
+    compute_hash,
+    decode_text,
+    encode_integers,
+    encode_text,
+    get_member,
+    parse_decimal,
+    parse_json_sequence,
+)
+from entries import CancellationEntry, InstructionEntry
 from errors import prefix_errors, require, require_equal
 from registry import Registry
 from trust import TrustFile, decode_base64, is_valid_signature
@@ -45,23 +54,29 @@ def read_signed_receipts(content: bytes, trust: TrustFile) -> list[Receipt]:
     return receipts
 
 
-def _encode_id(text: str) -> bytes:
-    return struct.pack("<i", len(text)) + text.encode()
-
-
-def check_request(entry: InstructionEntry, time_ms: int, registry: Registry) -> None:
+def check_request(entry: InstructionEntry | CancellationEntry, time_ms: int, registry: Registry) -> None:
     """Check that `entry`, journaled at `time_ms`, carries out the request whose digest it holds."""
+    if isinstance(entry, CancellationEntry):
+        encoded = (
+            encode_text(entry.instruction_id) + struct.pack("<q", entry.issued_at_ms) + encode_text(entry.target_id)
+        )
+        require_equal("the request digest of its ids and issue time", compute_hash(encoded), entry.request_digest)
+        return
     instruction, start_at_ms = entry.instruction, entry.start_at_ms
-    region_ids = {registry.region_ids[region.region_index] for region in instruction.regions}
+    region_indexes = [*(region.region_index for region in instruction.regions), *entry.skipped_region_indexes]
+    region_ids = {
+        registry.region_ids[check_range("region_index", index, 0, len(registry.region_ids) - 1)]
+        for index in region_indexes
+    }
     named_ids = [] if entry.requests_all_regions else sorted(region_ids)
     request = [
-        _encode_id(instruction.instruction_id),
+        encode_text(instruction.instruction_id),
         struct.pack("<qi", entry.issued_at_ms, len(named_ids)),
-        *map(_encode_id, named_ids),
+        *map(encode_text, named_ids),
         struct.pack("<q?", instruction.price, start_at_ms is not None),
         b"" if start_at_ms is None else struct.pack("<q", start_at_ms),
-        encode_integers("i", instruction.offsets_ms),
-        encode_integers("q", [sum(levels) for levels in zip(*(region.level_w for region in instruction.regions))]),
+        encode_integers("i", entry.requested_offsets_ms),
+        encode_integers("q", entry.requested_total_w),
     ]
     digest = compute_hash(b"".join(request))
     require_equal("the request digest of its price, regions, times and power", digest, entry.request_digest)

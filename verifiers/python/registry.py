@@ -15,8 +15,8 @@ from encoding import (
 from entries import MAX_S, Entry, EntryType, Header
 from errors import VerificationError, format_value, require, require_equal
 
-PAY_AS_INSTRUCTED = "pay-as-instructed/1"
-GB_BALANCING = "gb-balancing/1"
+PAY_AS_INSTRUCTED = "pay-as-instructed"
+GB_BALANCING = "gb-balancing"
 PARAMETER_RANGES = {
     PAY_AS_INSTRUCTED: {
         "assessment_window_s": (1, 1800),
@@ -35,15 +35,27 @@ class Ruleset:
     digest: bytes
     parameters: dict[str, int]
 
+    @property
+    def is_gb_balancing(self) -> bool:
+        return self.version.startswith(GB_BALANCING)
+
+    @property
+    def is_version_2(self) -> bool:
+        return self.version.endswith("/2")
+
 
 def parse_ruleset(content: bytes, period_seconds: int) -> Ruleset:
     document = parse_json_object(content)
     version = get_member(document, "algorithm", str)
-    require(version in PARAMETER_RANGES, f"algorithm {format_value(version)} is unknown to this verifier")
+    algorithm, _, number = version.partition("/")
+    require(
+        algorithm in PARAMETER_RANGES and number in ("1", "2"),
+        f"algorithm {format_value(version)} is unknown to this verifier",
+    )
     members = get_member(document, "parameters", dict)
-    require_equal("list of parameters", sorted(members), sorted(PARAMETER_RANGES[version]))
+    require_equal("list of parameters", sorted(members), sorted(PARAMETER_RANGES[algorithm]))
     parameters = {}
-    for name, bounds in PARAMETER_RANGES[version].items():
+    for name, bounds in PARAMETER_RANGES[algorithm].items():
         if name.endswith("_price"):
             text = get_member(members, name, str)
             require(re.fullmatch(r"0|-?[1-9][0-9]{0,17}", text), f"{name} is {format_value(text)}, expected a decimal")
@@ -83,7 +95,32 @@ class Battery:
     region_index: int
     shard: int
     expected_count: int
+    eligible_from_s: int
+    rating: tuple[int, int]
+    """max_charge_w and max_discharge_w before the first of `rating_changes`."""
+    rating_changes: tuple[tuple[int, tuple[int, int]], ...] = ()
+    """The first Unix second and the rating of each change within the period, in journal order."""
     move_period: int = MIN_PERIOD
+
+    def is_eligible(self, second: int, energy_j: int) -> bool:
+        """Return whether a reading for that Unix second can be delivered energy under version 2."""
+        charge_w, discharge_w = self.rating
+        for from_s, rating in self.rating_changes:
+            if from_s <= second:
+                charge_w, discharge_w = rating
+        return (
+            self.expected_count > 0
+            and second >= self.eligible_from_s
+            and -110 * charge_w <= 100 * energy_j <= 110 * discharge_w
+        )
+
+
+def _read_rating(reader: RecordReader) -> tuple[int, int]:
+    charge_w = check_range("max_charge_w", reader.read_i32(), 0, 10**9)
+    discharge_w = check_range("max_discharge_w", reader.read_i32(), 0, 10**9)
+    check_range("capacity_wh", reader.read_i32(), 1, 10**9)
+    _hub_id = reader.read_id(allow_empty=True)
+    return charge_w, discharge_w
 
 
 def extend_registry_digest(digest: bytes, header: Header) -> bytes:
@@ -104,6 +141,7 @@ class Registry:
         self.batteries: list[Battery] = []
         self._used_ids: dict[str, set[str]] = {"region": set(), "battery": set()}
         self._rulesets: dict[int, Ruleset] = {}
+        self._first_version_2_period: int | None = None
 
     def get_ruleset(self) -> Ruleset:
         effective_periods = [period for period in self._rulesets if period <= self.period]
@@ -115,7 +153,7 @@ class Registry:
         _caller = reader.read_text()
         match entry.header.entry_type:
             case EntryType.ENROLMENT:
-                self._apply_enrolment(reader)
+                self._apply_enrolment(reader, entry.header.time_ms // 1000)
             case EntryType.MOVE:
                 self._apply_move(reader, self._read_future_period(reader, entry.header))
             case EntryType.RETIREMENT:
@@ -126,13 +164,65 @@ class Registry:
             case EntryType.RULESET:
                 period = self._read_future_period(reader, entry.header) if self._rulesets else reader.read_i64()
                 self._rulesets[period] = parse_ruleset(reader.read_bytes(), self.genesis.period_seconds)
+                self._check_versions()
+            case EntryType.RULESET_WITHDRAWAL:
+                period = self._read_future_period(reader, entry.header)
+                require(
+                    period in sorted(self._rulesets)[1:],
+                    f"no ruleset after the first has the effective period {period}",
+                )
+                del self._rulesets[period]
+                self._check_versions()
+            case EntryType.RATING_CHANGE if self._first_version_2_period is not None:
+                self._apply_rating_change(reader, entry.header.time_ms // 1000 + 1)
+            case EntryType.RATING_RESTATEMENT:
+                require(self._first_version_2_period is None, "a rating restatement cannot follow a /2 ruleset")
+                self._apply_restatement(reader)
             case entry_type:
                 raise VerificationError(f"type {entry_type} cannot follow genesis in the registry")
         reader.require_end()
+        if self.closed_period is not None and self._has_version_2(self.closed_period):
+            end_ms = 1000 * (self.closed_period + 1) * self.genesis.period_seconds
+            check_range("time_ms", entry.header.time_ms, end_ms, 2**63 - 1)
         self.region_creation_ms += [entry.header.time_ms] * (len(self.region_ids) - len(self.region_creation_ms))
         self.digest = extend_registry_digest(self.digest, entry.header)
 
-    def _apply_enrolment(self, reader: RecordReader) -> None:
+    def _has_version_2(self, period: int) -> bool:
+        return self._first_version_2_period is not None and period >= self._first_version_2_period
+
+    def _check_versions(self) -> None:
+        """Check that no period returns to version 1."""
+        periods = sorted(period for period, ruleset in self._rulesets.items() if ruleset.is_version_2)
+        previous_first = self._first_version_2_period
+        self._first_version_2_period = periods[0] if periods else None
+        require(
+            (previous_first is None or self._has_version_2(previous_first))
+            and periods == sorted(filter(self._has_version_2, self._rulesets)),
+            "a cluster cannot return to a /1 algorithm",
+        )
+
+    def _apply_rating_change(self, reader: RecordReader, from_s: int) -> None:
+        batteries, ratings = self._read_batteries(reader), reader.read_list(lambda: _read_rating(reader))
+        require_equal("count of ratings", len(ratings), len(batteries))
+        offset = from_s - self.period * self.genesis.period_seconds
+        for battery, rating in zip(batteries, ratings):
+            if offset <= 0:
+                battery.rating, battery.rating_changes = rating, ()
+            elif offset < self.genesis.period_seconds:
+                battery.rating_changes += ((from_s, rating),)
+
+    def _apply_restatement(self, reader: RecordReader) -> None:
+        first_index = reader.read_i32()
+        charge_w, discharge_w = (
+            [check_range(name, watts, 0, 10**9) for watts in reader.read_list(reader.read_i32)]
+            for name in ("max_charge_w", "max_discharge_w")
+        )
+        require_equal("count of max_discharge_w", len(discharge_w), len(charge_w))
+        check_range("first_battery_index", first_index, 0, len(self.batteries) - len(charge_w))
+        for index, rating in enumerate(zip(charge_w, discharge_w), first_index):
+            self.batteries[index].rating = rating
+
+    def _apply_enrolment(self, reader: RecordReader, entry_s: int) -> None:
         period_seconds = self.genesis.period_seconds
         enrolled_from_s = check_range("enrolled_from_s", reader.read_i64(), 0, MAX_S)
         expected_count = max(0, min(period_seconds, (self.period + 1) * period_seconds - enrolled_from_s))
@@ -141,12 +231,10 @@ class Registry:
 
         def read_battery() -> Battery:
             battery_id = self._read_new_id(reader, "battery")
-            battery = Battery(battery_id, self._read_region_index(reader), reader.read_i32(), expected_count)
-            check_range("max_charge_w", reader.read_i32(), 0, 10**9)
-            check_range("max_discharge_w", reader.read_i32(), 0, 10**9)
-            check_range("capacity_wh", reader.read_i32(), 1, 10**9)
-            _hub_id = reader.read_id(allow_empty=True)
-            return battery
+            region_index, shard = self._read_region_index(reader), reader.read_i32()
+            return Battery(
+                battery_id, region_index, shard, expected_count, max(enrolled_from_s, entry_s), _read_rating(reader)
+            )
 
         self.batteries += reader.read_list(read_battery)
 

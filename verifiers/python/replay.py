@@ -1,76 +1,25 @@
 """Recomputes the statement of one bundle: steps 1 to 7 of docs/spec/bundles.md."""
 
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import zip_longest
-from typing import NamedTuple
 
 from bundle import MAX_FILE_BYTES, Bundle
 from carried_state import CarriedState, EarlyRange
-from encoding import RecordReader, check_range, get_member, parse_decimal, parse_json_object
+from closing_range import ClosingRange
+from encoding import check_range, get_member, parse_decimal, parse_json_object
 from entries import (
     DISPATCH_JOURNAL,
-    MAX_MS,
     NO_PERIOD,
-    REGISTRY_TYPES,
-    Entry,
     EntryType,
     Header,
-    InstructionEntry,
     Seal,
-    decode_instruction,
-    decode_seal,
     get_cut,
 )
 from errors import VerificationError, format_value, prefix_errors, require, require_equal
 from period_inputs import PeriodInputs
-from registry import Registry, decode_genesis, extend_registry_digest
-from statement import FORMAT, JournalRange, Revision, build_revision
-
-
-class JournaledDigest(NamedTuple):
-    period: int
-    revision: int
-    seal_number: int
-    digest: bytes
-
-
-@dataclass
-class ClosingRange:
-    """The result of applying the dispatch range of a closing seal."""
-
-    seal: Seal
-    state: CarriedState
-    headers: list[Header]
-    journaled_digests: list[JournaledDigest] = field(default_factory=list)
-    instruction_entries: dict[int, InstructionEntry] = field(default_factory=dict)
-    """By entry index."""
-
-    def apply_entry(self, entry: Entry) -> None:
-        state, entry_type = self.state, entry.header.entry_type
-        if entry_type in REGISTRY_TYPES:
-            state.registry_digest = extend_registry_digest(state.registry_digest, entry.header)
-        if entry_type == EntryType.GENESIS:
-            genesis = decode_genesis(entry)
-            state.period_seconds = genesis.period_seconds
-            first_period = genesis.settlement_start_s // genesis.period_seconds
-            require_equal("the seal's first_closed_period", self.seal.first_closed_period, first_period)
-        elif entry_type == EntryType.INSTRUCTION:
-            require(state.period_seconds > 0, "an instruction precedes genesis")
-            decoded = self.instruction_entries[entry.header.index] = decode_instruction(entry, state.last_instruction)
-            instruction = decoded.instruction
-            if self.seal.number > 1:
-                first_open_ms = self.seal.first_closed_period * state.period_seconds * 1000
-                check_range("start_ms", instruction.start_ms, first_open_ms, MAX_MS)
-            state.add_instruction(entry.header.index, instruction)
-        elif entry_type == EntryType.SEAL:
-            state.add_early_ranges(decode_seal(entry))
-        elif entry_type == EntryType.STATEMENT_DIGEST:
-            reader = RecordReader(entry.payload)
-            self.journaled_digests.append(
-                JournaledDigest(reader.read_i64(), reader.read_i32(), reader.read_i64(), reader.read_hash())
-            )
-            reader.require_end()
+from registry import Registry, extend_registry_digest
+from statement import FORMATS, JournalRange, Revision, build_revision
 
 
 @dataclass(frozen=True)
@@ -150,7 +99,8 @@ def replay_bundle(bundle: Bundle) -> Replay:
     published_json = bundle.read_file("statement.json")
     with prefix_errors("statement.json"):
         published = parse_json_object(published_json)
-        require_equal("format", published.get("format"), FORMAT)
+        statement_format = published.get("format")
+        require(statement_format in FORMATS, f"format is {format_value(statement_format)}, expected one of {FORMATS}")
         period = parse_decimal("period", published.get("period"))
         published_seal = get_member(published, "seal", dict)
         seal_number = check_range("seal.number", parse_decimal("seal.number", published_seal.get("number")), 1, 2**53)

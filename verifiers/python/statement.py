@@ -10,9 +10,8 @@ from algorithms import get_system_price, settle_gb_balancing, settle_pay_as_inst
 from encoding import JsonObject, check_range, compute_hash, encode_json, format_decimals
 from entries import MAX_S, Cut, Seal
 from period_inputs import FleetTotals, PeriodInputs
-from registry import GB_BALANCING
 
-FORMAT = "rubicell-statement/1"
+FORMATS = ("rubicell-statement/1", "rubicell-statement/2")
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 CSV_HEADER = "battery_id,region_id,readings_counted,readings_expected,metered_j,uninstructed_j,invalid_reference_j\n"
 
@@ -110,7 +109,9 @@ def _settle_regions(inputs: PeriodInputs) -> list[JsonObject]:
     for region_index, region_id in sorted(enumerate(registry.region_ids), key=lambda item: item[1]):
         indexes, region = battery_indexes[region_index], inputs.regions[region_index]
         energy = _format_energy(totals, indexes)
-        if inputs.ruleset.version == GB_BALANCING:
+        if inputs.ruleset.is_version_2:
+            energy |= format_decimals(ineligible_j=region.ineligible_j)
+        if inputs.ruleset.is_gb_balancing:
             net_pence, details = settle_gb_balancing(inputs, region, int(energy["metered_j"]))
         else:
             net_pence, details = settle_pay_as_instructed(inputs, region)
@@ -151,7 +152,7 @@ def build_revision(inputs: PeriodInputs, seal: Seal, ranges: list[JournalRange],
         sum(int(region[name]) for region in regions) for name in ("readings_counted", "readings_expected", "net_pence")
     )
     document: JsonObject = {
-        "format": FORMAT,
+        "format": FORMATS[inputs.ruleset.is_version_2],
         "cluster_id": inputs.registry.genesis.cluster_id,
         "period_seconds": inputs.period_seconds,
         "revision": previous.document["revision"] + 1 if previous else 0,
@@ -170,8 +171,12 @@ def build_revision(inputs: PeriodInputs, seal: Seal, ranges: list[JournalRange],
         **_format_labels(inputs.start_s, inputs.period_seconds),
         **_format_ranges(ranges),
     }
-    if inputs.ruleset.version == GB_BALANCING:
+    if inputs.ruleset.is_gb_balancing:
         document["system_price"] = {"price": str(get_system_price(inputs)), "provisional": inputs.system_price is None}
+    if inputs.ruleset.is_version_2:
+        document["energy"] |= format_decimals(
+            ineligible_j=sum(int(region["energy"]["ineligible_j"]) for region in regions)
+        )
     if previous:
         document["correction"] = _format_correction(regions, previous)
     return Revision(document, encode_json(document), batteries_csv)

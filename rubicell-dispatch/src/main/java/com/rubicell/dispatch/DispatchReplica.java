@@ -33,17 +33,20 @@ import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.Overtake;
 import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
@@ -271,6 +274,9 @@ public final class DispatchReplica implements StateMachine {
           Baseline _,
           BidOfferPrices _,
           SystemPrice _,
+          SystemPriceVersion _,
+          RulesetWithdrawal _,
+          RatingRestatement _,
           Seal _,
           KeyAnnouncement _,
           ShardAddition _,

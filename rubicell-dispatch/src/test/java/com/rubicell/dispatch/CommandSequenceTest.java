@@ -18,6 +18,7 @@ import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.CarriedState;
 import com.rubicell.settlement.Ruleset;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -90,8 +91,10 @@ class CommandSequenceTest {
         fixture.awaitLeader().stateMachine().getBatteryCount() - sender.retiredIds.size();
     assertEquals(activeCount, countBatteries(fixture).stream().mapToInt(count -> count).sum());
     var registry = new com.rubicell.settlement.Registry();
+    var carriedState = new CarriedState();
     for (Entry entry : readJournal(fixture)) {
-      if (com.rubicell.settlement.Registry.includesType(entry.header().type())) {
+      carriedState.apply(entry);
+      if (carriedState.isRegistryEntry(entry.header().type())) {
         registry.applyPayload(entry.header(), DispatchEntry.decode(entry).orElseThrow());
       }
     }

@@ -2,6 +2,9 @@ package com.rubicell.settlement;
 
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.span.CarriedSpan;
+import com.rubicell.settlement.span.SpanCut;
 import java.util.List;
 
 /**
@@ -10,9 +13,9 @@ import java.util.List;
  */
 public record CarriedInput(long entryIndex, long lastPeriod, Content content) {
   /** The order of the subtypes is part of the format. */
-  public sealed interface Content permits InstructionLevels, EarlyRange {}
+  public sealed interface Content permits InstructionLevels, EarlyRange, SpanChanges {}
 
-  /** An instruction without its setpoints. */
+  /** An instruction from before the span rule, without its setpoints. */
   public record InstructionLevels(
       String instructionId,
       long price,
@@ -41,4 +44,21 @@ public record CarriedInput(long entryIndex, long lastPeriod, Content content) {
 
   /** A seal listed the period {@code lastPeriod} before that period closed. */
   public record EarlyRange(long sealNumber) implements Content {}
+
+  /**
+   * What an entry made final under the span rule.
+   *
+   * @param endedSpans spans that were in force
+   * @param displacedSpans spans that the entry took out of force
+   * @param cuts the entry's cut, if it applies to carried {@link InstructionLevels}
+   */
+  public record SpanChanges(
+      List<CarriedSpan> endedSpans, List<CarriedSpan> displacedSpans, List<SpanCut> cuts)
+      implements Content {}
+
+  /** Returns the last period whose readings can be attributed to a span with that end. */
+  static long computeLastPeriod(long endMillis, int periodSeconds) {
+    return (endMillis / PeriodInterval.MILLIS_PER_SECOND + Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS)
+        / periodSeconds;
+  }
 }

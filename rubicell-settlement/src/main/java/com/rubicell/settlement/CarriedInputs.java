@@ -1,7 +1,11 @@
 package com.rubicell.settlement;
 
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
+import com.rubicell.settlement.span.SpanState;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 
 /**
@@ -14,9 +18,26 @@ public record CarriedInputs(
     int periodSeconds,
     Digest registryDigest,
     long[] lastInstructionIndexes,
-    List<CarriedInput> inputs) {
+    List<CarriedInput> inputs,
+    SpanState spans) {
   public static final CarriedInputs EMPTY =
-      new CarriedInputs(0, Digest.ZERO, new long[0], List.of());
+      new CarriedInputs(0, Digest.ZERO, new long[0], List.of(), SpanState.EMPTY);
+
+  /** Starts a file that has a {@link SpanState}. Any other starts with its period length. */
+  private static final int SPAN_LAYOUT_MARKER = -2;
+
+  private record FirstLayout(
+      int periodSeconds,
+      Digest registryDigest,
+      long[] lastInstructionIndexes,
+      List<CarriedInput> inputs) {}
+
+  private record SpanLayout(int marker, CarriedInputs carried) {
+    SpanLayout {
+      Fields.requireRange("periodSeconds", carried.periodSeconds, 1, Integer.MAX_VALUE);
+      Fields.requireRange("rulesets.size", carried.spans.rulesets().size(), 1, Integer.MAX_VALUE);
+    }
+  }
 
   public CarriedInputs {
     for (int i = 1; i < inputs.size(); i++) {
@@ -34,11 +55,24 @@ public record CarriedInputs(
   }
 
   public static CarriedInputs decode(byte[] bytes) {
-    return RecordCodec.of(CarriedInputs.class).decode(bytes);
+    if (bytes.length >= Integer.BYTES
+        && ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt() == SPAN_LAYOUT_MARKER) {
+      return RecordCodec.of(SpanLayout.class).decode(bytes).carried();
+    }
+    FirstLayout file = RecordCodec.of(FirstLayout.class).decode(bytes);
+    return new CarriedInputs(
+        file.periodSeconds(),
+        file.registryDigest(),
+        file.lastInstructionIndexes(),
+        file.inputs(),
+        SpanState.EMPTY);
   }
 
   public byte[] encode() {
-    return RecordCodec.of(CarriedInputs.class).encode(this);
+    return spans.isPresent()
+        ? RecordCodec.of(SpanLayout.class).encode(new SpanLayout(SPAN_LAYOUT_MARKER, this))
+        : RecordCodec.of(FirstLayout.class)
+            .encode(new FirstLayout(periodSeconds, registryDigest, lastInstructionIndexes, inputs));
   }
 
   public CarriedInputs removeExpiredInputs(long lastClosedPeriod) {
@@ -46,7 +80,8 @@ public record CarriedInputs(
         periodSeconds,
         registryDigest,
         lastInstructionIndexes,
-        inputs.stream().filter(input -> input.lastPeriod() > lastClosedPeriod).toList());
+        inputs.stream().filter(input -> input.lastPeriod() > lastClosedPeriod).toList(),
+        new SpanTracker(spans, periodSeconds).captureState(lastClosedPeriod));
   }
 
   /** Returns the numbers of the seals that listed {@code period} before it closed, ascending. */

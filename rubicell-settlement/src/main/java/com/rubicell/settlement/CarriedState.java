@@ -2,20 +2,34 @@ package com.rubicell.settlement;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.Span;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.RemovedIn;
+import com.rubicell.protocol.Since;
+import com.rubicell.protocol.VersionedCodec;
 import com.rubicell.settlement.CarriedInput.EarlyRange;
 import com.rubicell.settlement.CarriedInput.InstructionLevels;
 import com.rubicell.settlement.CarriedInput.RegionLevels;
 import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.span.CarriedSpan;
+import com.rubicell.settlement.span.SpanCut;
+import com.rubicell.settlement.span.SpanState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,28 +43,30 @@ import java.util.TreeMap;
  *
  * <p>Inputs that expire in the same period form one hash chain, which is dropped when that period
  * closes. A dispatch replica therefore holds a few digests and hashes each instruction once,
- * however large the fleet and however many instructions are in force.
+ * however large the fleet. Under the span rule it also holds the spans that can still change.
  */
 public final class CarriedState {
-  private static final int MAX_REGION_INDEX = (1 << 20) - 1;
+  /** Keeps a state file and a statement below the 512 MiB that a verifier reads. */
+  private static final long MAX_SIZE_BYTES = 520_000_000;
 
-  /**
-   * A level is an instruction's power in one region at one point. It takes at most 75 bytes in a
-   * state file and 125 in a statement, so both stay below the 512 MiB that a verifier reads.
-   */
-  private static final long MAX_LEVEL_COUNT = 4_000_000;
+  /** The rest is reserved for short instructions. */
+  private static final long MAX_SIZE_BYTES_FOR_LONG_INSTRUCTIONS = MAX_SIZE_BYTES / 2;
 
-  /** The rest is reserved for short instructions: an hour of them at 16,000 regions a minute. */
-  private static final long MAX_LEVEL_COUNT_FOR_LONG_INSTRUCTIONS = 2_000_000;
+  /** Bounds what {@link InstructionLevels} take in either file, for each region and point. */
+  private static final long BYTES_PER_LEVEL = 130;
 
   private static final long MAX_SHORT_INSTRUCTION_SECONDS = 1800;
 
   private final NavigableMap<Long, Digest> chainByLastPeriod = new TreeMap<>();
-  private final NavigableMap<Long, Long> levelCountByLastPeriod = new TreeMap<>();
+  private final NavigableMap<Long, Long> sizeBoundByLastPeriod = new TreeMap<>();
   private final LongArrayList lastInstructionIndexes;
   private int periodSeconds;
   private Digest registryDigest;
-  private long levelCount;
+  private SpanTracker spans;
+  private long inputsSizeBound;
+
+  /** The greatest last period of any {@link InstructionLevels}, or -1. */
+  private long lastLevelsPeriod = -1;
 
   private record Chain(long lastPeriod, Digest digest) {}
 
@@ -60,8 +76,13 @@ public final class CarriedState {
       long[] lastInstructionIndexes,
       List<Chain> chains) {}
 
-  /** {@code levelCounts} has one value for each chain. A seal's digest covers only the summary. */
-  private record Snapshot(Summary summary, List<Long> levelCounts) {}
+  /** {@code levelCounts} and {@code sizeBounds} have one value for each chain. */
+  private record Snapshot(
+      Summary summary,
+      @RemovedIn(2) List<Long> levelCounts,
+      @Since(2) List<Long> sizeBounds,
+      @Since(2) long lastLevelsPeriod,
+      @Since(2) SpanState spans) {}
 
   /** Creates the state before the first entry. */
   public CarriedState() {
@@ -72,11 +93,12 @@ public final class CarriedState {
     periodSeconds = carried.periodSeconds();
     registryDigest = carried.registryDigest();
     lastInstructionIndexes = new LongArrayList(carried.lastInstructionIndexes());
+    spans = new SpanTracker(carried.spans(), periodSeconds);
     carried.inputs().forEach(this::addInput);
   }
 
   public static CarriedState decode(byte[] bytes) {
-    Snapshot snapshot = RecordCodec.of(Snapshot.class).decode(bytes);
+    Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(bytes);
     Summary summary = snapshot.summary();
     var state =
         new CarriedState(
@@ -84,10 +106,20 @@ public final class CarriedState {
                 summary.periodSeconds(),
                 summary.registryDigest(),
                 summary.lastInstructionIndexes(),
-                List.of()));
+                List.of(),
+                snapshot.spans()));
+    boolean isFirstVersion = VersionedCodec.readVersion(bytes) == FormatVersion.FIRST;
+    state.lastLevelsPeriod = isFirstVersion ? -1 : snapshot.lastLevelsPeriod();
     for (int i = 0; i < summary.chains().size(); i++) {
       Chain chain = summary.chains().get(i);
-      state.addLevels(chain.lastPeriod(), snapshot.levelCounts().get(i));
+      long sizeBound =
+          isFirstVersion
+              ? snapshot.levelCounts().get(i) * BYTES_PER_LEVEL
+              : snapshot.sizeBounds().get(i);
+      if (isFirstVersion && sizeBound > 0) {
+        state.lastLevelsPeriod = chain.lastPeriod();
+      }
+      state.addSizeBound(chain.lastPeriod(), sizeBound);
       state.chainByLastPeriod.put(chain.lastPeriod(), chain.digest());
     }
     return state;
@@ -97,38 +129,79 @@ public final class CarriedState {
   public static boolean isAffectedBy(int entryType) {
     return Registry.includesType(entryType)
         || entryType == DispatchEntryType.INSTRUCTION.getNumber()
+        || entryType == DispatchEntryType.SPAN_INSTRUCTION.getNumber()
+        || entryType == DispatchEntryType.CANCELLATION.getNumber()
         || entryType == DispatchEntryType.SEAL.getNumber();
   }
 
+  /** Returns whether the next entry, if it has that header type, is a registry entry. */
+  public boolean isRegistryEntry(int entryType) {
+    return entryType == DispatchEntryType.RATING_CHANGE.getNumber()
+        ? spans.hasRulesets()
+        : Registry.includesType(entryType);
+  }
+
+  /** Returns whether the period of {@code timeMillis} has a version 2 ruleset. */
+  public boolean isSpanRuleInForce(long timeMillis) {
+    return spans.isInForce(timeMillis);
+  }
+
+  /** Returns the time of the last instruction or cancellation under the span rule, or 0. */
+  public long getLastCutMillis() {
+    return spans.getLastCutMillis();
+  }
+
+  /** Returns the spans that were accepted under the span rule and may not have ended. */
+  public List<CarriedSpan> listOpenSpans() {
+    return spans.captureState(Long.MIN_VALUE).openSpans();
+  }
+
   public byte[] encode() {
-    return RecordCodec.of(Snapshot.class)
+    return VersionedCodec.of(Snapshot.class)
         .encode(
             new Snapshot(
-                createSummary(Long.MIN_VALUE), List.copyOf(levelCountByLastPeriod.values())));
+                createSummary(Long.MIN_VALUE),
+                List.of(),
+                List.copyOf(sizeBoundByLastPeriod.values()),
+                lastLevelsPeriod,
+                spans.captureState(Long.MIN_VALUE)));
   }
 
   /**
    * Returns why an instruction that ends {@code millisUntilEnd} after its entry must be refused, if
-   * it must. A replaced instruction counts until its own end, because {@code gb-balancing/1} pays
-   * its volume and that of its reversal.
+   * it must.
    */
   public Optional<String> findExceededLimit(long millisUntilEnd) {
-    boolean isLong =
-        millisUntilEnd > MAX_SHORT_INSTRUCTION_SECONDS * PeriodInterval.MILLIS_PER_SECOND;
-    long limit = isLong ? MAX_LEVEL_COUNT_FOR_LONG_INSTRUCTIONS : MAX_LEVEL_COUNT;
-    if (levelCount < limit) {
+    long sizeBound = inputsSizeBound + spans.getSizeBound();
+    if (sizeBound >= MAX_SIZE_BYTES) {
+      return Optional.of(describeLimit(sizeBound, MAX_SIZE_BYTES));
+    }
+    long maxShortMillis = MAX_SHORT_INSTRUCTION_SECONDS * PeriodInterval.MILLIS_PER_SECOND;
+    if (millisUntilEnd <= maxShortMillis || sizeBound < MAX_SIZE_BYTES_FOR_LONG_INSTRUCTIONS) {
       return Optional.empty();
     }
-    return Optional.of(
-        "instructions whose own end is not yet settled hold "
-            + levelCount
-            + " levels (regions x points); the limit is "
-            + limit
-            + (levelCount < MAX_LEVEL_COUNT
-                ? ", except for an instruction that ends within "
-                    + MAX_SHORT_INSTRUCTION_SECONDS
-                    + " s"
-                : ""));
+    if (getLastCutMillis() > 0) {
+      // An instruction that was displaced early leaves the state as soon as a short one does.
+      long lastShortPeriod =
+          CarriedInput.computeLastPeriod(getLastCutMillis() + maxShortMillis, periodSeconds);
+      for (long bytes : sizeBoundByLastPeriod.headMap(lastShortPeriod, true).values()) {
+        sizeBound -= bytes;
+      }
+    }
+    return sizeBound < MAX_SIZE_BYTES_FOR_LONG_INSTRUCTIONS
+        ? Optional.empty()
+        : Optional.of(
+            describeLimit(sizeBound, MAX_SIZE_BYTES_FOR_LONG_INSTRUCTIONS)
+                + ", except for an instruction that ends within "
+                + MAX_SHORT_INSTRUCTION_SECONDS
+                + " s");
+  }
+
+  private static String describeLimit(long sizeBound, long limit) {
+    return "the instructions that are not yet settled take up to "
+        + sizeBound
+        + " bytes; the limit is "
+        + limit;
   }
 
   /** Applies the next committed dispatch entry, of any type. */
@@ -142,8 +215,9 @@ public final class CarriedState {
   public void applyPayload(EntryHeader header, DispatchEntry payload) {
     if (payload instanceof Seal seal) {
       chainByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
-      levelCountByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
-      levelCount = levelCountByLastPeriod.values().stream().mapToLong(Long::longValue).sum();
+      sizeBoundByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
+      inputsSizeBound = sizeBoundByLastPeriod.values().stream().mapToLong(Long::longValue).sum();
+      spans.removeExpiredSpans(seal.lastClosedPeriod());
     }
     deriveInputs(header, payload).forEach(this::addInput);
   }
@@ -153,14 +227,43 @@ public final class CarriedState {
    * uses {@link #attachInputs}, and not {@link #computeDigest}.
    */
   public List<CarriedInput> deriveInputs(EntryHeader header, DispatchEntry payload) {
-    if (Registry.includesType(header.type())) {
+    if (isRegistryEntry(header.type())) {
       registryDigest = Registry.extendDigest(registryDigest, header);
     }
     List<CarriedInput> inputs = List.of();
     if (payload instanceof Genesis genesis) {
       periodSeconds = genesis.periodSeconds();
+      spans = new SpanTracker(SpanState.EMPTY, periodSeconds);
+    } else if (payload instanceof SpanInstruction entry) {
+      inputs =
+          spans.addInstruction(
+              header,
+              entry.instruction(),
+              entry.getCutEndMillis(),
+              entry.isCease(),
+              lastLevelsPeriod);
     } else if (payload instanceof Instruction instruction) {
-      inputs = List.of(summarizeInstruction(header.index(), instruction));
+      // A leader writes this type until it has applied the ruleset, which may already be in force.
+      inputs =
+          spans.isInForce(header.timeMillis())
+              ? spans.addInstruction(
+                  header,
+                  instruction,
+                  Span.INFINITE_MILLIS,
+                  new ProfilePoints(instruction.pointOffsetsMillis(), instruction.totalWatts())
+                      .isCease(),
+                  lastLevelsPeriod)
+              : List.of(summarizeInstruction(header.index(), instruction));
+    } else if (payload instanceof Cancellation cancellation) {
+      inputs =
+          spans.applyCut(
+              header.index(),
+              new SpanCut.Removal(header.timeMillis(), cancellation.targetId()),
+              lastLevelsPeriod);
+    } else if (payload instanceof RulesetEntry ruleset) {
+      spans.addRuleset(ruleset);
+    } else if (payload instanceof RulesetWithdrawal withdrawal) {
+      spans.removeRuleset(withdrawal.effectivePeriod());
     } else if (payload instanceof Seal seal) {
       inputs =
           Arrays.stream(seal.periods())
@@ -174,13 +277,23 @@ public final class CarriedState {
 
   /** Returns the digest for a seal whose dispatch cut is the last applied entry. */
   public Digest computeDigest(long lastClosedPeriod) {
-    return Digest.compute(RecordCodec.of(Summary.class).encode(createSummary(lastClosedPeriod)));
+    var bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(RecordCodec.of(Summary.class).encode(createSummary(lastClosedPeriod)));
+    if (spans.hasRulesets()) {
+      bytes.writeBytes(
+          RecordCodec.of(SpanState.class).encode(spans.captureState(lastClosedPeriod)));
+    }
+    return Digest.compute(bytes.toByteArray());
   }
 
   /** Combines this state with the inputs that its chains were computed from. */
   public CarriedInputs attachInputs(List<CarriedInput> inputs) {
     return new CarriedInputs(
-        periodSeconds, registryDigest, lastInstructionIndexes.toLongArray(), inputs);
+        periodSeconds,
+        registryDigest,
+        lastInstructionIndexes.toLongArray(),
+        inputs,
+        spans.captureState(Long.MIN_VALUE));
   }
 
   static Digest extendChain(Digest chain, byte[] bytes) {
@@ -193,15 +306,16 @@ public final class CarriedState {
     var regions = new ArrayList<RegionLevels>();
     for (RegionSplit split : instruction.regions()) {
       int region = split.regionIndex();
-      Fields.requireRange("regionIndex", region, 0, MAX_REGION_INDEX);
+      Fields.requireRange("regionIndex", region, 0, CarriedSpan.MAX_REGION_INDEX);
       lastInstructionIndexes.size(Math.max(lastInstructionIndexes.size(), region + 1));
       long previousIndex = lastInstructionIndexes.set(region, entryIndex);
       regions.add(new RegionLevels(region, previousIndex, split.levelWatts()));
     }
-    long endSecond = instruction.getEndMillis() / PeriodInterval.MILLIS_PER_SECOND;
+    long lastPeriod = CarriedInput.computeLastPeriod(instruction.getEndMillis(), periodSeconds);
+    lastLevelsPeriod = Math.max(lastLevelsPeriod, lastPeriod);
     return new CarriedInput(
         entryIndex,
-        (endSecond + Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS) / periodSeconds,
+        lastPeriod,
         new InstructionLevels(
             instruction.instructionId(),
             instruction.price(),
@@ -212,18 +326,25 @@ public final class CarriedState {
 
   private void addInput(CarriedInput input) {
     Digest chain = chainByLastPeriod.getOrDefault(input.lastPeriod(), Digest.ZERO);
-    chainByLastPeriod.put(
-        input.lastPeriod(), extendChain(chain, RecordCodec.of(CarriedInput.class).encode(input)));
-    addLevels(
-        input.lastPeriod(),
-        input.content() instanceof InstructionLevels instruction
-            ? (long) instruction.regions().size() * instruction.pointOffsetsMillis().length
-            : 0);
+    byte[] encoded = RecordCodec.of(CarriedInput.class).encode(input);
+    chainByLastPeriod.put(input.lastPeriod(), extendChain(chain, encoded));
+    long sizeBound = 0;
+    if (input.content() instanceof InstructionLevels instruction) {
+      lastLevelsPeriod = Math.max(lastLevelsPeriod, input.lastPeriod());
+      sizeBound =
+          BYTES_PER_LEVEL * instruction.regions().size() * instruction.pointOffsetsMillis().length;
+    } else if (input.content() instanceof CarriedInput.SpanChanges changes) {
+      for (CarriedSpan span : changes.endedSpans()) {
+        sizeBound += span.computeSizeBound();
+      }
+      sizeBound = Math.max(sizeBound, encoded.length);
+    }
+    addSizeBound(input.lastPeriod(), sizeBound);
   }
 
-  private void addLevels(long lastPeriod, long count) {
-    levelCountByLastPeriod.merge(lastPeriod, count, Long::sum);
-    levelCount += count;
+  private void addSizeBound(long lastPeriod, long bytes) {
+    sizeBoundByLastPeriod.merge(lastPeriod, bytes, Long::sum);
+    inputsSizeBound += bytes;
   }
 
   private Summary createSummary(long lastClosedPeriod) {

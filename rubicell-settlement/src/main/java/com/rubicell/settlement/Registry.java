@@ -8,9 +8,13 @@ import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.period.Eligibility;
 import com.rubicell.settlement.period.PeriodFleet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -19,7 +23,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -41,7 +44,10 @@ public final class Registry {
           DispatchEntryType.ENROLMENT.getNumber(),
           DispatchEntryType.BATTERY_MOVE.getNumber(),
           DispatchEntryType.BATTERY_RETIREMENT.getNumber(),
-          DispatchEntryType.RULESET.getNumber());
+          DispatchEntryType.RATING_CHANGE.getNumber(),
+          DispatchEntryType.RULESET.getNumber(),
+          DispatchEntryType.RULESET_WITHDRAWAL.getNumber(),
+          DispatchEntryType.RATING_RESTATEMENT.getNumber());
 
   private final List<String> regionIds = new ArrayList<>();
   private final LongArrayList regionCreationMillis = new LongArrayList();
@@ -51,11 +57,13 @@ public final class Registry {
   private final LongArrayList enrolledFromSeconds = new LongArrayList();
   private final NavigableMap<Long, List<BatteryMove>> movesByPeriod = new TreeMap<>();
   private final List<BatteryRetirement> retirements = new ArrayList<>();
-  private final NavigableMap<Long, Ruleset> rulesetByPeriod = new TreeMap<>();
+  private final RatingHistory ratings = new RatingHistory();
+  private RulesetTimeline rulesets = new RulesetTimeline();
   private @Nullable Genesis genesis;
   private int[] indexesSortedById = new int[0];
 
-  public static boolean includesType(int entryType) {
+  /** {@link CarriedState#isRegistryEntry} decides for one entry of such a type. */
+  static boolean includesType(int entryType) {
     return ENTRY_TYPES.contains(entryType);
   }
 
@@ -76,7 +84,8 @@ public final class Registry {
     movesByPeriod.forEach(
         (period, moves) -> copy.movesByPeriod.put(period, new ArrayList<>(moves)));
     copy.retirements.addAll(retirements);
-    copy.rulesetByPeriod.putAll(rulesetByPeriod);
+    copy.ratings.addAll(ratings);
+    copy.rulesets = rulesets.copy();
     copy.genesis = genesis;
     copy.indexesSortedById = sortBatteries();
     return copy;
@@ -100,6 +109,17 @@ public final class Registry {
         retirements.add(retirement);
       }
       case RulesetEntry entry -> applyRuleset(header, entry);
+      case RulesetWithdrawal withdrawal -> {
+        checkFuturePeriod(header, withdrawal.effectivePeriod());
+        rulesets.removeRuleset(withdrawal.effectivePeriod());
+      }
+      case RatingChange change when rulesets.hasSpanRule() -> ratings.addChange(header, change);
+      case RatingRestatement restatement -> {
+        if (rulesets.hasSpanRule()) {
+          throw new IllegalArgumentException("a rating restatement cannot follow a /2 ruleset");
+        }
+        ratings.addRestatement(restatement);
+      }
       default ->
           throw new IllegalArgumentException("type " + header.type() + " is not a registry entry");
     }
@@ -117,11 +137,24 @@ public final class Registry {
   }
 
   public Ruleset findRuleset(long period) {
-    Map.Entry<Long, Ruleset> entry = rulesetByPeriod.floorEntry(period);
-    if (entry == null) {
-      throw new IllegalArgumentException("no ruleset is in effect in period " + period);
+    return rulesets
+        .findRuleset(period)
+        .orElseThrow(
+            () -> new IllegalArgumentException("no ruleset is in effect in period " + period));
+  }
+
+  public Eligibility createEligibility(PeriodInterval interval, PeriodFleet fleet) {
+    return findRuleset(interval.period()).hasSpanRule()
+        ? ratings.createEligibility(interval, fleet)
+        : Eligibility.EVERY_READING;
+  }
+
+  /** Rejects an entry that follows the close of {@code period}, but is dated before its end. */
+  public void requireTimeAfterPeriod(EntryHeader header, long period) {
+    if (period >= rulesets.getFirstSpanRulePeriod()) {
+      long endMillis = new PeriodInterval(period + 1, getGenesis().periodSeconds()).toMillis(0);
+      Fields.requireRange("time_ms", header.timeMillis(), endMillis, Long.MAX_VALUE);
     }
-    return entry.getValue();
   }
 
   public PeriodFleet createFleet(PeriodInterval interval) {
@@ -187,6 +220,7 @@ public final class Registry {
   private void applyEnrolment(EntryHeader header, Enrolment enrolment) {
     Fields.requireEqual("firstBatteryIndex", enrolment.firstBatteryIndex(), batteryIds.size());
     addRegions(header, enrolment.newRegionIds());
+    ratings.addEnrolment(header, enrolment);
     for (Enrolment.Battery battery : enrolment.batteries()) {
       checkRegionIndex(battery.regionIndex());
       batteryIds.add(battery.batteryId());
@@ -197,12 +231,12 @@ public final class Registry {
   }
 
   private void applyRuleset(EntryHeader header, RulesetEntry entry) {
-    if (!rulesetByPeriod.isEmpty()) {
+    if (!rulesets.isEmpty()) {
       checkFuturePeriod(header, entry.effectivePeriod());
     }
     Ruleset ruleset = Ruleset.parseCanonical(entry.canonicalJson());
     ruleset.checkPeriodSeconds(getGenesis().periodSeconds());
-    rulesetByPeriod.put(entry.effectivePeriod(), ruleset);
+    rulesets.addRuleset(entry.effectivePeriod(), ruleset);
   }
 
   private void addRegions(EntryHeader header, List<String> newRegionIds) {
@@ -245,6 +279,7 @@ public final class Registry {
           case BatteryMove move -> move.effectivePeriod();
           case BatteryRetirement retirement -> retirement.effectivePeriod();
           case RulesetEntry ruleset -> ruleset.effectivePeriod();
+          case RulesetWithdrawal withdrawal -> withdrawal.effectivePeriod();
           default -> Long.MAX_VALUE;
         };
     if (effectivePeriod <= lastClosedPeriod) {

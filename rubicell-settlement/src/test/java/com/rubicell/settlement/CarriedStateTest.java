@@ -7,10 +7,14 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.span.SpanState;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,8 +27,10 @@ class CarriedStateTest {
           .toList();
 
   private CarriedState state =
-      new CarriedState(new CarriedInputs(1800, Digest.ZERO, new long[0], List.of()));
+      new CarriedState(
+          new CarriedInputs(1800, Digest.ZERO, new long[0], List.of(), SpanState.EMPTY));
   private long lastIndex;
+  private long timeMillis;
 
   @Test
   void limitsUnexpiredLevelsAcrossSnapshotsAndSeals() {
@@ -32,7 +38,7 @@ class CarriedStateTest {
     assertEquals(2_000, addUntilRefused(PERIOD_MILLIS));
 
     state = CarriedState.decode(state.encode());
-    assertTrue(state.findExceededLimit(1).orElseThrow().endsWith("the limit is 4000000"));
+    assertTrue(state.findExceededLimit(1).orElseThrow().endsWith("the limit is 520000000"));
 
     closePeriods(1);
     assertEquals(Optional.empty(), state.findExceededLimit(PERIOD_MILLIS));
@@ -41,22 +47,47 @@ class CarriedStateTest {
     assertEquals(Optional.empty(), state.findExceededLimit(DAY_MILLIS));
   }
 
+  /** 2,000 instructions a minute for 40 regions each, which all ask for a day. */
+  @Test
+  void displacedInstructionsDoNotFillTheLimitUnderTheSpanRule() {
+    applyPayload(new RulesetEntry("test", 0, Ruleset.createDefault(2, 60).toCanonicalJson()));
+    long[] levelWatts = {5_000_000, 5_000_000};
+    List<RegionSplit> regions =
+        IntStream.range(0, 40)
+            .mapToObj(i -> new RegionSplit(i, levelWatts, new byte[2], List.of(new byte[0])))
+            .toList();
+    for (; timeMillis < 2 * PERIOD_MILLIS + 120_000; timeMillis += 30) {
+      assertEquals(Optional.empty(), state.findExceededLimit(DAY_MILLIS));
+      applyPayload(SpanInstruction.of(createInstruction(DAY_MILLIS, regions)));
+      if (timeMillis > PERIOD_MILLIS && timeMillis % PERIOD_MILLIS == 60_000) {
+        closePeriods(timeMillis / PERIOD_MILLIS - 1);
+        CarriedState restored = CarriedState.decode(state.encode());
+        assertEquals(state.computeDigest(0), restored.computeDigest(0));
+        state = restored;
+      }
+    }
+    assertEquals(40, state.listOpenSpans().size());
+  }
+
+  private Instruction createInstruction(int durationMillis, List<RegionSplit> regions) {
+    return new Instruction(
+        new UUID(0, lastIndex).toString(),
+        "operator:test",
+        Digest.ZERO,
+        timeMillis,
+        16_000_000,
+        true,
+        Optional.empty(),
+        timeMillis,
+        new int[] {0, durationMillis},
+        new long[2],
+        regions);
+  }
+
   private int addUntilRefused(int durationMillis) {
     int count = 0;
     for (; count < 10_000 && state.findExceededLimit(durationMillis).isEmpty(); count++) {
-      applyPayload(
-          new Instruction(
-              "a",
-              "operator:test",
-              Digest.ZERO,
-              0,
-              0,
-              true,
-              Optional.empty(),
-              0,
-              new int[] {0, durationMillis},
-              new long[2],
-              REGIONS));
+      applyPayload(createInstruction(durationMillis, REGIONS));
     }
     return count;
   }
@@ -72,7 +103,7 @@ class CarriedStateTest {
             0,
             ++lastIndex,
             1,
-            0,
+            timeMillis,
             payload.getType(),
             EntryHeader.NO_PERIOD,
             0,

@@ -33,7 +33,7 @@ class StatementWriterTest {
               -power,
               Long.MAX_VALUE - 1));
     }
-    var energy = new Statement.Energy(1, 2, 3, 4);
+    var energy = new Statement.Energy(1, 2, 3, 4, 5L);
     List<Region> regions =
         List.of(
             new Region("a", 1, 2, energy, 3, new PayAsInstructedResult(lines, 4, 5, 6), null),
@@ -50,7 +50,7 @@ class StatementWriterTest {
     var totals = new Statement.RegionTotals("a", 1, 2, 3);
     var statement =
         new Statement(
-            Statement.FORMAT,
+            Statement.FORMATS.getFirst(),
             clusterId,
             1,
             "start",

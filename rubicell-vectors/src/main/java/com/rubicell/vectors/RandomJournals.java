@@ -5,15 +5,22 @@ import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.RulesetTimeline;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +36,7 @@ import java.util.stream.LongStream;
  */
 public final class RandomJournals {
   private static final int SEAL_COUNT = 10;
+  private static final int UPGRADE_SEAL = 2;
   private static final int MAX_EVENTS_PER_SEAL = 40;
   private static final List<String> REGION_IDS = List.of("north", "South", "-east", "west_2");
   private static final List<String> START_TIMES =
@@ -45,8 +53,12 @@ public final class RandomJournals {
   private final SyntheticJournals journals;
   private final List<Integer> shardByBattery = new ArrayList<>();
   private final List<Long> instructionIndexes = new ArrayList<>(List.of(0L));
+  private final int lastAlgorithmVersion;
+  private RulesetTimeline rulesets = new RulesetTimeline();
 
-  private RandomJournals(long seed, Consumer<Entry> consumer) {
+  private RandomJournals(
+      long seed, int firstAlgorithmVersion, int lastAlgorithmVersion, Consumer<Entry> consumer) {
+    this.lastAlgorithmVersion = lastAlgorithmVersion;
     random = new SplittableRandom(seed);
     periodSeconds = selectValue(List.of(6, 30, 60, 300, 1800));
     maxWatts = selectValue(List.of(9L, 5_000L, 20_000_000L, 6_000_000_000L));
@@ -54,14 +66,31 @@ public final class RandomJournals {
     firstPeriod = startSecond / periodSeconds;
     var genesis =
         new Genesis(BundleSigner.CLUSTER_ID, periodSeconds, startSecond, random.nextInt(1, 3));
-    journals = new SyntheticJournals(genesis, createRuleset(), consumer);
+    Ruleset ruleset = createRuleset(firstAlgorithmVersion);
+    rulesets.addRuleset(firstPeriod - (ruleset.hasSpanRule() ? 1 : 0), ruleset);
+    journals = new SyntheticJournals(genesis, ruleset, consumer);
   }
 
+  /** Writes journals that only have version 1 rulesets. */
   public static void writeJournals(long seed, Consumer<Entry> consumer) {
-    var generator = new RandomJournals(seed, consumer);
-    generator.enrolBatteries();
+    new RandomJournals(seed, 1, 1, consumer).writeRanges();
+  }
+
+  /**
+   * Writes journals with version 2 rulesets, cancellations, ceases, withdrawals and rating changes.
+   * Those of an even seed start with version 1.
+   */
+  public static void writeSpanJournals(long seed, Consumer<Entry> consumer) {
+    new RandomJournals(seed, seed % 2 == 0 ? 1 : 2, 2, consumer).writeRanges();
+  }
+
+  private void writeRanges() {
+    enrolBatteries();
     for (int seal = 0; seal < SEAL_COUNT; seal++) {
-      generator.writeRange(seal == SEAL_COUNT / 2);
+      if (seal == UPGRADE_SEAL && lastAlgorithmVersion > 1 && !rulesets.hasSpanRule()) {
+        upgradeAlgorithm();
+      }
+      writeRange(seal == SEAL_COUNT / 2);
     }
   }
 
@@ -92,9 +121,9 @@ public final class RandomJournals {
   private void writeEvent() {
     long futurePeriod = getCurrentPeriod() + random.nextInt(1, 4);
     int[] batteries = {random.nextInt(shardByBattery.size())};
-    switch (random.nextInt(32)) {
+    switch (random.nextInt(lastAlgorithmVersion == 1 ? 32 : 38)) {
       case 0 -> enrolBatteries();
-      case 1 -> journals.appendRuleset(futurePeriod, createRuleset());
+      case 1 -> publishRuleset(futurePeriod, rulesets.hasSpanRule() ? 2 : 1);
       case 2 ->
           journals.appendEntry(
               random.nextInt(4) == 0
@@ -115,6 +144,17 @@ public final class RandomJournals {
           journals.appendEntry(
               new Baseline(CALLER, futurePeriod - 1, List.of(createSegment(), createSegment())));
       case 9, 10, 11, 12, 13, 14, 15, 16 -> writeInstruction();
+      case 32 ->
+          changeRulesets(
+              timeline -> timeline.removeRuleset(futurePeriod),
+              new RulesetWithdrawal(CALLER, futurePeriod));
+      case 33, 34 ->
+          journals.appendEntry(new RatingChange(CALLER, batteries, List.of(drawRating())));
+      case 35, 36 -> cancelInstruction();
+      case 37 ->
+          instructionIndexes.add(
+              journals.appendConstantInstruction(
+                  "i-" + instructionIndexes.size(), drawRegion(), 0, 1, 0));
       default -> writeReadings();
     }
   }
@@ -126,16 +166,68 @@ public final class RandomJournals {
     int shard = random.nextInt(journals.getShardCount());
     int batteryCount = random.nextInt(1, 4);
     long fromSecond = journals.getTimeMillis() / 1000 - random.nextInt(3 * periodSeconds);
-    journals.enrolBatteries(selectValue(REGION_IDS), shard, batteryCount, fromSecond);
+    if (lastAlgorithmVersion == 1) {
+      journals.enrolBatteries(selectValue(REGION_IDS), shard, batteryCount, fromSecond);
+    } else {
+      journals.enrolBatteries(
+          selectValue(REGION_IDS), shard, batteryCount, fromSecond, drawRating());
+    }
     IntStream.range(0, batteryCount).forEach(_ -> shardByBattery.add(shard));
   }
 
-  private Ruleset createRuleset() {
+  private void upgradeAlgorithm() {
+    int firstBattery = random.nextInt(shardByBattery.size());
+    BatteryRating rating = drawRating();
+    journals.appendEntry(
+        new RatingRestatement(
+            CALLER,
+            firstBattery,
+            new int[] {rating.maxChargeWatts()},
+            new int[] {rating.maxDischargeWatts()}));
+    for (long period = getCurrentPeriod() + 1; !rulesets.hasSpanRule(); period++) {
+      publishRuleset(period, 2);
+    }
+  }
+
+  private void publishRuleset(long period, int algorithmVersion) {
+    Ruleset ruleset = createRuleset(algorithmVersion);
+    changeRulesets(
+        timeline -> timeline.addRuleset(period, ruleset),
+        new RulesetEntry(CALLER, period, ruleset.toCanonicalJson()));
+  }
+
+  /** Journals {@code entry} if its {@code change} is valid. */
+  private void changeRulesets(Consumer<RulesetTimeline> change, DispatchEntry entry) {
+    RulesetTimeline changed = rulesets.copy();
+    try {
+      change.accept(changed);
+    } catch (IllegalArgumentException _) {
+      return;
+    }
+    rulesets = changed;
+    journals.appendEntry(entry);
+  }
+
+  private void cancelInstruction() {
+    if (journals.isSpanRuleInForce()) {
+      int number =
+          random.nextInt(Math.max(0, instructionIndexes.size() - 6), instructionIndexes.size());
+      journals.appendCancellation("i-" + number, instructionIndexes.get(number));
+    }
+  }
+
+  private BatteryRating drawRating() {
+    long maxRating = Math.min(maxWatts, BatteryRating.MAX_VALUE);
+    return new BatteryRating(
+        (int) random.nextLong(maxRating + 1), (int) random.nextLong(maxRating + 1), 1, "");
+  }
+
+  private Ruleset createRuleset(int algorithmVersion) {
     int graceSeconds = selectValue(List.of(0, 1, 30, Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS));
     return random.nextInt(3) == 0
-        ? new Ruleset.GbBalancing(1, drawPrice(), graceSeconds)
+        ? new Ruleset.GbBalancing(algorithmVersion, drawPrice(), graceSeconds)
         : new Ruleset.PayAsInstructed(
-            1,
+            algorithmVersion,
             periodSeconds / selectValue(List.of(1, 2, 6)),
             selectValue(List.of(0, 200, 9000, 10_000)),
             Math.abs(drawPrice()),
@@ -173,7 +265,8 @@ public final class RandomJournals {
       regions.add(SyntheticJournals.splitLevels(region, levels));
     }
     long startMillis =
-        journals.getTimeMillis() + (random.nextInt(4) == 0 ? drawMillis(2 * periodSeconds) : 0);
+        journals.getTimeMillis()
+            + (random.nextInt(4) < lastAlgorithmVersion ? drawMillis(2 * periodSeconds) : 0);
     instructionIndexes.add(
         journals.appendInstruction(
             "i-" + instructionIndexes.size(), drawPrice(), startMillis, offsetsMillis, regions));

@@ -5,6 +5,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
@@ -14,6 +15,7 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.CarriedState;
@@ -58,7 +60,8 @@ public final class SyntheticJournals {
     }
     appendConsensusEntry(JournalIds.DISPATCH);
     appendEntry(genesis);
-    appendRuleset(nextOpenPeriod, ruleset);
+    // As in a new cluster, the span rule is in force from the first instruction.
+    appendRuleset(nextOpenPeriod - (ruleset.hasSpanRule() ? 1 : 0), ruleset);
   }
 
   public long getPeriodStartMillis(long period) {
@@ -125,13 +128,18 @@ public final class SyntheticJournals {
 
   /** Enrols batteries named {@code battery-<index>}, and returns the first index. */
   public int enrolBatteries(String regionId, int shard, int count, long enrolledFromSecond) {
+    return enrolBatteries(regionId, shard, count, enrolledFromSecond, RATING);
+  }
+
+  public int enrolBatteries(
+      String regionId, int shard, int count, long enrolledFromSecond, BatteryRating rating) {
     List<String> newRegionIds = regionIds.contains(regionId) ? List.of() : List.of(regionId);
     regionIds.addAll(newRegionIds);
     int firstIndex = batteryCount;
     int regionIndex = regionIds.indexOf(regionId);
     var batteries = new ArrayList<Enrolment.Battery>();
     while (batteries.size() < count) {
-      batteries.add(new Enrolment.Battery("battery-" + batteryCount++, regionIndex, shard, RATING));
+      batteries.add(new Enrolment.Battery("battery-" + batteryCount++, regionIndex, shard, rating));
     }
     appendEntry(new Enrolment(CALLER, enrolledFromSecond, newRegionIds, firstIndex, batteries));
     return firstIndex;
@@ -139,7 +147,7 @@ public final class SyntheticJournals {
 
   /**
    * Appends an instruction that has no request digest, and returns its index. {@code regions}
-   * ascend by index.
+   * ascend by index. It is a span instruction if the span rule is in force.
    */
   public long appendInstruction(
       String instructionId,
@@ -151,7 +159,7 @@ public final class SyntheticJournals {
     Arrays.setAll(
         totalWatts,
         point -> regions.stream().mapToLong(region -> region.levelWatts()[point]).sum());
-    return appendEntry(
+    var instruction =
         new Instruction(
             instructionId,
             "operator:example",
@@ -163,7 +171,36 @@ public final class SyntheticJournals {
             startMillis,
             pointOffsetsMillis,
             totalWatts,
-            regions));
+            regions);
+    return appendEntry(isSpanRuleInForce() ? SpanInstruction.of(instruction) : instruction);
+  }
+
+  public boolean isSpanRuleInForce() {
+    return carriedState.isSpanRuleInForce(timeMillis);
+  }
+
+  public void appendCancellation(String targetId, long targetIndex) {
+    appendEntry(
+        new Cancellation(
+            "cancel-" + targetId,
+            "operator:example",
+            Digest.ZERO,
+            timeMillis,
+            targetId,
+            targetIndex,
+            List.of(),
+            List.of()));
+  }
+
+  /** Appends an instruction of constant power in region 0. */
+  public long appendBooking(
+      String instructionId, long startMillis, long watts, int durationSeconds, long price) {
+    return appendInstruction(
+        instructionId,
+        price,
+        startMillis,
+        new int[] {0, durationSeconds * 1000},
+        List.of(splitLevels(0, watts, watts)));
   }
 
   /** Appends an instruction of constant power in one region that starts at once. */

@@ -9,7 +9,6 @@ import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.settlement.CarriedInput;
 import com.rubicell.settlement.CarriedState;
-import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.store.RangeSpool;
@@ -50,7 +49,7 @@ public final class UnsettledBundle {
         Entry sealed = unsealedEntries.remove();
         inputs.addAll(
             state.deriveInputs(sealed.header(), DispatchEntry.decode(sealed).orElseThrow()));
-        if (Registry.includesType(sealed.header().type())) {
+        if (state.isRegistryEntry(sealed.header().type())) {
           appendEntry(directory.resolve(SealFiles.getRegistryPath(seal.number())), sealed);
         }
       }
@@ -62,7 +61,11 @@ public final class UnsettledBundle {
           """
           {"format":"%s","period":"%s","seal":{"hash":"%s","number":"%s"}}
           """
-              .formatted(Statement.FORMAT, period, entry.header().computeHash(), seal.number()));
+              .formatted(
+                  Statement.FORMATS.getFirst(),
+                  period,
+                  entry.header().computeHash(),
+                  seal.number()));
     }
     for (String name :
         List.of(Attestation.FILE_NAME, SignedCheckpoint.FILE_NAME, MerkleFrontier.FILE_NAME)) {

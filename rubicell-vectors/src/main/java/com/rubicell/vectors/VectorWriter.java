@@ -1,5 +1,6 @@
 package com.rubicell.vectors;
 
+import com.rubicell.settlement.Ruleset;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ public final class VectorWriter {
   public static void main(String[] arguments) throws IOException {
     if (arguments.length < 2) {
       System.err.println(
-          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed|gb-balancing|SEED...");
+          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2]|gb-balancing[-2]|[spans-]SEED...");
       System.exit(2);
     }
     for (String name : List.of(arguments).subList(1, arguments.length)) {
@@ -28,13 +29,21 @@ public final class VectorWriter {
    * Writes {@code trusted-keys.pem}, {@code bundles/} and the settler's {@code store/} in {@code
    * directory}, and returns the bundles in the order of settlement.
    *
-   * @param name {@code pay-as-instructed}, {@code gb-balancing} or the seed of random journals
+   * @param name one of those in docs/spec/vectors.md
    */
   public static List<Path> writeVector(String name, Path directory) throws IOException {
     var settler = new SyntheticSettler(directory.resolve("store"), 1);
     switch (name) {
       case "pay-as-instructed" -> WorkedExamples.writePayAsInstructed(settler::appendEntry);
       case "gb-balancing" -> WorkedExamples.writeGbBalancing(settler::appendEntry);
+      case "pay-as-instructed-2" ->
+          WorkedExamples.writeBookings(Ruleset.createDefault(2, 60), settler::appendEntry);
+      case "gb-balancing-2" ->
+          WorkedExamples.writeBookings(
+              new Ruleset.GbBalancing(2, 10_000_000, 30), settler::appendEntry);
+      case String _ when name.startsWith("spans-") ->
+          RandomJournals.writeSpanJournals(
+              Long.parseLong(name.substring("spans-".length())), settler::appendEntry);
       default -> RandomJournals.writeJournals(Long.parseLong(name), settler::appendEntry);
     }
     BundleSigner.writeTrustFile(directory);

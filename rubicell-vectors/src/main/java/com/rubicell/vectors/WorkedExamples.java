@@ -3,15 +3,17 @@ package com.rubicell.vectors;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The journals of the two examples in docs/spec/algorithms.md. */
+/** The journals of the examples in docs/spec/algorithms.md. */
 public final class WorkedExamples {
   /** The half hour from 2022-01-01T17:00:00Z. */
   public static final long PERIOD = 911_698;
@@ -76,6 +78,36 @@ public final class WorkedExamples {
     var late = new ReadingBatchBuilder();
     for (int second = 30; second < 912; second++) {
       (second < 840 ? timely : late).addReading(0, second, 6_000_000, firstIndex);
+    }
+    sealTwoRevisions(journals, timely, late);
+  }
+
+  /** Writes the example of both version 2 algorithms. */
+  public static void writeBookings(Ruleset ruleset, Consumer<Entry> consumer) {
+    SyntheticJournals journals = startJournals(ruleset, consumer);
+    var rating = new BatteryRating(1_000_000, 1_000_000, 2_000_000, "");
+    journals.appendEntry(new RatingChange(CALLER, new int[] {0}, List.of(rating)));
+    journals.appendEntry(
+        new BidOfferPrices(
+            CALLER, PERIOD, List.of(new BidOfferPrices.RegionPrices(0, 12_000_000, 8_000_000))));
+    long firstIndex =
+        journals.appendBooking("A", START_MILLIS + 60_000, 1_000_000, 240, 16_000_000);
+    long secondIndex =
+        journals.appendBooking("B", START_MILLIS + 600_000, 1_000_000, 300, 16_000_000);
+    journals.appendEntry(
+        new BidOfferPrices(
+            CALLER, PERIOD, List.of(new BidOfferPrices.RegionPrices(0, 9_999_900_000L, 0))));
+    journals.advanceTime(START_MILLIS);
+    long thirdIndex = journals.appendConstantInstruction("C", 0, 400_000, 100, 19_000_000);
+    journals.advanceTime(START_MILLIS + 700_000);
+    journals.appendCancellation("B", secondIndex);
+    var timely = new ReadingBatchBuilder();
+    var late = new ReadingBatchBuilder();
+    for (int second = 0; second < 100; second++) {
+      timely.addReading(0, second, 400_000, thirdIndex);
+      timely.addReading(0, 100 + second, 1_000_000, firstIndex);
+      timely.addReading(0, 200 + second, 1_000_000, firstIndex);
+      late.addReading(0, 600 + second, second < 90 ? 1_000_000 : 1_100_001, secondIndex);
     }
     sealTwoRevisions(journals, timely, late);
   }

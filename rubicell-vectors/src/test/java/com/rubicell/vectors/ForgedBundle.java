@@ -29,6 +29,13 @@ record ForgedBundle(Path directory) {
   void copyResults(Path source) throws IOException {
     ObjectNode statement = readStatement(source);
     statement.setAll(readStatement(directory).retain("seal", "ranges", "range_hash"));
+    if (statement.has("correction")) {
+      statement
+          .withObjectProperty("correction")
+          .set(
+              "previous_revision_digest",
+              readStatement(directory).at("/correction/previous_revision_digest"));
+    }
     copyFile(source, "batteries.csv");
     signStatement(statement);
   }

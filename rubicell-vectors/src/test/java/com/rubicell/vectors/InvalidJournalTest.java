@@ -7,13 +7,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.io.IOException;
@@ -26,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -41,7 +49,7 @@ class InvalidJournalTest {
 
   @BeforeEach
   void startJournals() {
-    journals = WorkedExamples.startJournals(Ruleset.createDefault(60), entries::add);
+    journals = WorkedExamples.startJournals(Ruleset.createDefault(1, 60), entries::add);
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD));
   }
 
@@ -79,17 +87,17 @@ class InvalidJournalTest {
 
   @Test
   void rejectsARulesetForAPeriodThatHasBegun() {
-    journals.appendRuleset(PERIOD, Ruleset.createDefault(1800));
+    journals.appendRuleset(PERIOD, Ruleset.createDefault(1, 1800));
     assertRejected(
         "journal 0 entry 5: effectivePeriod must be after", "entry 5: effective_period is");
   }
 
   @Test
   void rejectsAnUnknownAlgorithmByName() {
-    String json = "{\"algorithm\":\"pay-as-instructed/2\",\"parameters\":{}}";
+    String json = "{\"algorithm\":\"pay-as-instructed/3\",\"parameters\":{}}";
     journals.appendEntry(
         new RulesetEntry(CALLER, PERIOD + 1, json.getBytes(StandardCharsets.UTF_8)));
-    assertRejected("but was \"pay-as-instructed/2\"", "'pay-as-instructed/2' is unknown");
+    assertRejected("but was \"pay-as-instructed/3\"", "'pay-as-instructed/3' is unknown");
   }
 
   @Test
@@ -128,7 +136,7 @@ class InvalidJournalTest {
 
   static List<DispatchEntry> listChanges() {
     return List.of(
-        new RulesetEntry(CALLER, PERIOD, Ruleset.createDefault(1800).toCanonicalJson()),
+        new RulesetEntry(CALLER, PERIOD, Ruleset.createDefault(1, 1800).toCanonicalJson()),
         new BatteryMove(CALLER, PERIOD, List.of("south"), new int[] {0}, new int[] {1}),
         new BatteryRetirement(CALLER, PERIOD, new int[] {0}));
   }
@@ -142,6 +150,52 @@ class InvalidJournalTest {
     journals.appendEntry(seal);
     journals.appendEntry(new SystemPrice(CALLER, PERIOD, 0));
     assertRejected("period 911698 is already closed", "period 911698 is already closed");
+  }
+
+  static List<Arguments> listInvalidVersion2Entries() {
+    String noReturn = "cannot return to a /1 algorithm";
+    String noRuleset = "no ruleset after the first";
+    String noRestatement = "restatement cannot follow a /2 ruleset";
+    byte[] firstVersion = Ruleset.createDefault(1, 60).toCanonicalJson();
+    return List.of(
+        Arguments.of(new RulesetEntry(CALLER, PERIOD + 1, firstVersion), noReturn),
+        Arguments.of(new RulesetEntry(CALLER, PERIOD + 9, firstVersion), noReturn),
+        Arguments.of(new RulesetWithdrawal(CALLER, PERIOD + 1), noReturn),
+        Arguments.of(new RulesetWithdrawal(CALLER, PERIOD + 2), noRuleset),
+        Arguments.of(
+            new RatingRestatement(CALLER, 0, new int[] {9000}, new int[] {9000}), noRestatement),
+        Arguments.of(
+            new Cancellation("a", CALLER, Digest.ZERO, 0, "b", 1, List.of(), List.of()),
+            "type 44 needs a /2 ruleset"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidVersion2Entries")
+  void rejectsAnEntryAfterTheUpgradeIsJournaled(DispatchEntry entry, String expectedMessage) {
+    journals.appendRuleset(PERIOD + 1, Ruleset.createDefault(2, 60));
+    journals.appendRuleset(PERIOD + 5, Ruleset.createDefault(2, 30));
+    journals.appendEntry(entry);
+    assertRejected(expectedMessage, expectedMessage);
+  }
+
+  static List<DispatchEntry> listEligibilityChanges() {
+    var rating = new BatteryRating(9000, 9000, 1, "");
+    return List.of(
+        new RatingChange(CALLER, new int[] {0}, List.of(rating)),
+        new Enrolment(
+            CALLER, 0, List.of(), 1, List.of(new Enrolment.Battery("late", 0, 0, rating))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEligibilityChanges")
+  void rejectsABackdatedEnrolmentOrRatingUnderVersion2(DispatchEntry change) {
+    entries.clear();
+    journals = WorkedExamples.startJournals(Ruleset.createDefault(2, 60), entries::add);
+    Seal seal = journals.cutJournals(PERIOD, false);
+    journals.appendBackdatedEntry(change, journals.getPeriodStartMillis(PERIOD - 1));
+    journals.appendEntry(seal);
+    journals.appendEntry(new SystemPrice(CALLER, PERIOD, 0));
+    assertRejected("entry 5: time_ms must be from", "entry 5: time_ms is");
   }
 
   private void assertRejected(String expectedJavaMessage, String expectedPythonMessage) {

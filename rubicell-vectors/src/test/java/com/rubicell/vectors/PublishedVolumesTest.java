@@ -24,8 +24,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Settles the real GB acceptances of 1 and 2 January 2022 and compares the published bid volumes.
@@ -45,13 +46,15 @@ class PublishedVolumesTest {
 
   private record PublishedVolume(VolumeKey key, long joules) {}
 
-  @Test
-  void reproducesPublishedBidVolumes(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reproducesPublishedBidVolumes(int algorithmVersion, @TempDir Path directory)
+      throws IOException {
     assumeTrue(Files.isDirectory(DATA_DIRECTORY), "the GB market data is not available");
     List<Acceptance> acceptances =
         AcceptanceCsv.parseAcceptances(readFile("boal.csv"), readFile("fpn.csv"));
     var settler = new SyntheticSettler(directory.resolve("store"), 1);
-    writeJournals(acceptances, settler);
+    writeJournals(algorithmVersion, acceptances, settler);
     var bidJoulesByKey = new HashMap<VolumeKey, Long>();
     var verifier = BundleVerifier.forTrustFile(BundleSigner.writeTrustFile(directory), 1);
     for (SettledStatement settled : settler.settleNewSeals()) {
@@ -82,7 +85,8 @@ class PublishedVolumesTest {
     assertEquals(3184, matchCount);
   }
 
-  private static void writeJournals(List<Acceptance> acceptances, SyntheticSettler settler)
+  private static void writeJournals(
+      int algorithmVersion, List<Acceptance> acceptances, SyntheticSettler settler)
       throws IOException {
     var units = new TreeSet<String>();
     for (String fileName : List.of("boal.csv", "fpn.csv", "bod.csv")) {
@@ -96,7 +100,7 @@ class PublishedVolumesTest {
     var journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, 1800, START_SECOND, 1),
-            new Ruleset.GbBalancing(1, 0, 30),
+            new Ruleset.GbBalancing(algorithmVersion, 0, 30),
             settler::appendEntry);
     regionIds.forEach(unit -> journals.enrolBatteries(unit, 0, 1, START_SECOND));
     var market = new MarketCsv(SyntheticJournals.CALLER, 1800, FIRST_PERIOD, regionIds);

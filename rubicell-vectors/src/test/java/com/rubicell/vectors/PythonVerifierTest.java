@@ -8,21 +8,24 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class PythonVerifierTest {
-  static LongStream generateSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 4)).map(seed -> 100 + seed);
+  static Stream<String> listVectorNames() {
+    return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 4))
+        .mapToObj(seed -> Long.toString(100 + seed))
+        .flatMap(name -> Stream.of(name, "spans-" + name));
   }
 
-  @ParameterizedTest(name = "seed={0}")
-  @MethodSource("generateSeeds")
-  void computesTheSameBytesAsTheJavaVerifier(long seed, @TempDir Path directory)
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listVectorNames")
+  void computesTheSameBytesAsTheJavaVerifier(String name, @TempDir Path directory)
       throws IOException {
-    List<Path> bundles = VectorWriter.writeVector(Long.toString(seed), directory);
+    List<Path> bundles = VectorWriter.writeVector(name, directory);
     Path trustFile = directory.resolve("trusted-keys.pem");
     var javaVerifier = BundleVerifier.forTrustFile(trustFile, 1);
     VerifierRun run =

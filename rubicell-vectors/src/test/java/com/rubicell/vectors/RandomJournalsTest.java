@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RandomJournalsTest {
   static LongStream generateSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 8));
+    return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 24));
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -38,7 +38,11 @@ class RandomJournalsTest {
   void settlesAsTheFullReplayAndTheReferenceModelDo(long seed, @TempDir Path directory)
       throws IOException {
     var entries = new ArrayList<Entry>();
-    RandomJournals.writeJournals(seed, entries::add);
+    if (seed % 3 == 0) {
+      RandomJournals.writeJournals(seed / 3, entries::add);
+    } else {
+      RandomJournals.writeSpanJournals(seed, entries::add);
+    }
     var settler = new SyntheticSettler(directory.resolve("store"), 1);
 
     var verifier = BundleVerifier.forTrustFile(BundleSigner.writeTrustFile(directory), 2);

@@ -1,14 +1,24 @@
 package com.rubicell.vectors;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.RatingRestatement;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
@@ -18,11 +28,16 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A slow, literal reading of the settlement rules over the whole history. It has no carried state,
@@ -36,44 +51,78 @@ final class ReferenceModel {
   private final List<String> regionIds = new ArrayList<>();
   private final List<Integer> regionByBattery = new ArrayList<>();
   private final List<Level> levels = new ArrayList<>();
-  private final List<Baseline.Segment> baselineSegments = new ArrayList<>();
+  private final NavigableMap<Long, Baseline> baselineByIndex = new TreeMap<>();
   private final List<Reading> readings = new ArrayList<>();
+  private final NavigableMap<Long, Ruleset> rulesets = new TreeMap<>();
+  private final Map<Level, Part> spanByLevel = new HashMap<>();
+  private final List<Part> billedParts = new ArrayList<>();
+
+  /** By battery and first second. Before the first, no reading is eligible. */
+  private final List<NavigableMap<Long, BatteryRating>> ratings = new ArrayList<>();
+
+  private final Set<Integer> retiredBatteries = new HashSet<>();
   private final Ruleset ruleset;
   private long duplicateCount;
 
-  private record Level(long entryIndex, Instruction instruction, int region, long[] watts) {}
+  private record Level(
+      long entryIndex, Instruction instruction, int region, long[] watts, boolean isCease) {}
 
-  private record Reading(int region, long second, int joules, long instructionIndex) {}
+  private record Reading(
+      int region, long second, int joules, long instructionIndex, boolean isEligible) {}
+
+  /** The part of a level that is in the schedule from its own entry until {@code untilIndex}. */
+  private record Part(Level level, long startMillis, long endMillis, long untilIndex) {}
 
   ReferenceModel(
       List<Entry> entries, long period, int periodSeconds, Seal closingSeal, Seal yieldingSeal) {
     this.periodSeconds = periodSeconds;
     startSecond = period * periodSeconds;
-    var rulesets = new TreeMap<Long, Ruleset>();
     var moves = new ArrayList<BatteryMove>();
     for (Entry entry : selectEntries(entries, yieldingSeal.cuts().getFirst())) {
       long index = entry.header().index();
+      long timeMillis = entry.header().timeMillis();
+      boolean precedesClose = index <= closingSeal.cuts().getFirst().index();
       switch (DispatchEntry.decode(entry).orElse(null)) {
         case Enrolment enrolment -> {
           regionIds.addAll(enrolment.newRegionIds());
-          enrolment.batteries().forEach(battery -> regionByBattery.add(battery.regionIndex()));
+          for (Enrolment.Battery battery : enrolment.batteries()) {
+            regionByBattery.add(battery.regionIndex());
+            ratings.add(new TreeMap<>(Map.of(timeMillis / 1000, battery.rating())));
+          }
         }
+        case RatingChange change when rulesets.lastEntry().getValue().hasSpanRule() ->
+            ratings
+                .get(change.batteryIndexes()[0])
+                .put(timeMillis / 1000 + 1, change.ratings().getFirst());
+        case RatingRestatement next ->
+            ratings
+                .get(next.firstBatteryIndex())
+                .replaceAll(
+                    (_, _) ->
+                        new BatteryRating(
+                            next.maxChargeWatts()[0], next.maxDischargeWatts()[0], 1, ""));
+        case BatteryRetirement next when next.effectivePeriod() <= period ->
+            retiredBatteries.add(next.batteryIndexes()[0]);
+        case RulesetWithdrawal next -> rulesets.remove(next.effectivePeriod());
         case BatteryMove move when move.effectivePeriod() <= period -> moves.add(move);
         case RulesetEntry next ->
             rulesets.put(next.effectivePeriod(), Ruleset.parse(next.canonicalJson()));
-        case Instruction next when index <= closingSeal.cuts().getFirst().index() ->
-            next.regions()
-                .forEach(
-                    split ->
-                        levels.add(
-                            new Level(index, next, split.regionIndex(), split.levelWatts())));
+        case Instruction next when precedesClose ->
+            addInstruction(entry.header(), next, Long.MAX_VALUE);
+        case SpanInstruction next
+            when precedesClose && rulesets.floorEntry(period).getValue().hasSpanRule() ->
+            addInstruction(
+                entry.header(),
+                next.instruction(),
+                next.isCease() ? Long.MAX_VALUE : next.instruction().getEndMillis());
+        case Cancellation next
+            when precedesClose && rulesets.floorEntry(period).getValue().hasSpanRule() ->
+            levels.stream()
+                .filter(level -> level.entryIndex() == next.targetIndex())
+                .forEach(level -> cutSpan(entry.header(), level, timeMillis, Long.MAX_VALUE));
         case Baseline next
-            when next.period() == period && entry.header().timeMillis() < startSecond * 1000 -> {
-          for (Baseline.Segment segment : next.segments()) {
-            baselineSegments.removeIf(older -> older.regionIndex() == segment.regionIndex());
-          }
-          baselineSegments.addAll(next.segments());
-        }
+            when next.period() == period && entry.header().timeMillis() < startSecond * 1000 ->
+            baselineByIndex.put(index, next);
         case null, default -> {}
       }
     }
@@ -108,7 +157,8 @@ final class ReferenceModel {
         sumReadings(region, _ -> true),
         sumReadings(region, this::isAttributed),
         sumReadings(region, reading -> reading.instructionIndex() == 0),
-        sumReadings(region, reading -> reading.instructionIndex() != 0 && !isAttributed(reading)));
+        sumReadings(region, reading -> reading.instructionIndex() != 0 && !isAttributed(reading)),
+        ruleset.hasSpanRule() ? sumReadings(region, reading -> !reading.isEligible()) : null);
   }
 
   PayAsInstructedResult computePayAsInstructed(String regionId) {
@@ -118,6 +168,7 @@ final class ReferenceModel {
     long[][] instructed = new long[regionLevels.size()][periodSeconds];
     long[] totals = new long[periodSeconds];
     var lines = new ArrayList<PayAsInstructedResult.Line>();
+    BigDecimal exactAmount = BigDecimal.ZERO;
     for (int i = 0; i < regionLevels.size(); i++) {
       Level level = regionLevels.get(i);
       long endMillis = findEndMillis(level);
@@ -128,7 +179,7 @@ final class ReferenceModel {
             integrateLevel(
                 listTimes(level, 1),
                 level.watts(),
-                fromMillis,
+                Math.max(fromMillis, findStartMillis(level)),
                 Math.min(fromMillis + 1000, endMillis));
         totals[second] += instructed[i][second];
         joules += instructed[i][second];
@@ -139,6 +190,8 @@ final class ReferenceModel {
               reading -> reading.instructionIndex() == level.entryIndex() && isAttributed(reading));
       if (delivered != 0 || isInForce(level, startSecond, startSecond + periodSeconds)) {
         Instruction instruction = level.instruction();
+        BigDecimal previousAmount = ruleset.hasSpanRule() ? exactAmount : BigDecimal.ZERO;
+        exactAmount = previousAmount.add(computePence(joules, instruction.price()));
         lines.add(
             new PayAsInstructedResult.Line(
                 instruction.instructionId(),
@@ -146,7 +199,7 @@ final class ReferenceModel {
                 instruction.price(),
                 joules,
                 delivered,
-                roundValue(computePence(joules, instruction.price()))));
+                roundValue(exactAmount) - roundValue(previousAmount)));
       }
     }
     long totalShortfall = 0;
@@ -178,12 +231,19 @@ final class ReferenceModel {
       }
     }
     long amount = lines.stream().mapToLong(PayAsInstructedResult.Line::amountPence).sum();
-    return new PayAsInstructedResult(lines, amount, totalShortfall, roundValue(charge));
+    return new PayAsInstructedResult(
+        lines,
+        amount,
+        totalShortfall,
+        ruleset.hasSpanRule()
+            ? amount - roundValue(exactAmount.subtract(charge))
+            : roundValue(charge));
   }
 
   /** Returns the baseline energy, the offer volume and the bid volume. */
   List<Long> computeGbVolumes(String regionId) {
     int region = regionIds.indexOf(regionId);
+    List<Baseline.Segment> baselineSegments = findBaselineSegments(region);
     long baselineJoules = 0;
     long offerJoules = 0;
     long bidJoules = 0;
@@ -206,17 +266,10 @@ final class ReferenceModel {
       baselineJoules += baseline;
       long scheduled = baseline;
       long fromMillis = (startSecond + offset) * 1000;
-      for (Level level : levels) {
-        long[] times = listTimes(level, 1000);
-        if (level.region() == region && times[0] <= fromMillis) {
-          long next =
-              fromMillis < times[times.length - 1]
-                  ? integrateLevel(times, level.watts(), fromMillis, fromMillis + 1000)
-                  : baseline;
-          offerJoules += Math.max(0, next - scheduled);
-          bidJoules += Math.min(0, next - scheduled);
-          scheduled = next;
-        }
+      for (long next : listScheduledValues(region, fromMillis, baseline)) {
+        offerJoules += Math.max(0, next - scheduled);
+        bidJoules += Math.min(0, next - scheduled);
+        scheduled = next;
       }
     }
     return List.of(baselineJoules, offerJoules, bidJoules);
@@ -244,7 +297,8 @@ final class ReferenceModel {
                   regionByBattery.get(battery),
                   startSecond + offset,
                   batch.getEnergyJoules()[i],
-                  batch.getInstructionIndex(group)));
+                  batch.getInstructionIndex(group),
+                  isEligible(battery, startSecond + offset, batch.getEnergyJoules()[i])));
         } else {
           duplicateCount++;
         }
@@ -262,26 +316,137 @@ final class ReferenceModel {
 
   private boolean isAttributed(Reading reading) {
     int grace = ruleset.attributionGraceS();
-    return levels.stream()
-        .filter(
-            level ->
-                level.region() == reading.region()
-                    && level.entryIndex() == reading.instructionIndex())
-        .anyMatch(
-            level -> isInForce(level, reading.second() - grace, reading.second() + 1 + grace));
+    return reading.isEligible()
+        && levels.stream()
+            .filter(
+                level ->
+                    level.region() == reading.region()
+                        && level.entryIndex() == reading.instructionIndex())
+            .anyMatch(
+                level -> isInForce(level, reading.second() - grace, reading.second() + 1 + grace));
   }
 
   private boolean isInForce(Level level, long fromSecond, long toSecond) {
-    return Math.max(level.instruction().startMillis(), fromSecond * 1000)
+    return Math.max(findStartMillis(level), fromSecond * 1000)
         < Math.min(findEndMillis(level), toSecond * 1000);
   }
 
+  private List<Baseline.Segment> findBaselineSegments(int region) {
+    long fixingIndex =
+        Stream.concat(billedParts.stream(), spanByLevel.values().stream())
+            .filter(
+                part ->
+                    Math.max(part.startMillis(), startSecond * 1000)
+                        < Math.min(part.endMillis(), (startSecond + periodSeconds) * 1000))
+            .map(Part::level)
+            .filter(
+                level ->
+                    level.region() == region
+                        && !level.isCease()
+                        && hasSpanRule(level.instruction().issuedAtMillis()))
+            .mapToLong(Level::entryIndex)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return baselineByIndex.headMap(fixingIndex).reversed().values().stream()
+        .map(Baseline::segments)
+        .filter(segments -> segments.stream().anyMatch(segment -> segment.regionIndex() == region))
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private boolean isEligible(int battery, long second, long joules) {
+    var rating = ratings.get(battery).floorEntry(second);
+    return !ruleset.hasSpanRule()
+        || (rating != null
+            && !retiredBatteries.contains(battery)
+            && 100 * Math.abs(joules)
+                <= 110L
+                    * (joules < 0
+                        ? rating.getValue().maxChargeWatts()
+                        : rating.getValue().maxDischargeWatts()));
+  }
+
+  private boolean hasSpanRule(long timeMillis) {
+    var entry = rulesets.floorEntry(timeMillis / 1000 / periodSeconds);
+    return entry != null && entry.getValue().hasSpanRule();
+  }
+
+  private long findStartMillis(Level level) {
+    return spanByLevel.get(level).startMillis();
+  }
+
   private long findEndMillis(Level level) {
-    return levels.stream()
-        .filter(
-            other -> other.region() == level.region() && other.entryIndex() > level.entryIndex())
-        .mapToLong(other -> other.instruction().startMillis())
-        .reduce(level.instruction().getEndMillis(), Math::min);
+    return spanByLevel.get(level).endMillis();
+  }
+
+  private void addInstruction(EntryHeader header, Instruction instruction, long cutEndMillis) {
+    boolean isCease =
+        header.type() != DispatchEntryType.INSTRUCTION.getNumber()
+            && cutEndMillis == Long.MAX_VALUE;
+    for (RegionSplit split : instruction.regions()) {
+      levels.stream()
+          .filter(older -> older.region() == split.regionIndex())
+          .forEach(older -> cutSpan(header, older, instruction.startMillis(), cutEndMillis));
+      var level =
+          new Level(header.index(), instruction, split.regionIndex(), split.levelWatts(), isCease);
+      levels.add(level);
+      spanByLevel.put(
+          level,
+          new Part(level, instruction.startMillis(), instruction.getEndMillis(), Long.MAX_VALUE));
+    }
+  }
+
+  private void cutSpan(EntryHeader header, Level level, long cutStartMillis, long cutEndMillis) {
+    long startMillis = findStartMillis(level);
+    long endMillis = findEndMillis(level);
+    boolean keepsStart = startMillis <= header.timeMillis() || startMillis < cutStartMillis;
+    spanByLevel.put(
+        level,
+        keepsStart
+            ? new Part(level, startMillis, Math.min(endMillis, cutStartMillis), Long.MAX_VALUE)
+            : new Part(level, Math.max(startMillis, cutEndMillis), endMillis, Long.MAX_VALUE));
+    var displaced =
+        new Part(
+            level,
+            Math.max(startMillis, cutStartMillis),
+            keepsStart ? endMillis : Math.min(endMillis, cutEndMillis),
+            header.index());
+    long periodMillis = periodSeconds * 1000L;
+    if (displaced.startMillis() < displaced.endMillis()
+        && hasSpanRule(header.timeMillis())
+        && (!hasSpanRule(level.instruction().issuedAtMillis())
+            || LongStream.rangeClosed(
+                    displaced.startMillis() / periodMillis,
+                    (displaced.endMillis() - 1) / periodMillis)
+                .anyMatch(
+                    period ->
+                        rulesets.floorEntry(period).getValue() instanceof Ruleset.GbBalancing))) {
+      billedParts.add(displaced);
+    }
+  }
+
+  /** Returns a second's scheduled energy after each entry that sets it. */
+  private List<Long> listScheduledValues(int region, long fromMillis, long baseline) {
+    var valueByIndex = new TreeMap<Long, Long>();
+    for (Part part : Stream.concat(billedParts.stream(), spanByLevel.values().stream()).toList()) {
+      Level level = part.level();
+      long[] times = listTimes(level, 1000);
+      boolean setsValue =
+          ruleset.hasSpanRule()
+              ? !level.isCease()
+                  && part.startMillis() <= fromMillis
+                  && fromMillis < part.endMillis()
+              : times[0] <= fromMillis;
+      if (level.region() == region && setsValue) {
+        valueByIndex.put(
+            level.entryIndex(),
+            fromMillis < times[times.length - 1]
+                ? integrateLevel(times, level.watts(), fromMillis, fromMillis + 1000)
+                : baseline);
+        valueByIndex.putIfAbsent(part.untilIndex(), baseline);
+      }
+    }
+    return List.copyOf(valueByIndex.headMap(Long.MAX_VALUE).values());
   }
 
   private static long[] listTimes(Level level, int resolutionMillis) {

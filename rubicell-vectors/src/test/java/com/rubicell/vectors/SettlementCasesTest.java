@@ -82,7 +82,8 @@ class SettlementCasesTest {
     journals.appendReadings(0, PERIOD, Arrays.copyOf(payload.array(), payload.position()));
     journals.sealPeriods(PERIOD);
 
-    assertEquals(new Statement.Energy(321, 301, 0, 20), settleRevisions().getFirst().energy());
+    assertEquals(
+        new Statement.Energy(321, 301, 0, 20, null), settleRevisions().getFirst().energy());
   }
 
   @Test

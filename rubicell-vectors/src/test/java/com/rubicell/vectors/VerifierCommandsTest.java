@@ -53,7 +53,7 @@ class VerifierCommandsTest {
             "--trust",
             trustFile,
             "--ruleset",
-            Ruleset.createDefault(60).computeDigest())
+            Ruleset.createDefault(1, 60).computeDigest())
         .assertResult(0, "OK");
     runCommand(
             "verify",
@@ -61,7 +61,7 @@ class VerifierCommandsTest {
             "--trust",
             trustFile,
             "--ruleset",
-            Ruleset.createDefault(30).computeDigest())
+            Ruleset.createDefault(1, 30).computeDigest())
         .assertResult(1, "is not among the pinned");
   }
 
@@ -138,8 +138,8 @@ class VerifierCommandsTest {
         .assertResult(
             1,
             "/regions/0/pay_as_instructed/lines/0/amount_pence is \"4014\", but the replay gives \"4013\"");
-    Files.writeString(file, original.replace("statement/1", "statement/2"));
-    verifyBundles(correction).assertResult(1, "but was rubicell-statement/2");
+    Files.writeString(file, original.replace("statement/1", "statement/3"));
+    verifyBundles(correction).assertResult(1, "but was rubicell-statement/3");
   }
 
   @Test

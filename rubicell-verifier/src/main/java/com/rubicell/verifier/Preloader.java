@@ -3,9 +3,9 @@ package com.rubicell.verifier;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Genesis;
-import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.CarriedInput;
@@ -58,7 +58,7 @@ public enum Preloader implements Runnable {
             Genesis.class,
             RulesetEntry.class,
             Enrolment.class,
-            Instruction.class,
+            SpanInstruction.class,
             CarriedInput.class,
             CarriedInputs.class,
             JournalRange.class)) {
@@ -71,7 +71,8 @@ public enum Preloader implements Runnable {
     var result = new PayAsInstructedResult(Collections.nCopies(LINE_COUNT, line), 0, 0, 0);
     var _ =
         StatementWriter.encodeRegion(
-            new Statement.Region("id", 0, 0, Statement.Energy.ZERO, 0, result, null));
+            new Statement.Region(
+                "id", 0, 0, new Statement.Energy(0, 0, 0, 0, 0L), 0, result, null));
     var _ = Instant.EPOCH + " " + LondonCalendar.computeSettlementDate(0);
   }
 

@@ -43,7 +43,10 @@ public sealed interface DispatchEntry
         FleetImportEnd,
         SpanInstruction,
         Cancellation,
-        Overtake {
+        Overtake,
+        RulesetWithdrawal,
+        RatingRestatement,
+        SystemPriceVersion {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

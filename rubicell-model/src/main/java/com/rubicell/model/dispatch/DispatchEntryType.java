@@ -38,7 +38,10 @@ public enum DispatchEntryType {
   FLEET_IMPORT_END(42, FleetImportEnd.class),
   SPAN_INSTRUCTION(43, SpanInstruction.class),
   CANCELLATION(44, Cancellation.class),
-  OVERTAKE(45, Overtake.class);
+  OVERTAKE(45, Overtake.class),
+  RULESET_WITHDRAWAL(50, RulesetWithdrawal.class),
+  RATING_RESTATEMENT(51, RatingRestatement.class),
+  SYSTEM_PRICE_VERSION(52, SystemPriceVersion.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

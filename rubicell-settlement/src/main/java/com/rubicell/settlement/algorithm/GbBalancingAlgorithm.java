@@ -1,13 +1,14 @@
 package com.rubicell.settlement.algorithm;
 
 import com.rubicell.settlement.Money;
+import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * {@code gb-balancing/1} for one region, as in docs/spec/algorithms.md. The algorithm is frozen: a
+ * {@code gb-balancing} for one region, as in docs/spec/algorithms.md. Both versions are frozen: a
  * change of any result needs a new version.
  */
 public final class GbBalancingAlgorithm {
@@ -24,7 +25,8 @@ public final class GbBalancingAlgorithm {
   /** The prices of one region and period. */
   public record Prices(long offerPrice, long bidPrice, long systemPrice) {}
 
-  private GbBalancingAlgorithm(PeriodInterval interval, List<PowerProfile> baselineSegments) {
+  /** {@code baselineSegments} have points on whole seconds. The baseline is zero elsewhere. */
+  public GbBalancingAlgorithm(PeriodInterval interval, List<PowerProfile> baselineSegments) {
     this.interval = interval;
     baselineJoules = new long[interval.seconds()];
     for (PowerProfile segment : baselineSegments) {
@@ -38,26 +40,38 @@ public final class GbBalancingAlgorithm {
     scheduledJoules = baselineJoules.clone();
   }
 
-  /**
-   * Settles one region.
-   *
-   * @param baselineSegments profiles with points on whole seconds; the baseline is zero elsewhere
-   * @param instructions in journal order
-   */
-  public static GbBalancingResult settleRegion(
-      PeriodInterval interval,
-      List<PowerProfile> baselineSegments,
-      List<RegionInstruction> instructions,
-      long meteredJoules,
-      Prices prices) {
-    var algorithm = new GbBalancingAlgorithm(interval, baselineSegments);
+  /** Computes the volumes of version 1 from {@code instructions}, which are in journal order. */
+  public void applyInstructions(List<RegionInstruction> instructions) {
     for (RegionInstruction instruction : instructions) {
-      algorithm.applyProfile(roundUpToSeconds(instruction.profile()));
+      applyProfile(roundUpToSeconds(instruction.profile()));
       if (instruction.hasExpiredSuccessor()) {
-        algorithm.restoreBaseline(0);
+        restoreBaseline(0);
       }
     }
-    return algorithm.computeResult(meteredJoules, prices);
+  }
+
+  /** Computes the volumes of version 2 from {@code spans}, which are in journal order. */
+  public void applySpans(List<AcceptedSpan> spans) {
+    long[] displacingIndexBySecond = new long[interval.seconds()];
+    for (AcceptedSpan accepted : spans) {
+      RegionInstruction instruction = accepted.instruction();
+      PowerProfile profile = roundUpToSeconds(instruction.profile());
+      int endSecond = interval.ceilToOffset(instruction.span().endMillis());
+      for (int second = interval.ceilToOffset(instruction.span().startMillis());
+          second < endSecond;
+          second++) {
+        if (displacingIndexBySecond[second] != instruction.entryIndex()) {
+          setLevel(second, baselineJoules[second]);
+        }
+        setLevel(second, computeLevel(profile, second));
+        displacingIndexBySecond[second] = accepted.displacingIndex();
+      }
+    }
+    for (int second = 0; second < interval.seconds(); second++) {
+      if (displacingIndexBySecond[second] != AcceptedSpan.NOT_DISPLACED) {
+        setLevel(second, baselineJoules[second]);
+      }
+    }
   }
 
   private static PowerProfile roundUpToSeconds(PowerProfile profile) {
@@ -97,10 +111,10 @@ public final class GbBalancingAlgorithm {
     bidJoules = Math.addExact(bidJoules, Math.min(change, 0));
   }
 
-  private GbBalancingResult computeResult(long meteredJoules, Prices prices) {
+  public GbBalancingResult computeResult(Ruleset ruleset, long deliveredJoules, Prices prices) {
     long baseline = Arrays.stream(baselineJoules).reduce(0, Math::addExact);
     long accepted = offerJoules + bidJoules;
-    long gap = Math.subtractExact(Math.addExact(baseline, accepted), meteredJoules);
+    long gap = Math.subtractExact(Math.addExact(baseline, accepted), deliveredJoules);
     long nonDeliveredOffer = Math.clamp(gap, 0, offerJoules);
     long nonDeliveredBid = Math.clamp(gap, bidJoules, 0);
     long imbalance = Math.clamp(accepted, nonDeliveredBid, nonDeliveredOffer);
@@ -109,6 +123,7 @@ public final class GbBalancingAlgorithm {
     BigInteger nonDeliveryValue =
         Money.computeValue(nonDeliveredOffer, offerMargin)
             .add(Money.computeValue(nonDeliveredBid, bidMargin));
+    var rounder = new AmountRounder(ruleset);
     return new GbBalancingResult(
         prices.offerPrice(),
         prices.bidPrice(),
@@ -118,9 +133,9 @@ public final class GbBalancingAlgorithm {
         nonDeliveredOffer,
         nonDeliveredBid,
         imbalance,
-        Money.computePence(offerJoules, prices.offerPrice()),
-        Money.computePence(bidJoules, prices.bidPrice()),
-        Money.roundToPence(nonDeliveryValue.negate()),
-        Money.roundToPence(Money.computeValue(imbalance, prices.systemPrice()).negate()));
+        rounder.roundProduct(offerJoules, prices.offerPrice()),
+        rounder.roundProduct(bidJoules, prices.bidPrice()),
+        rounder.roundValue(nonDeliveryValue.negate()),
+        rounder.roundValue(Money.computeValue(imbalance, prices.systemPrice()).negate()));
   }
 }

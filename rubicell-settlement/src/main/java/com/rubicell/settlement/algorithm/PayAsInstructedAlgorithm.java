@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * {@code pay-as-instructed/1} for one region, as in docs/spec/algorithms.md. The algorithm is
+ * {@code pay-as-instructed} for one region, as in docs/spec/algorithms.md. Both versions are
  * frozen: a change of any result needs a new version.
  */
 public final class PayAsInstructedAlgorithm {
@@ -25,6 +25,7 @@ public final class PayAsInstructedAlgorithm {
   private final long[] instructedJoulesBySecond;
   private final long[] exportRateBySecond;
   private final long[] importRateBySecond;
+  private final AmountRounder rounder;
   private long shortfallJoules;
   private BigInteger chargeValue = BigInteger.ZERO;
 
@@ -36,6 +37,7 @@ public final class PayAsInstructedAlgorithm {
     this.instructions = instructions;
     this.ruleset = ruleset;
     this.interval = interval;
+    rounder = new AmountRounder(ruleset);
     instructedJoulesBySecond = new long[interval.seconds()];
     exportRateBySecond = new long[interval.seconds()];
     Arrays.fill(exportRateBySecond, ruleset.nonDeliveryPrice());
@@ -50,7 +52,7 @@ public final class PayAsInstructedAlgorithm {
       isInForceByLine[i] = instruction.isInForceDuring(startMillis, endMillis);
       if (isInForceByLine[i]) {
         instructedJoulesByLine[i] = addInstructedEnergy(instruction);
-        amountPenceByLine[i] = Money.computePence(instructedJoulesByLine[i], instruction.price());
+        amountPenceByLine[i] = rounder.roundProduct(instructedJoulesByLine[i], instruction.price());
       }
     }
   }
@@ -84,12 +86,15 @@ public final class PayAsInstructedAlgorithm {
       assessWindow(start, -1, attributedJoulesBySecond);
     }
     return new PayAsInstructedResult(
-        lines, totalPence, shortfallJoules, Money.roundToPence(chargeValue));
+        lines,
+        totalPence,
+        shortfallJoules,
+        Math.negateExact(rounder.roundValue(chargeValue.negate())));
   }
 
   private long addInstructedEnergy(RegionInstruction instruction) {
-    long startMillis = instruction.profile().getStartMillis();
-    long endMillis = instruction.inForceUntilMillis();
+    long startMillis = instruction.span().startMillis();
+    long endMillis = instruction.span().endMillis();
     int endSecond = interval.ceilToOffset(endMillis);
     long totalJoules = 0;
     for (int second = interval.floorToOffset(startMillis); second < endSecond; second++) {

@@ -11,6 +11,14 @@ public record PowerProfile(long[] timesMillis, long[] watts) {
   /** Below this product of watts and milliseconds, one second's area fits in 64 bits. */
   private static final int MAX_FAST_PRODUCT_BITS = 50;
 
+  public static PowerProfile create(long startMillis, int[] offsetsMillis, long[] watts) {
+    long[] timesMillis = new long[offsetsMillis.length];
+    for (int point = 0; point < timesMillis.length; point++) {
+      timesMillis[point] = startMillis + offsetsMillis[point];
+    }
+    return new PowerProfile(timesMillis, watts);
+  }
+
   public long getStartMillis() {
     return timesMillis[0];
   }

@@ -1,10 +1,11 @@
 package com.rubicell.settlement.algorithm;
 
+import com.rubicell.model.dispatch.Span;
+
 /**
  * One instruction in one region.
  *
- * @param inForceUntilMillis its end, or the earliest start of a newer instruction if that is
- *     earlier; at most the profile's start if it was never in force
+ * @param span when it is in force; empty if never
  * @param hasExpiredSuccessor whether the region's next instruction ended before the period and is
  *     no longer carried, so that it returned the region to its baseline for the whole period
  */
@@ -13,11 +14,11 @@ public record RegionInstruction(
     long entryIndex,
     long price,
     PowerProfile profile,
-    long inForceUntilMillis,
+    Span span,
     boolean hasExpiredSuccessor) {
 
   /** Returns whether the instruction is in force at some time in {@code [fromMillis, toMillis)}. */
   public boolean isInForceDuring(long fromMillis, long toMillis) {
-    return Math.max(fromMillis, profile.getStartMillis()) < Math.min(toMillis, inForceUntilMillis);
+    return Math.max(fromMillis, span.startMillis()) < Math.min(toMillis, span.endMillis());
   }
 }

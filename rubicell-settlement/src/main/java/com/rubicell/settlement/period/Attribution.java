@@ -1,6 +1,9 @@
 package com.rubicell.settlement.period;
 
+import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.algorithm.RegionInstruction;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Decides which line (an instruction in a region) a reading belongs to. Lines are numbered by
@@ -15,15 +18,30 @@ public final class Attribution {
   private final int[] startSecondByLine;
   private final int[] endSecondByLine;
 
-  Attribution(
-      long[] entryIndexByLine,
-      int[] firstLineByRegion,
-      int[] startSecondByLine,
-      int[] endSecondByLine) {
-    this.entryIndexByLine = entryIndexByLine;
-    this.firstLineByRegion = firstLineByRegion;
-    this.startSecondByLine = startSecondByLine;
-    this.endSecondByLine = endSecondByLine;
+  Attribution(PeriodInterval interval, int graceSeconds, List<RegionSchedule> schedules) {
+    firstLineByRegion = new int[schedules.size() + 1];
+    firstLineByRegion[0] = NO_LINE + 1;
+    for (int region = 0; region < schedules.size(); region++) {
+      firstLineByRegion[region + 1] =
+          firstLineByRegion[region] + schedules.get(region).instructions().size();
+    }
+    entryIndexByLine = new long[firstLineByRegion[schedules.size()]];
+    startSecondByLine = new int[entryIndexByLine.length];
+    endSecondByLine = new int[entryIndexByLine.length];
+    long graceMillis = (long) graceSeconds * PeriodInterval.MILLIS_PER_SECOND;
+    int line = NO_LINE + 1;
+    for (RegionSchedule schedule : schedules) {
+      for (RegionInstruction instruction : schedule.instructions()) {
+        entryIndexByLine[line] = instruction.entryIndex();
+        if (!instruction.span().isEmpty()) {
+          startSecondByLine[line] =
+              interval.floorToOffset(instruction.span().startMillis() - graceMillis);
+          endSecondByLine[line] =
+              interval.ceilToOffset(instruction.span().endMillis() + graceMillis);
+        }
+        line++;
+      }
+    }
   }
 
   /** Returns whether a reading of that region and second is attributed to the named instruction. */
@@ -50,8 +68,8 @@ public final class Attribution {
     return firstLineByRegion.length - 1;
   }
 
-  int getLineCount(int regionIndex) {
-    return firstLineByRegion[regionIndex + 1] - firstLineByRegion[regionIndex];
+  long getEntryIndex(int line) {
+    return entryIndexByLine[line];
   }
 
   int getFirstLine(int regionIndex) {

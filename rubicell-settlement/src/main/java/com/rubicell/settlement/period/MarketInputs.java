@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.settlement.algorithm.AcceptedSpan;
 import com.rubicell.settlement.algorithm.GbBalancingAlgorithm.Prices;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.PowerProfile;
@@ -20,18 +21,21 @@ import java.util.TreeMap;
 public final class MarketInputs {
   private final Map<Integer, List<PowerProfile>> baselineByRegion = new TreeMap<>();
   private final Map<Integer, RegionPrices> pricesByRegion = new TreeMap<>();
+  private final PeriodInterval interval;
+  private final List<RegionSchedule> schedules;
   private Optional<Long> systemPrice = Optional.empty();
 
   /** Applies the period's market entries, which are in journal order. */
-  MarketInputs(PeriodInterval interval, List<Entry> entries) {
+  MarketInputs(PeriodInputs inputs, List<Entry> entries) {
+    interval = inputs.interval();
+    schedules = inputs.schedules();
     for (Entry entry : entries) {
+      long index = entry.header().index();
       boolean isBeforePeriod = entry.header().timeMillis() < interval.toMillis(0);
       switch (DispatchEntry.decode(entry).orElseThrow()) {
         case SystemPrice price -> systemPrice = Optional.of(price.price());
-        case Baseline baseline when isBeforePeriod -> applyBaseline(interval, baseline);
-        case BidOfferPrices prices when isBeforePeriod ->
-            prices.regions().forEach(region -> pricesByRegion.put(region.regionIndex(), region));
-        // Baselines and bid and offer prices are frozen when the period begins.
+        case Baseline baseline when isBeforePeriod -> applyBaseline(index, baseline);
+        case BidOfferPrices prices -> applyPrices(index, isBeforePeriod, prices);
         default -> {}
       }
     }
@@ -48,8 +52,11 @@ public final class MarketInputs {
   }
 
   Prices getPrices(int regionIndex, long appliedSystemPrice) {
+    List<AcceptedSpan> spans = schedules.get(regionIndex).acceptedSpans();
+    long defaultPrice = spans.isEmpty() ? 0 : spans.getFirst().instruction().price();
     RegionPrices prices =
-        pricesByRegion.getOrDefault(regionIndex, new RegionPrices(regionIndex, 0, 0));
+        pricesByRegion.getOrDefault(
+            regionIndex, new RegionPrices(regionIndex, defaultPrice, defaultPrice));
     return new Prices(prices.offerPrice(), prices.bidPrice(), appliedSystemPrice);
   }
 
@@ -57,9 +64,29 @@ public final class MarketInputs {
     return systemPrice;
   }
 
-  private void applyBaseline(PeriodInterval interval, Baseline baseline) {
+  private long getFixingIndex(int regionIndex) {
+    return regionIndex >= 0 && regionIndex < schedules.size()
+        ? schedules.get(regionIndex).fixingIndex()
+        : RegionSchedule.NOT_FIXED;
+  }
+
+  private void applyPrices(long entryIndex, boolean isBeforePeriod, BidOfferPrices prices) {
+    for (RegionPrices region : prices.regions()) {
+      long fixingIndex = getFixingIndex(region.regionIndex());
+      if (entryIndex < fixingIndex && isBeforePeriod) {
+        pricesByRegion.put(region.regionIndex(), region);
+      } else if (entryIndex < fixingIndex && fixingIndex != RegionSchedule.NOT_FIXED) {
+        pricesByRegion.putIfAbsent(region.regionIndex(), region);
+      }
+    }
+  }
+
+  private void applyBaseline(long entryIndex, Baseline baseline) {
     var segmentsByRegion = new TreeMap<Integer, List<PowerProfile>>();
     for (Baseline.Segment segment : baseline.segments()) {
+      if (entryIndex >= getFixingIndex(segment.regionIndex())) {
+        continue;
+      }
       long[] timesMillis = {
         interval.toMillis(segment.startOffsetSeconds()),
         interval.toMillis(segment.endOffsetSeconds())

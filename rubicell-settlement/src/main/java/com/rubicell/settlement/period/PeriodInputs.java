@@ -5,22 +5,22 @@ import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.PeriodInterval;
-import com.rubicell.settlement.algorithm.RegionInstruction;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * The ruleset, fleet and instructions that one revision applies to its readings. Immutable.
  *
- * @param schedules by region index, the instructions in journal order
+ * @param schedules by region index
  */
 public record PeriodInputs(
     String clusterId,
     PeriodInterval interval,
     Ruleset ruleset,
     PeriodFleet fleet,
-    List<List<RegionInstruction>> schedules,
-    Attribution attribution) {
+    List<RegionSchedule> schedules,
+    Attribution attribution,
+    Eligibility eligibility) {
 
   /**
    * Assembles the inputs.
@@ -35,11 +35,16 @@ public record PeriodInputs(
         "the carried periodSeconds", closingInputs.periodSeconds(), interval.seconds());
     Ruleset ruleset = registry.findRuleset(period);
     Supplier<PeriodFleet> fleetSupplier = mapper.startTask(() -> registry.createFleet(interval));
-    var builder =
-        new ScheduleBuilder(interval, ruleset.attributionGraceS(), registry.getRegionCount());
+    List<RegionSchedule> schedules;
     PeriodFleet fleet;
     try {
-      builder.addInputs(closingInputs);
+      var instructions = ScheduleBuilder.buildSchedules(closingInputs, registry.getRegionCount());
+      schedules =
+          ruleset.hasSpanRule()
+              ? SpanScheduleBuilder.buildSchedules(interval, ruleset, closingInputs, instructions)
+              : instructions.stream()
+                  .map(region -> new RegionSchedule(region, List.of(), RegionSchedule.NOT_FIXED))
+                  .toList();
     } finally {
       // An invalid fleet replaces the errors that follow from it.
       fleet = fleetSupplier.get();
@@ -49,7 +54,13 @@ public record PeriodInputs(
         interval,
         ruleset,
         fleet,
-        builder.getSchedules(),
-        builder.createAttribution());
+        schedules,
+        new Attribution(interval, ruleset.attributionGraceS(), schedules),
+        registry.createEligibility(interval, fleet));
+  }
+
+  /** Returns the number of pairs of an instruction and a region. */
+  public int countLines() {
+    return attribution.getLineCount() - 1;
   }
 }

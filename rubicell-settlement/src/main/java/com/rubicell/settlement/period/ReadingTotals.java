@@ -27,6 +27,7 @@ public final class ReadingTotals {
 
   private final PeriodFleet fleet;
   private final Attribution attribution;
+  private final Eligibility eligibility;
   private final int periodSeconds;
   private final CountedReadings countedReadings;
   private final long[] joulesAndCountByBattery;
@@ -34,6 +35,7 @@ public final class ReadingTotals {
   private final long[] invalidJoulesByBattery;
   private final long[] attributedJoulesByRegionAndSecond;
   private final long[] deliveredJoulesByLine;
+  private final long[] ineligibleJoulesByRegion;
   private long duplicateCount;
 
   private record Snapshot(
@@ -45,6 +47,7 @@ public final class ReadingTotals {
   public ReadingTotals(PeriodInputs inputs) {
     fleet = inputs.fleet();
     attribution = inputs.attribution();
+    eligibility = inputs.eligibility();
     periodSeconds = inputs.interval().seconds();
     countedReadings = new CountedReadings(periodSeconds, fleet.getBatteryCount());
     joulesAndCountByBattery = new long[fleet.getBatteryCount()];
@@ -53,6 +56,7 @@ public final class ReadingTotals {
     attributedJoulesByRegionAndSecond =
         new long[Math.multiplyExact(fleet.regionIds().size(), periodSeconds)];
     deliveredJoulesByLine = new long[attribution.getLineCount()];
+    ineligibleJoulesByRegion = new long[fleet.regionIds().size()];
   }
 
   /**
@@ -121,22 +125,21 @@ public final class ReadingTotals {
   }
 
   /**
-   * Returns these totals for {@code laterInputs}, which only add batteries, regions and
-   * instructions that change the class of no reading so far. This instance must not be used
-   * afterwards.
+   * Returns these totals for {@code laterInputs}, which only add batteries, regions and schedule
+   * changes that change the class of no reading so far. This instance must not be used afterwards.
    */
   public ReadingTotals transferTo(PeriodInputs laterInputs) {
     var totals = new ReadingTotals(laterInputs);
     totals.countedReadings.addAll(countedReadings);
-    totals.addSums(listSums(), duplicateCount);
-    Arrays.fill(totals.deliveredJoulesByLine, 0);
+    // A span that is displaced before its start leaves the lines, so they are matched by index.
+    totals.addSums(listSums(new long[0]), duplicateCount);
     for (int region = 0; region < attribution.getRegionCount(); region++) {
-      System.arraycopy(
-          deliveredJoulesByLine,
-          attribution.getFirstLine(region),
-          totals.deliveredJoulesByLine,
-          totals.attribution.getFirstLine(region),
-          attribution.getLineCount(region));
+      for (int line = attribution.getFirstLine(region);
+          line < attribution.getFirstLine(region + 1);
+          line++) {
+        int laterLine = totals.attribution.findLine(region, attribution.getEntryIndex(line));
+        totals.deliveredJoulesByLine[laterLine] = deliveredJoulesByLine[line];
+      }
     }
     return totals;
   }
@@ -166,6 +169,10 @@ public final class ReadingTotals {
 
   long getInvalidJoules(int batteryIndex) {
     return invalidJoulesByBattery[batteryIndex];
+  }
+
+  long getIneligibleJoules(int regionIndex) {
+    return ineligibleJoulesByRegion[regionIndex];
   }
 
   long[] getAttributedJoulesBySecond(int regionIndex) {
@@ -207,7 +214,9 @@ public final class ReadingTotals {
         minSecond >= attribution.getStartSecond(line) && maxSecond < attribution.getEndSecond(line);
     boolean isUnattributed =
         maxSecond < attribution.getStartSecond(line) || minSecond >= attribution.getEndSecond(line);
-    if (maxSecond - minSecond >= MAX_PASS_COUNT || !(isAttributed || isUnattributed)) {
+    if (maxSecond - minSecond >= MAX_PASS_COUNT
+        || !(isAttributed || isUnattributed)
+        || !eligibility.areAlwaysEligible(batteries, energies, start, runEnd)) {
       addEachReading(batch, start, runEnd, region, line, unattributedJoules);
       return runEnd;
     }
@@ -245,7 +254,11 @@ public final class ReadingTotals {
         continue;
       }
       joulesAndCountByBattery[battery] += (joules << COUNT_BITS) + 1;
-      if (second >= attribution.getStartSecond(line) && second < attribution.getEndSecond(line)) {
+      if (!eligibility.isEligible(battery, second, joules)) {
+        ineligibleJoulesByRegion[region] = Math.addExact(ineligibleJoulesByRegion[region], joules);
+        unattributedJoules[battery] += joules;
+      } else if (second >= attribution.getStartSecond(line)
+          && second < attribution.getEndSecond(line)) {
         addAttributed(region, line, second, joules);
       } else {
         unattributedJoules[battery] += joules;
@@ -339,17 +352,23 @@ public final class ReadingTotals {
   }
 
   private List<long[]> listSums() {
+    return listSums(deliveredJoulesByLine);
+  }
+
+  private List<long[]> listSums(long[] joulesByLine) {
     return List.of(
         joulesAndCountByBattery,
         uninstructedJoulesByBattery,
         invalidJoulesByBattery,
         attributedJoulesByRegionAndSecond,
-        deliveredJoulesByLine);
+        joulesByLine,
+        ineligibleJoulesByRegion);
   }
 
+  /** Totals that the first release saved lack the last sum. */
   private void addSums(List<long[]> otherSums, long otherDuplicateCount) {
     List<long[]> sums = listSums();
-    for (int i = 0; i < sums.size(); i++) {
+    for (int i = 0; i < otherSums.size(); i++) {
       long[] target = sums.get(i);
       long[] source = otherSums.get(i);
       for (int j = 0; j < source.length; j++) {

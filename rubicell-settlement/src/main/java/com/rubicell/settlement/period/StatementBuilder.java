@@ -7,7 +7,6 @@ import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.GbBalancingAlgorithm;
 import com.rubicell.settlement.algorithm.PayAsInstructedAlgorithm;
 import com.rubicell.settlement.algorithm.PeriodInterval;
-import com.rubicell.settlement.algorithm.RegionInstruction;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
@@ -28,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles one revision from a period's dispatch inputs and reading totals. */
 public final class StatementBuilder {
@@ -54,10 +54,11 @@ public final class StatementBuilder {
       invalidJoules = Math.addExact(invalidJoules, totals.getInvalidJoules(battery));
     }
 
-    Energy computeEnergy() {
+    Energy computeEnergy(@Nullable Long ineligibleJoules) {
       long attributedJoules =
           Math.subtractExact(Math.subtractExact(meteredJoules, uninstructedJoules), invalidJoules);
-      return new Energy(meteredJoules, attributedJoules, uninstructedJoules, invalidJoules);
+      return new Energy(
+          meteredJoules, attributedJoules, uninstructedJoules, invalidJoules, ineligibleJoules);
     }
   }
 
@@ -75,7 +76,8 @@ public final class StatementBuilder {
               ? inputs.schedules().stream()
                   .map(
                       schedule ->
-                          new PayAsInstructedAlgorithm(ruleset, inputs.interval(), schedule))
+                          new PayAsInstructedAlgorithm(
+                              ruleset, inputs.interval(), schedule.instructions()))
                   .toList()
               : List.of());
     }
@@ -86,7 +88,7 @@ public final class StatementBuilder {
     inputs = preparation.inputs();
     payAsInstructedByRegion = preparation.payAsInstructedByRegion();
     this.totals = totals;
-    market = new MarketInputs(inputs.interval(), marketEntries);
+    market = new MarketInputs(inputs, marketEntries);
     PeriodFleet fleet = inputs.fleet();
     sumsByRegion = new RegionSums[fleet.regionIds().size()];
     Arrays.setAll(sumsByRegion, _ -> new RegionSums());
@@ -139,7 +141,7 @@ public final class StatementBuilder {
     Ruleset ruleset = inputs.ruleset();
     var statement =
         new Statement(
-            Statement.FORMAT,
+            Statement.FORMATS.get(ruleset.algorithmVersion() - 1),
             inputs.clusterId(),
             interval.period(),
             Instant.ofEpochSecond(startSecond).toString(),
@@ -152,7 +154,9 @@ public final class StatementBuilder {
             ranges,
             JournalRange.computeHash(ranges),
             new Statement.Readings(counted, expected, totals.getDuplicateCount(), completeness),
-            regions.stream().map(Region::energy).reduce(Energy.ZERO, Energy::add),
+            regions.stream()
+                .map(Region::energy)
+                .reduce(new Energy(0, 0, 0, 0, ruleset.hasSpanRule() ? 0L : null), Energy::add),
             batteriesCsv.digest(),
             regions,
             sumValues(regions, Region::netPence),
@@ -165,7 +169,8 @@ public final class StatementBuilder {
   }
 
   private Region settleRegion(int region) {
-    List<RegionInstruction> schedule = inputs.schedules().get(region);
+    long ineligibleJoules = totals.getIneligibleJoules(region);
+    RegionSchedule schedule = inputs.schedules().get(region);
     PayAsInstructedResult payAsInstructed = null;
     GbBalancingResult gbBalancing = null;
     long netPence;
@@ -175,17 +180,22 @@ public final class StatementBuilder {
             payAsInstructedByRegion
                 .get(region)
                 .settleRegion(
-                    totals.getDeliveredJoules(region, schedule.size()),
+                    totals.getDeliveredJoules(region, schedule.instructions().size()),
                     totals.getAttributedJoulesBySecond(region));
         netPence = payAsInstructed.computeNetPence();
       }
       case Ruleset.GbBalancing ruleset -> {
+        var algorithm =
+            new GbBalancingAlgorithm(inputs.interval(), market.getBaselineSegments(region));
+        if (ruleset.hasSpanRule()) {
+          algorithm.applySpans(schedule.acceptedSpans());
+        } else {
+          algorithm.applyInstructions(schedule.instructions());
+        }
         gbBalancing =
-            GbBalancingAlgorithm.settleRegion(
-                inputs.interval(),
-                market.getBaselineSegments(region),
-                schedule,
-                sumsByRegion[region].meteredJoules,
+            algorithm.computeResult(
+                ruleset,
+                Math.subtractExact(sumsByRegion[region].meteredJoules, ineligibleJoules),
                 market.getPrices(region, selectSystemPrice(ruleset).price()));
         netPence = gbBalancing.computeNetPence();
       }
@@ -194,7 +204,8 @@ public final class StatementBuilder {
         inputs.fleet().regionIds().get(region),
         sumsByRegion[region].readingsCounted,
         sumsByRegion[region].readingsExpected,
-        sumsByRegion[region].computeEnergy(),
+        sumsByRegion[region].computeEnergy(
+            inputs.ruleset().hasSpanRule() ? ineligibleJoules : null),
         netPence,
         payAsInstructed,
         gbBalancing);

@@ -36,6 +36,7 @@ public final class CanonicalJson {
           .addModule(
               new SimpleModule()
                   .addSerializer(long.class, ToStringSerializer.instance)
+                  .addSerializer(Long.class, ToStringSerializer.instance)
                   .addSerializer(Digest.class, ToStringSerializer.instance)
                   .addDeserializer(Digest.class, new DigestDeserializer()))
           .build();

@@ -28,7 +28,10 @@ public record Statement(
     long netPence,
     @Nullable AppliedSystemPrice systemPrice,
     @Nullable Correction correction) {
-  public static final String FORMAT = "rubicell-statement/1";
+  /** The format of the periods under each algorithm version. */
+  public static final List<String> FORMATS =
+      List.of("rubicell-statement/1", "rubicell-statement/2");
+
   public static final String FILE_NAME = "statement.json";
 
   /** Identifies the ruleset of the period. */
@@ -40,17 +43,27 @@ public record Statement(
   /** Counts of distinct readings, of readings due from enrolled batteries, and of repetitions. */
   public record Readings(long counted, long expected, long duplicates, long completenessBp) {}
 
-  /** Metered energy, and the three parts that add up to it. */
+  /**
+   * Metered energy, and the three parts that add up to it.
+   *
+   * @param ineligibleJ in the second format, the metered energy that is outside a battery's
+   *     enrolment or rating
+   */
   public record Energy(
-      long meteredJ, long attributedJ, long uninstructedJ, long invalidReferenceJ) {
-    public static final Energy ZERO = new Energy(0, 0, 0, 0);
-
+      long meteredJ,
+      long attributedJ,
+      long uninstructedJ,
+      long invalidReferenceJ,
+      @Nullable Long ineligibleJ) {
     public Energy add(Energy other) {
       return new Energy(
           Math.addExact(meteredJ, other.meteredJ),
           Math.addExact(attributedJ, other.attributedJ),
           Math.addExact(uninstructedJ, other.uninstructedJ),
-          Math.addExact(invalidReferenceJ, other.invalidReferenceJ));
+          Math.addExact(invalidReferenceJ, other.invalidReferenceJ),
+          ineligibleJ == null || other.ineligibleJ == null
+              ? null
+              : Math.addExact(ineligibleJ, other.ineligibleJ));
     }
   }
 
@@ -64,7 +77,7 @@ public record Statement(
       @Nullable PayAsInstructedResult payAsInstructed,
       @Nullable GbBalancingResult gbBalancing) {}
 
-  /** The system price that {@code gb-balancing/1} used, and whether it came from the ruleset. */
+  /** The system price that {@code gb-balancing} used, and whether it came from the ruleset. */
   public record AppliedSystemPrice(long price, boolean provisional) {}
 
   /** This revision's totals less those of the previous one, with the regions that changed. */
@@ -81,11 +94,18 @@ public record Statement(
   /** Throws an {@link IllegalArgumentException} if {@code json} is not a statement. */
   public static Statement parse(byte[] json) {
     Statement statement = CanonicalJson.decodeValue(json, Statement.class);
-    if (!FORMAT.equals(statement.format)) {
-      throw new IllegalArgumentException(
-          "format must be " + FORMAT + ", but was " + statement.format);
-    }
+    checkFormat(statement.format);
     return statement;
+  }
+
+  /**
+   * Throws an {@link IllegalArgumentException} unless {@code format} is one of {@link #FORMATS}.
+   */
+  public static void checkFormat(@Nullable String format) {
+    if (format == null || !FORMATS.contains(format)) {
+      throw new IllegalArgumentException(
+          "format must be " + String.join(" or ", FORMATS) + ", but was " + format);
+    }
   }
 
   public byte[] toCanonicalJson() {

@@ -130,6 +130,9 @@ public final class StatementWriter {
   private void writeEnergy(Energy energy) {
     beginObject("energy");
     writeLong("attributed_j", energy.attributedJ());
+    if (energy.ineligibleJ() != null) {
+      writeLong("ineligible_j", energy.ineligibleJ());
+    }
     writeLong("invalid_reference_j", energy.invalidReferenceJ());
     writeLong("metered_j", energy.meteredJ());
     writeLong("uninstructed_j", energy.uninstructedJ());

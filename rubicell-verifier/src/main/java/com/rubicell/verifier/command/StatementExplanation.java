@@ -7,6 +7,7 @@ import com.rubicell.settlement.algorithm.PowerProfile;
 import com.rubicell.settlement.algorithm.RegionInstruction;
 import com.rubicell.settlement.period.CountedReadings;
 import com.rubicell.settlement.period.PeriodFleet;
+import com.rubicell.settlement.period.RegionSchedule;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
 import com.rubicell.settlement.statement.Statement.Region;
@@ -57,8 +58,8 @@ final class StatementExplanation {
     this.bundle = bundle;
     fleet = bundle.inputs().fleet();
     long instructionIndex = ANY;
-    for (List<RegionInstruction> schedule : bundle.inputs().schedules()) {
-      for (RegionInstruction instruction : schedule) {
+    for (RegionSchedule schedule : bundle.inputs().schedules()) {
+      for (RegionInstruction instruction : schedule.instructions()) {
         instructionIdByIndex.put(instruction.entryIndex(), instruction.instructionId());
         if (instruction.instructionId().equals(instructionId)) {
           instructionIndex = instruction.entryIndex();
@@ -162,16 +163,16 @@ final class StatementExplanation {
     var table =
         new Table("region_id", "entry_index", "price_per_mwh", "start", "in_force_ms", "profile");
     for (int region = 0; region < fleet.regionIds().size(); region++) {
-      for (RegionInstruction instruction : bundle.inputs().schedules().get(region)) {
+      for (RegionInstruction instruction : bundle.inputs().schedules().get(region).instructions()) {
         if (instruction.entryIndex() == selectedInstruction && isSelected(selectedRegion, region)) {
-          long startMillis = instruction.profile().getStartMillis();
+          long startMillis = instruction.span().startMillis();
           table.addRow(
               fleet.regionIds().get(region),
               instruction.entryIndex(),
               convertPrice(instruction.price()),
               Instant.ofEpochMilli(startMillis),
-              Math.max(0, instruction.inForceUntilMillis() - startMillis),
-              formatProfile(instruction.profile()));
+              instruction.span().endMillis() - startMillis,
+              formatProfile(instruction.profile(), startMillis));
         }
       }
     }
@@ -285,18 +286,28 @@ final class StatementExplanation {
     return selectedBattery == ANY ? start : batch.findBattery(selectedBattery, start, end);
   }
 
-  private boolean isAttributed(Reading reading) {
+  private boolean isEligible(Reading reading) {
     return bundle
         .inputs()
-        .attribution()
-        .isAttributed(
-            fleet.regionIndexes()[reading.battery()],
-            reading.instructionIndex(),
-            reading.secondOffset());
+        .eligibility()
+        .isEligible(reading.battery(), reading.secondOffset(), reading.joules());
+  }
+
+  private boolean isAttributed(Reading reading) {
+    return isEligible(reading)
+        && bundle
+            .inputs()
+            .attribution()
+            .isAttributed(
+                fleet.regionIndexes()[reading.battery()],
+                reading.instructionIndex(),
+                reading.secondOffset());
   }
 
   private String classifyReading(Reading reading) {
-
+    if (!isEligible(reading)) {
+      return "ineligible";
+    }
     if (reading.instructionIndex() == ReadingBatch.NO_INSTRUCTION) {
       return "uninstructed";
     }
@@ -318,13 +329,13 @@ final class StatementExplanation {
     return BigDecimal.valueOf(price, Money.PRICE_SCALE);
   }
 
-  private static String formatProfile(PowerProfile profile) {
+  private static String formatProfile(PowerProfile profile, long startMillis) {
     return IntStream.range(0, profile.watts().length)
         .mapToObj(
             point ->
                 profile.watts()[point]
                     + " W at "
-                    + (profile.timesMillis()[point] - profile.getStartMillis())
+                    + (profile.timesMillis()[point] - startMillis)
                     + " ms")
         .collect(Collectors.joining(", "));
   }

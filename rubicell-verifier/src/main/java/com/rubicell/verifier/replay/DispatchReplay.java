@@ -3,6 +3,7 @@ package com.rubicell.verifier.replay;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Fields;
@@ -10,6 +11,7 @@ import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
@@ -129,12 +131,21 @@ final class DispatchReplay {
     reader.readPayloads(
         chunk,
         (header, buffer) -> {
-          if (header.type() == DispatchEntryType.INSTRUCTION.getNumber()) {
-            Instruction instruction =
-                RecordCodec.of(Instruction.class)
-                    .decode(ByteBuffer.wrap(buffer, 0, header.payloadLength()));
-            entries.add(
-                new DecodedEntry(new Entry(header, NO_BYTES), checkAndDropSetpoints(instruction)));
+          ByteBuffer payload = ByteBuffer.wrap(buffer, 0, header.payloadLength());
+          if (header.type() == DispatchEntryType.SPAN_INSTRUCTION.getNumber()) {
+            SpanInstruction entry = RecordCodec.of(SpanInstruction.class).decode(payload);
+            var checked =
+                new SpanInstruction(
+                    checkAndDropSetpoints(entry.instruction()),
+                    entry.requestedOffsetsMillis(),
+                    entry.requestedTotalWatts(),
+                    entry.skippedRegionIndexes(),
+                    List.of());
+            entries.add(new DecodedEntry(new Entry(header, NO_BYTES), checked));
+          } else if (header.type() == DispatchEntryType.INSTRUCTION.getNumber()) {
+            Instruction checked =
+                checkAndDropSetpoints(RecordCodec.of(Instruction.class).decode(payload));
+            entries.add(new DecodedEntry(new Entry(header, NO_BYTES), checked));
           } else if (CarriedState.isAffectedBy(header.type())
               || header.type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
             var entry = new Entry(header, Arrays.copyOf(buffer, header.payloadLength()));
@@ -191,27 +202,60 @@ final class DispatchReplay {
         periodSeconds = genesis.periodSeconds();
         firstOpenPeriod = genesis.settlementStartSecond() / periodSeconds;
       }
-      case Instruction instruction -> {
-        // An earlier start would put the instruction in a period that was settled without it.
-        long closedUntilMillis =
-            previousSeal.isEmpty()
-                ? 0
-                : new PeriodInterval(firstOpenPeriod, periodSeconds).toMillis(0);
-        Fields.requireRange(
-            "startMillis",
-            instruction.startMillis(),
-            Math.max(header.timeMillis(), closedUntilMillis),
-            Instruction.MAX_TIME_MILLIS);
+      case Instruction instruction -> checkInstructionTimes(header, instruction);
+      case SpanInstruction instruction -> {
+        requireSpanRule(header);
+        checkInstructionTimes(header, instruction.instruction());
+      }
+      case Cancellation _ -> {
+        requireSpanRule(header);
+        checkEntryTime(header);
       }
       case Seal _ -> sealHashes.add(header.computeHash());
       case StatementDigest digest -> statementDigests.add(digest);
       default -> {}
     }
-    if (Registry.includesType(header.type())) {
+    if (state.isRegistryEntry(header.type())) {
       previousSeal.ifPresent(seal -> Registry.requireOpenPeriod(payload, seal.lastClosedPeriod()));
+      checkEntryTime(header);
       registryEntries.add(entry);
     }
     inputs.addAll(state.deriveInputs(header, payload));
+  }
+
+  private long getClosedUntilMillis() {
+    return previousSeal.isEmpty()
+        ? 0
+        : new PeriodInterval(firstOpenPeriod, periodSeconds).toMillis(0);
+  }
+
+  private void checkInstructionTimes(EntryHeader header, Instruction instruction) {
+    // An earlier start would put the instruction in a period that was settled without it.
+    Fields.requireRange(
+        "startMillis",
+        instruction.startMillis(),
+        Math.max(header.timeMillis(), getClosedUntilMillis()),
+        Instruction.MAX_TIME_MILLIS);
+    checkEntryTime(header);
+  }
+
+  /** Under the span rule an entry's time decides money, so it must not be backdated. */
+  private void checkEntryTime(EntryHeader header) {
+    long closedUntilMillis = getClosedUntilMillis();
+    long minMillis =
+        Math.max(
+            state.getLastCutMillis(),
+            state.isSpanRuleInForce(closedUntilMillis - 1) ? closedUntilMillis : 0);
+    if (minMillis > 0) {
+      Fields.requireRange("time_ms", header.timeMillis(), minMillis, Long.MAX_VALUE);
+    }
+  }
+
+  private void requireSpanRule(EntryHeader header) {
+    if (!state.isSpanRuleInForce(header.timeMillis())) {
+      throw new IllegalArgumentException(
+          "type " + header.type() + " needs a /2 ruleset at time_ms " + header.timeMillis());
+    }
   }
 
   private void checkSeal(SealedRanges sealedRanges) {

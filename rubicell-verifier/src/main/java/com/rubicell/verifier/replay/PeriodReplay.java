@@ -122,8 +122,7 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               .map(state -> state.totalsFactory().apply(inputs))
               .or(() -> partial.map(summed -> summed.totals().transferTo(inputs)))
               .orElseGet(() -> new ReadingTotals(inputs));
-      WorkerPool lineWorkers =
-          source.getWorkers().selectPool(inputs.schedules().stream().mapToLong(List::size).sum());
+      WorkerPool lineWorkers = source.getWorkers().selectPool(inputs.countLines());
       Supplier<StatementBuilder.Preparation> preparation =
           lineWorkers.startTask(() -> StatementBuilder.Preparation.create(inputs));
       var additions =

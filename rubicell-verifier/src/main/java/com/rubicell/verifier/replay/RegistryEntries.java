@@ -66,7 +66,10 @@ final class RegistryEntries {
         DispatchEntry payload =
             DispatchEntry.decode(entry)
                 .orElseThrow(() -> new FormatException("it is not a registry entry"));
-        closedPeriod.ifPresent(period -> Registry.requireOpenPeriod(payload, period));
+        if (closedPeriod.isPresent()) {
+          Registry.requireOpenPeriod(payload, closedPeriod.getAsLong());
+          registry.requireTimeAfterPeriod(entry.header(), closedPeriod.getAsLong());
+        }
         registry.applyPayload(entry.header(), payload);
       } catch (FormatException | IllegalArgumentException e) {
         throw new VerificationException(

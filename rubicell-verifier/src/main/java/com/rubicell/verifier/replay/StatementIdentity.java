@@ -7,6 +7,7 @@ import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settlement.statement.Statement.SealReference;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,9 +15,12 @@ import java.util.regex.Pattern;
 @JsonIgnoreProperties(ignoreUnknown = true)
 record StatementIdentity(String format, long period, SealReference seal) {
   private static final int WINDOW_BYTES = 1 << 16;
-  private static final String PERIOD_PREFIX = "\"format\":\"" + Statement.FORMAT + "\",";
+  private static final String PERIOD_PREFIX = "\"format\":\"";
   private static final Pattern PERIOD =
-      Pattern.compile("\"net_pence\":\"-?[0-9]+\",\"period\":\"([0-9]{1,18})\"");
+      Pattern.compile(
+          "("
+              + String.join("|", Statement.FORMATS)
+              + ")\",\"net_pence\":\"-?[0-9]+\",\"period\":\"([0-9]{1,18})\"");
   private static final String SEAL_PREFIX = "\"seal\":{";
   private static final Pattern SEAL =
       Pattern.compile("\"hash\":\"([0-9a-f]{64})\",\"number\":\"([1-9][0-9]{0,17})\"}");
@@ -28,8 +32,8 @@ record StatementIdentity(String format, long period, SealReference seal) {
     Matcher seal = createMatcher(reader, Math.max(0, sizeBytes - WINDOW_BYTES), SEAL_PREFIX, SEAL);
     if (period.lookingAt() && seal.lookingAt()) {
       return new StatementIdentity(
-          Statement.FORMAT,
-          Long.parseLong(period.group(1)),
+          period.group(1),
+          Long.parseLong(period.group(2)),
           new SealReference(Long.parseLong(seal.group(2)), Digest.parseHex(seal.group(1))));
     }
     return reader.decodeFile(Statement.FILE_NAME, StatementIdentity::parse);
@@ -37,14 +41,8 @@ record StatementIdentity(String format, long period, SealReference seal) {
 
   private static StatementIdentity parse(byte[] json) {
     StatementIdentity identity = CanonicalJson.decodeValue(json, StatementIdentity.class);
-    if (identity == null || !Statement.FORMAT.equals(identity.format)) {
-      throw new IllegalArgumentException(
-          "format must be "
-              + Statement.FORMAT
-              + ", but was "
-              + (identity == null ? null : identity.format));
-    }
-    if (identity.seal == null || identity.seal.number() < 1) {
+    Statement.checkFormat(identity == null ? null : identity.format);
+    if (Objects.requireNonNull(identity).seal == null || identity.seal.number() < 1) {
       throw new IllegalArgumentException(
           "seal must have a positive number, but was " + identity.seal);
     }

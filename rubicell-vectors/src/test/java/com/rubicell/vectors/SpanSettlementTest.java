@@ -1,0 +1,180 @@
+package com.rubicell.vectors;
+
+import static com.rubicell.vectors.SyntheticJournals.CALLER;
+import static com.rubicell.vectors.WorkedExamples.PERIOD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.statement.GbBalancingResult;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.replay.SettledStatement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * What the second versions of the algorithms pay for bookings, cancellations and short
+ * instructions.
+ */
+class SpanSettlementTest {
+  private static final long START_MILLIS = PERIOD * 1_800_000;
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"1, 16000000, 0", "1, 19000000, 28", "2, 16000000, 12", "2, 19000000, 15"})
+  void roundsOnceForEachRegionAndPeriodFromVersion2(int version, long price, long expectedPence)
+      throws IOException {
+    List<Statement> statements =
+        settleJournals(
+            Ruleset.createDefault(version, 60),
+            journals ->
+                appendPieces(
+                    journals, IntStream.rangeClosed(0, 28).toArray(), 100_000, price, false));
+    assertEquals(expectedPence, listAmounts(statements).getFirst());
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void cuttingConstantPowerAtWholeSecondsKeepsEachPeriodsAmount(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    long watts = random.nextLong(-5_000_000, 5_000_000) / (1L << random.nextInt(8));
+    long price = random.nextLong(-20_000_000, 400_000_000);
+    int startSecond = random.nextInt(1800);
+    int endSecond = random.nextInt(startSecond + 1, 3 * 1800);
+    int[] wholeBounds = {startSecond, endSecond};
+    int[] pieceBounds =
+        IntStream.concat(
+                IntStream.of(wholeBounds),
+                random.ints(random.nextInt(1, 1000), startSecond, endSecond))
+            .sorted()
+            .distinct()
+            .toArray();
+    Ruleset ruleset = Ruleset.createDefault(2, 60);
+
+    assertEquals(
+        listAmounts(
+            settleJournals(
+                ruleset, journals -> appendPieces(journals, wholeBounds, watts, price, false))),
+        listAmounts(
+            settleJournals(
+                ruleset,
+                journals -> appendPieces(journals, pieceBounds, watts, price, seed % 2 == 0))));
+  }
+
+  static IntStream generateSeeds() {
+    return IntStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -60000000", "2, 0"})
+  void doesNotUnwindABookingThatAShortInstructionPrecedes(int version, long expectedBidJoules)
+      throws IOException {
+    GbBalancingResult result =
+        settleJournals(
+                new Ruleset.GbBalancing(version, 0, 30),
+                journals -> {
+                  journals.appendBooking("booking", START_MILLIS + 3_600_000, 100_000, 600, 0);
+                  journals.advanceTime(START_MILLIS);
+                  journals.appendConstantInstruction("short", 0, 1000, 2, 0);
+                })
+            .getLast()
+            .regions()
+            .getFirst()
+            .gbBalancing();
+    assertEquals(List.of(60_000_000L, expectedBidJoules), List.of(result.offerJ(), result.bidJ()));
+  }
+
+  @Test
+  void aCeaseUnwindsBookingsAndFixesNoPrice() throws IOException {
+    List<Statement> statements =
+        settleJournals(
+            new Ruleset.GbBalancing(2, 0, 30),
+            journals -> {
+              journals.appendBooking("booking", START_MILLIS + 3_600_000, 100_000, 600, 7);
+              journals.advanceTime(START_MILLIS);
+              journals.appendConstantInstruction("cease", 0, 0, 1, 0);
+              journals.appendEntry(
+                  new BidOfferPrices(
+                      CALLER, PERIOD, List.of(new BidOfferPrices.RegionPrices(0, 5, 4))));
+              journals.appendConstantInstruction("export", 0, 1000, 2, 0);
+            });
+    assertEquals(5, statements.getFirst().regions().getFirst().gbBalancing().offerPrice());
+    GbBalancingResult ceased = statements.getLast().regions().getFirst().gbBalancing();
+    assertEquals(-60_000_000L, ceased.bidJ());
+    assertEquals(7, ceased.offerPrice(), "without prices, the instruction's own price applies");
+  }
+
+  @Test
+  void bookingsFromVersion1SurviveTheUpgradeAndCanBeCut() throws IOException {
+    List<Statement> statements =
+        settleJournals(
+            Ruleset.createDefault(1, 60),
+            journals -> {
+              long bookedMillis = START_MILLIS + 3_600_000;
+              journals.appendBooking("kept", bookedMillis, 1000, 100, 0);
+              long cancelledIndex =
+                  journals.appendBooking("cancelled", bookedMillis + 100_000, 1000, 100, 0);
+              journals.appendBooking("shortened", bookedMillis + 200_000, 1000, 100, 0);
+              journals.appendRuleset(PERIOD + 1, Ruleset.createDefault(2, 60));
+              journals.sealPeriods(PERIOD);
+              journals.appendConstantInstruction("short", 0, 1000, 2, 0);
+              journals.appendCancellation("cancelled", cancelledIndex);
+              journals.appendBooking("amendment", bookedMillis + 190_000, 2000, 40, 0);
+            });
+    assertEquals(
+        List.of("rubicell-statement/1", "rubicell-statement/2", "rubicell-statement/2"),
+        statements.stream().map(Statement::format).toList());
+    assertEquals(
+        List.of("kept=100000", "shortened=70000", "amendment=80000"),
+        statements.getLast().regions().getFirst().payAsInstructed().lines().stream()
+            .map(line -> line.instructionId() + "=" + line.instructedJ())
+            .toList());
+  }
+
+  /** Books each piece ahead, or starts it on time with a span that the next piece cuts. */
+  private static void appendPieces(
+      SyntheticJournals journals, int[] boundSeconds, long watts, long price, boolean isBooked) {
+    for (int i = 0; i + 1 < boundSeconds.length; i++) {
+      long startMillis = START_MILLIS + 1000L * boundSeconds[i];
+      if (!isBooked) {
+        closePeriodsBefore(journals, startMillis / 1_800_000);
+        journals.advanceTime(startMillis);
+      }
+      int endSecond = boundSeconds[isBooked ? i + 1 : boundSeconds.length - 1];
+      journals.appendBooking("piece-" + i, startMillis, watts, endSecond - boundSeconds[i], price);
+    }
+  }
+
+  private static void closePeriodsBefore(SyntheticJournals journals, long period) {
+    while (journals.getNextOpenPeriod() < period) {
+      journals.sealPeriods(journals.getNextOpenPeriod());
+    }
+  }
+
+  private static List<Long> listAmounts(List<Statement> statements) {
+    return statements.stream()
+        .map(statement -> statement.regions().getFirst().payAsInstructed().amountPence())
+        .toList();
+  }
+
+  /** Returns the statements of three periods. */
+  private List<Statement> settleJournals(Ruleset ruleset, Consumer<SyntheticJournals> writer)
+      throws IOException {
+    var settler = new SyntheticSettler(Files.createTempDirectory(directory, "store"), 1);
+    SyntheticJournals journals = WorkedExamples.startJournals(ruleset, settler::appendEntry);
+    writer.accept(journals);
+    closePeriodsBefore(journals, PERIOD + 3);
+    return settler.settleNewSeals().stream().map(SettledStatement::statement).toList();
+  }
+}

@@ -16,12 +16,15 @@ from pathlib import Path
 from typing import Any, cast
 
 import paho.mqtt.client as mqtt
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 
 Record = dict[str, Any]
 
 SILENCE_TIMEOUT_MS = 6_000
 MAX_BACKOFF_S = 30.0
 MAX_BACKWARD_STEP_MS = 75
+MAX_UNACKNOWLEDGED_COUNT = 16  # Paho queues the QoS 1 messages beyond 20, with any status in them.
 COMMITTED_REASON_CODES = (0x00, 0x83)
 
 
@@ -180,8 +183,10 @@ class Session:
 
     def run_until_closed(self, host: str, port: int, battery_id: str) -> None:
         self.client.username_pw_set(f"battery:{battery_id}")
+        properties = Properties(PacketTypes.CONNECT)
+        properties.RequestProblemInformation = 1
         try:
-            self.client.connect(host, port)
+            self.client.connect(host, port, properties=properties)
             connection = cast(socket.socket, self.client.socket())
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while (
@@ -198,6 +203,10 @@ class Session:
         while reading := self.battery.take_reading():
             if not self.is_ready:
                 self.battery.backlog.append(reading)
+                continue
+            if len(self.readings_by_message_id) >= MAX_UNACKNOWLEDGED_COUNT:
+                self.battery.backlog.append(reading)
+                self.publish_records("report", [self.battery.create_status()])
                 continue
             records = [self.battery.create_status(), reading]
             backlog_size = len(self.battery.backlog)

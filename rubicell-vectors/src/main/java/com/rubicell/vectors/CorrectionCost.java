@@ -5,6 +5,7 @@ import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.verifier.replay.SettledStatement;
+import com.rubicell.verifier.replay.StoreSettlement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,6 +153,14 @@ public final class CorrectionCost implements Callable<Integer> {
         settled.claim().statementDigest());
     for (String path : settled.files()) {
       System.out.printf("%12d  %s%n", Files.size(directory.resolve("store").resolve(path)), path);
+    }
+    if (settled.claim().revision() > 0) {
+      Path store = directory.resolve("store");
+      startNanos = System.nanoTime();
+      new StoreSettlement(store, store::resolve, 8)
+          .reproduceRevision(settled.claim().sealNumber(), PERIOD);
+      System.out.printf(
+          "It was reproduced in %s ms.%n", (System.nanoTime() - startNanos) / 1_000_000);
     }
     if (writesBundles) {
       settler.writeBundle(settled, directory.resolve("bundles"));

@@ -2,7 +2,9 @@ package com.rubicell.api;
 
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.BundleListing.FileReference;
+import com.rubicell.model.statement.ListedStatement;
 import com.rubicell.model.statement.StatementJson;
+import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.settler.query.RemoteFileStream;
 import com.rubicell.settler.query.SettlerClient;
@@ -119,8 +121,13 @@ public final class StatementRoutes {
       throw ApiException.createInvalid(
           "from (period " + fromPeriod + ") is after to (period " + toPeriod + ")");
     }
+    StatementPage page = settlers.listStatements(fromPeriod, toPeriod);
     request.sendBytes(
-        200, JSON, StatementJson.encodeValue(settlers.listStatements(fromPeriod, toPeriod)));
+        200,
+        JSON,
+        StatementJson.encodeValue(
+            new ListedStatement.Page(
+                ListedStatement.markSuperseded(page.statements()), page.truncated())));
   }
 
   private void sendBundleFile(ApiRequest request, String name, BlockingResponseStream output)

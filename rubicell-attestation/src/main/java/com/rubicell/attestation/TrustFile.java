@@ -54,7 +54,8 @@ public record TrustFile(String clusterId, int threshold, List<TrustedKey> keys) 
 
   /**
    * Returns a copy in which {@code newKey} replaces the keys of {@code signer} from {@code
-   * firstSeal} onward. The replaced keys remain trusted for earlier seals.
+   * firstSeal} onward. The replaced keys remain trusted for earlier seals, and one that would only
+   * start at or after {@code firstSeal} is removed.
    */
   public TrustFile rotateKey(NodeId signer, VerificationKey newKey, long firstSeal) {
     var rotatedKeys = new ArrayList<TrustedKey>();
@@ -63,14 +64,6 @@ public record TrustFile(String clusterId, int threshold, List<TrustedKey> keys) 
         rotatedKeys.add(key);
       } else if (key.firstSeal() < firstSeal) {
         rotatedKeys.add(new TrustedKey(signer, key.key(), key.firstSeal(), firstSeal - 1));
-      } else {
-        throw new AttestationException(
-            "first-seal must be greater than "
-                + key.firstSeal()
-                + ", where the current key of "
-                + signer
-                + " starts, but was "
-                + firstSeal);
       }
     }
     rotatedKeys.add(new TrustedKey(signer, newKey, firstSeal, TrustedKey.UNBOUNDED));

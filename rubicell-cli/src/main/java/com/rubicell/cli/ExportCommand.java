@@ -6,6 +6,7 @@ import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.statement.BundleListing;
+import com.rubicell.model.statement.ListedStatement;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.verifier.trust.TrustInputs;
@@ -36,6 +37,12 @@ public final class ExportCommand implements Callable<Integer> {
   private boolean exportsAll;
 
   @Option(
+      names = "--skip-intermediate",
+      description =
+          "Only revision 0 and the latest of each period. Verifying the latest recomputes the others.")
+  private boolean skipsIntermediate;
+
+  @Option(
       names = "--output",
       required = true,
       paramLabel = "DIR",
@@ -58,7 +65,15 @@ public final class ExportCommand implements Callable<Integer> {
         Optional.ofNullable(checkpointFile).map(ExportCommand::readCheckpoint);
     try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
       var client = new StatementClient(apiClient);
-      List<StatementSummary> statements = selection.selectStatements(client);
+      List<StatementSummary> statements =
+          selection.selectStatements(client).stream()
+              .filter(
+                  listed ->
+                      !skipsIntermediate
+                          || !listed.superseded()
+                          || listed.summary().revision() == 0)
+              .map(ListedStatement::summary)
+              .toList();
       if (statements.isEmpty()) {
         throw new IOException("no statement is published for the selected periods");
       }

@@ -14,6 +14,9 @@ import com.rubicell.transport.PrivateFiles;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,6 +33,9 @@ import picocli.CommandLine.Spec;
 final class RotateKeyCommand implements Callable<Integer> {
   /** One seal may be in progress, and the files need time to reach the hosts. */
   private static final int MIN_SEAL_DISTANCE = 3;
+
+  /** The old key stays trusted until the first seal, so a larger number is taken for a mistake. */
+  private static final Duration MAX_DELAY = Duration.ofDays(31);
 
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
@@ -51,7 +57,7 @@ final class RotateKeyCommand implements Callable<Integer> {
     if (settler.role() != NodeRole.SETTLER || !cluster.getTopology().contains(settler)) {
       throw new IllegalArgumentException(settler + " is not a settler of this cluster");
     }
-    long firstSeal = chooseFirstSeal();
+    long firstSeal = chooseFirstSeal(cluster.configuration().getSettings().periodSeconds());
     TrustFile trustFile;
     try {
       trustFile =
@@ -74,12 +80,31 @@ final class RotateKeyCommand implements Callable<Integer> {
     return 0;
   }
 
-  private long chooseFirstSeal() throws IOException {
+  /** Lists the whole history only if no recent period has a statement. */
+  private static long findLastSeal(StatementClient client, int periodSeconds) throws IOException {
+    List<StatementSummary> recent =
+        client.listStatements(
+            Instant.now().getEpochSecond() / periodSeconds - MIN_SEAL_DISTANCE, Long.MAX_VALUE);
+    return (recent.isEmpty() ? client.listStatements() : recent)
+        .stream().mapToLong(StatementSummary::seal).max().orElse(0);
+  }
+
+  private long chooseFirstSeal(int periodSeconds) throws IOException {
     try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
-      long minimum =
-          new StatementClient(apiClient)
-                  .listStatements().stream().mapToLong(StatementSummary::seal).max().orElse(0)
-              + MIN_SEAL_DISTANCE;
+      long lastSeal = findLastSeal(new StatementClient(apiClient), periodSeconds);
+      long minimum = lastSeal + MIN_SEAL_DISTANCE;
+      long maximum = lastSeal + MAX_DELAY.toSeconds() / periodSeconds;
+      if (requestedFirstSeal != null && requestedFirstSeal > maximum) {
+        throw new IllegalArgumentException(
+            "--first-seal is a seal number, not a period index. The last seal is "
+                + lastSeal
+                + ", so it must be at most "
+                + maximum
+                + " ("
+                + MAX_DELAY.toDays()
+                + " days ahead), but was "
+                + requestedFirstSeal);
+      }
       if (requestedFirstSeal != null && requestedFirstSeal < minimum) {
         throw new IllegalArgumentException(
             "--first-seal must be at least "

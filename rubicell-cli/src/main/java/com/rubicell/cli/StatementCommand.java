@@ -2,6 +2,7 @@ package com.rubicell.cli;
 
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.ListedStatement;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.transport.AccessRole;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Spec;
     description = "List published statements, or print one.",
     subcommands = RotateKeyCommand.class)
 public final class StatementCommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-10s  %-20s  %-13s  %8s  %14s  %8s  %s%n";
+  private static final String ROW_FORMAT = "%-10s  %-20s  %-13s  %8s  %14s  %8s  %-19s  %s%n";
 
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
@@ -39,12 +40,13 @@ public final class StatementCommand implements Callable<Integer> {
     PrintWriter output = spec.commandLine().getOut();
     try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
       var client = new StatementClient(apiClient);
-      List<StatementSummary> statements = selection.selectStatements(client);
+      List<ListedStatement> statements = selection.selectStatements(client);
       if (printsJson) {
         byte[] json =
             selection.isSinglePeriod()
                 ? client.getStatement(
-                    statements.getFirst().period(), statements.getFirst().revision())
+                    statements.getFirst().summary().period(),
+                    statements.getFirst().summary().revision())
                 : StatementJson.encodeValue(statements);
         output.print(new String(json, StandardCharsets.UTF_8));
       } else {
@@ -55,10 +57,19 @@ public final class StatementCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void printTable(List<StatementSummary> statements, PrintWriter output) {
+  private static void printTable(List<ListedStatement> statements, PrintWriter output) {
     output.printf(
-        ROW_FORMAT, "PERIOD", "START", "SETTLEMENT", "REVISION", "NET GBP", "COMPLETE", "SIGNERS");
-    for (StatementSummary statement : statements) {
+        ROW_FORMAT,
+        "PERIOD",
+        "START",
+        "SETTLEMENT",
+        "REVISION",
+        "NET GBP",
+        "COMPLETE",
+        "SIGNERS",
+        "STATUS");
+    for (ListedStatement listed : statements) {
+      StatementSummary statement = listed.summary();
       output.printf(
           ROW_FORMAT,
           statement.period(),
@@ -67,7 +78,8 @@ public final class StatementCommand implements Callable<Integer> {
           statement.revision(),
           new BigDecimal(statement.netPence()).movePointLeft(2).toPlainString(),
           formatCompleteness(statement),
-          String.join(",", statement.signers()));
+          String.join(",", statement.signers()),
+          listed.superseded() ? "superseded" : "latest");
     }
   }
 

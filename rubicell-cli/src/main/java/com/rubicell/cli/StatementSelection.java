@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.ListedStatement;
 import com.rubicell.model.statement.StatementSummary;
 import java.io.IOException;
 import java.util.List;
@@ -40,14 +41,15 @@ final class StatementSelection {
   }
 
   /** Returns exactly one revision for {@code --period}, and all revisions if no option is given. */
-  List<StatementSummary> selectStatements(StatementClient client) throws IOException {
+  List<ListedStatement> selectStatements(StatementClient client) throws IOException {
     if (period == null) {
       if (revision != null) {
         throw new IllegalArgumentException("--revision needs --period");
       }
-      return client.listStatements(
-          Objects.requireNonNullElse(from, "0"),
-          Objects.requireNonNullElse(to, Long.toString(Long.MAX_VALUE)));
+      return ListedStatement.markSuperseded(
+          client.listStatements(
+              Objects.requireNonNullElse(from, "0"),
+              Objects.requireNonNullElse(to, Long.toString(Long.MAX_VALUE))));
     }
     if (isSpan()) {
       throw new IllegalArgumentException("--period cannot be combined with --from or --to");
@@ -63,8 +65,8 @@ final class StatementSelection {
     int latestRevision = revisions.getLast().revision();
     int selectedRevision = Objects.requireNonNullElse(revision, latestRevision);
     return List.of(
-        revisions.stream()
-            .filter(statement -> statement.revision() == selectedRevision)
+        ListedStatement.markSuperseded(revisions).stream()
+            .filter(statement -> statement.summary().revision() == selectedRevision)
             .findFirst()
             .orElseThrow(
                 () ->

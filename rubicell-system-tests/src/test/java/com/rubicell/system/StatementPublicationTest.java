@@ -21,6 +21,7 @@ import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.testkit.ExternalPrograms;
+import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -164,6 +165,8 @@ class StatementPublicationTest {
                   .map(_ -> latest);
             });
     assertTrue(correction.revision() > 0);
+    assertOnlyChangesAreStored(correction, "old,south,1,2,250,250,0");
+    assertEarlierRevisionsAreSuperseded(period);
     fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
     fixture.waitForStatus(
         NodeId.parse("gateway-0"),
@@ -177,6 +180,20 @@ class StatementPublicationTest {
         fixture.statements.getStatement(firstStatement.period(), firstStatement.revision());
     Path oldTrustFile =
         Files.copy(cluster.getDirectory().getTrustFile(), directory.resolve("old-keys.pem"));
+    CommandResult withPeriodIndex =
+        TestCluster.runCommand(
+            cluster,
+            "statement",
+            "rotate-key",
+            settlers.get(0),
+            "--first-seal",
+            firstStatement.period());
+    assertTrue(
+        withPeriodIndex.standardError().contains("not a period index"), withPeriodIndex.toString());
+    assertEquals(-1, Files.mismatch(oldTrustFile, cluster.getDirectory().getTrustFile()));
+    TestCluster.runCommand(
+            cluster, "statement", "rotate-key", settlers.get(0), "--first-seal", 100_000)
+        .requireSuccess();
     TestCluster.runCommand(cluster, "statement", "rotate-key", settlers.get(0)).requireSuccess();
     long firstSeal =
         TrustInputs.readTrustFile(cluster.getDirectory().getTrustFile())
@@ -257,6 +274,41 @@ class StatementPublicationTest {
     String detail = response.parseJson().path("detail").asText();
     assertEquals(expectedStatus, response.status(), detail);
     assertTrue(detail.contains(expectedDetail), detail);
+  }
+
+  private static void assertOnlyChangesAreStored(StatementSummary correction, String expectedRow)
+      throws IOException {
+    String path =
+        "/v1/statements/" + correction.period() + "/" + correction.revision() + "/bundle/";
+    for (String name : List.of("batteries.csv", "changed-batteries.csv")) {
+      String csv =
+          new String(
+              fixture.apiClient.get(path + name).requireSuccess().body(), StandardCharsets.UTF_8);
+      assertTrue(csv.lines().anyMatch(expectedRow::equals), csv);
+    }
+    for (NodeId settler : settlers) {
+      assertFalse(
+          Files.exists(
+              cluster
+                  .getDirectory()
+                  .getDataDirectory(settler)
+                  .resolve(
+                      SealFiles.getRevisionPath(
+                          correction.seal(), correction.period(), "batteries.csv"))));
+    }
+  }
+
+  private static void assertEarlierRevisionsAreSuperseded(long period) throws Exception {
+    List<String> marks =
+        fixture
+            .apiClient
+            .getJson("/v1/statements?from=" + period + "&to=" + period)
+            .findValuesAsText("superseded");
+    assertEquals(List.of("true", "false"), List.of(marks.getFirst(), marks.getLast()));
+    String table =
+        TestCluster.runCommand(cluster, "statement", "--from", period, "--to", period)
+            .requireSuccess();
+    assertTrue(table.matches(".*STATUS\n(.* superseded\n)+.* latest\n"), table);
   }
 
   private static int countKeysThatCosignAccepts(Path bundle) throws Exception {

@@ -202,6 +202,7 @@ final class Consensus {
         applier.getSnapshotIndex(),
         electionCount,
         state.getRunningNanos() - caughtUpNanos > MAX_LAG_NANOS,
+        log.isDiskExhausted(),
         peerLinks.getHealth());
   }
 
@@ -219,7 +220,8 @@ final class Consensus {
         (source, message) -> {
           int peer = state.replicas.indexOf(source);
           SenderState sender = message.sender();
-          if (peer < 0
+          if (!state.isChainVerified
+              || peer < 0
               || peer == state.self
               || sender.incarnations().length != state.replicas.size()) {
             return;

@@ -32,6 +32,7 @@ public final class JournalReplica implements ReplicatedJournal {
 
   private final ReplicaState state;
   private final Disk disk;
+  private final ChainCheck chainCheck;
   private @Nullable Consensus consensus;
 
   /** Loads the replica from {@code disk}. On an empty disk it replaces a member that was lost. */
@@ -52,6 +53,7 @@ public final class JournalReplica implements ReplicatedJournal {
             replicas.size(),
             () -> getConsensus().handleDurableWrites());
     state = new ReplicaState(environment, options, log, replicas);
+    chainCheck = new ChainCheck(state);
   }
 
   /** Prepares an empty disk as a member of a new cluster. Never use it to replace a member. */
@@ -71,6 +73,15 @@ public final class JournalReplica implements ReplicatedJournal {
 
   private static String describeOwner(ClusterSettings settings, NodeId nodeId) {
     return nodeId + " of cluster " + settings.clusterId() + " in epoch " + settings.epoch();
+  }
+
+  /**
+   * Keeps the replica out of the consensus until its log is shown to have the origin of its peers'
+   * logs, and then runs {@code listener}. The node stops if it has another. Call it before {@link
+   * #start}.
+   */
+  public void verifyChain(Runnable listener) {
+    chainCheck.start(listener);
   }
 
   /** Restores the local snapshot into {@code stateMachine}, then starts the recovery. */

@@ -147,6 +147,10 @@ final class LogFetcher {
     for (Entry entry : batch.entries()) {
       EntryHeader header = entry.header();
       long index = header.index();
+      if (contradictsCommittedEntry(header)) {
+        LOGGER.error("Refusing entry {} from a peer: it belongs to another hash chain", index);
+        return firstIndex;
+      }
       if (index <= log.getCommitIndex()) {
         continue;
       }
@@ -172,6 +176,12 @@ final class LogFetcher {
       recordProgress();
     }
     return Math.max(firstIndex + batch.entries().size(), log.getCommitIndex() + 1);
+  }
+
+  private boolean contradictsCommittedEntry(EntryHeader header) {
+    long commitIndex = state.log.getCommitIndex();
+    return header.index() == commitIndex + 1
+        && !state.log.getBoundary(commitIndex).isFollowedBy(header);
   }
 
   /** Returns where to continue if entry {@code index} is absent or differs from the sender's. */

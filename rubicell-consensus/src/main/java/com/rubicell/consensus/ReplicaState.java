@@ -29,6 +29,9 @@ final class ReplicaState {
   final List<NodeId> replicas;
   final int self;
 
+  /** While {@link ChainCheck} runs, no {@link ReplicaMessage} is sent or handled. */
+  boolean isChainVerified = true;
+
   private final List<NodeId> peers;
   private ReplicaRole role = ReplicaRole.RECOVERING;
   private int leader = NO_REPLICA;
@@ -152,6 +155,9 @@ final class ReplicaState {
 
   /** Replacing a busy leader would not help, because its successor has the same work to do. */
   void renewKeepalive() {
+    if (!isChainVerified) {
+      return;
+    }
     environment.renewKeepalive(
         peers,
         new ReplicaKeepalive(
@@ -169,7 +175,7 @@ final class ReplicaState {
 
   /** Sends {@code message}, unless {@code peer} is this replica. */
   void sendMessage(int peer, ReplicaMessage message) {
-    if (peer != self) {
+    if (peer != self && isChainVerified) {
       environment.send(replicas.get(peer), message);
     }
   }

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param firstIndex the lowest index that is not deleted
  * @param electionCount the elections that this process has won
  * @param isLagging whether entries that committed seconds ago are not yet synced and applied
+ * @param isDiskExhausted whether the disk is too full for any further entry
  * @param peerLinks how this replica reaches the others
  */
 public record ReplicaStatus(
@@ -24,15 +25,17 @@ public record ReplicaStatus(
     long snapshotIndex,
     long electionCount,
     boolean isLagging,
+    boolean isDiskExhausted,
     LinkHealth peerLinks) {
   /**
    * Returns whether the replica has recovered, exchanges messages with a leader in both directions,
-   * and keeps up with its entries.
+   * keeps up with its entries and can store more.
    */
   public boolean isReady() {
     return leader.isPresent()
         && !peerLinks.unreachableReplicas().contains(leader.get())
         && !isLagging
+        && !isDiskExhausted
         && appliedIndex + 1 >= firstIndex;
   }
 }

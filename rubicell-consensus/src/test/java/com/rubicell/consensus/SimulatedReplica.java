@@ -29,6 +29,7 @@ final class SimulatedReplica implements StateMachine {
   private final SimulatedCluster cluster;
   SimulatedDisk disk;
   long wallClockOffsetMillis;
+  boolean isChainVerified = true;
   private @Nullable SimulatedEnvironment environment;
   private @Nullable JournalReplica journal;
   private long appliedIndex;
@@ -81,6 +82,9 @@ final class SimulatedReplica implements StateMachine {
             cluster.settings,
             ReplicaOptions.createSmall(cluster.settings, JournalIds.DISPATCH),
             disk);
+    if (!isChainVerified) {
+      journal.verifyChain(() -> isChainVerified = true);
+    }
     journal.start(this);
   }
 

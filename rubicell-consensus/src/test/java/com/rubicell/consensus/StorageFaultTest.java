@@ -99,6 +99,17 @@ class StorageFaultTest {
   }
 
   @Test
+  void isNotReadyWhileItsDiskCannotStoreAnEntry() {
+    SimulatedReplica follower = cluster.getPeer(cluster.waitForLeader(), 1);
+    cluster.runUntil(cluster::isConverged);
+    follower.disk.setFreeBytes(100_000);
+    cluster.runForMillis(1_000);
+    assertFalse(follower.getStatus().isReady());
+    follower.disk.setFreeBytes(1L << 40);
+    cluster.runUntil(cluster::isConverged);
+  }
+
+  @Test
   void refusesWorkWhileTooManyBytesArePending() {
     JournalReplica journal = cluster.waitForLeader().getJournal();
     journal.append(SimulatedCluster.ENTRY_TYPE, 0, new byte[1 << 20]);

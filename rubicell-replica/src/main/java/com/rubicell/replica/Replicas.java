@@ -72,7 +72,9 @@ public final class Replicas {
     FileDisk disk =
         new FileDisk(createJournalDirectory(context.getDataDirectory()), environment::execute);
     JournalReplica replica = new JournalReplica(environment, context.getSettings(), options, disk);
-    context.getClusterMarker().writeFile();
+    if (!context.getClusterMarker().isWritten()) {
+      replica.verifyChain(context.getClusterMarker()::writeFile);
+    }
     context.setStatusSource(() -> describeStatus(replica.getStatus()));
     registerMetrics(environment, context.getMeterRegistry(), replica);
     context.addShutdownTask(
@@ -90,6 +92,7 @@ public final class Replicas {
     details.put("role", status.role().name().toLowerCase(Locale.ROOT));
     status.leader().ifPresent(leader -> details.put("leader", leader.toString()));
     STATUS_FIELDS.forEach((name, field) -> details.put(name, field.applyAsLong(status)));
+    details.put("disk_exhausted", status.isDiskExhausted());
     return new NodeStatus(status.isReady(), details);
   }
 

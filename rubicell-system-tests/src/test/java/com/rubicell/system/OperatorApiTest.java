@@ -260,7 +260,7 @@ class OperatorApiTest {
         IntStream.range(0, 4_500)
             .mapToObj(index -> "new-" + index + ",east,100,100,100\n")
             .collect(Collectors.joining());
-    String file = FLEET_HEADER + "e1,east,2,2,2\n" + newRows + "e2,east,2,2,2\n";
+    String file = FLEET_HEADER + "e1,east,200,200,200\n" + newRows + "e2,east,200,200,200\n";
     String detail = post(administrator, "/v1/fleet", file, 422).get("detail").asText();
     assertTrue(detail.contains("line 2: e1") && detail.contains("line 4503: e2"), detail);
     get("/v1/batteries/new-3000", 404);

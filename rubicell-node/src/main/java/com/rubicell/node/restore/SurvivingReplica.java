@@ -10,8 +10,13 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.replica.FileDisk;
 import com.rubicell.replica.Replicas;
 import com.rubicell.settler.history.EntrySource;
+import com.rubicell.transport.ClusterMarker;
+import com.rubicell.transport.Credentials;
+import com.rubicell.transport.Pem;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +34,9 @@ record SurvivingReplica(Path dataDirectory, int epoch, Disk disk, StoredLog log)
    * {@code ignoredDisks} receives the reason for each other replica.
    */
   static List<SurvivingReplica> findReplicas(
-      ClusterDirectory cluster, int journalId, Consumer<String> ignoredDisks) {
+      ClusterDirectory cluster, int journalId, Consumer<String> ignoredDisks) throws IOException {
+    X509Certificate authority =
+        Pem.readCertificate(cluster.getAuthorityDirectory().resolve(Credentials.AUTHORITY_FILE));
     ClusterSettings settings = cluster.configuration().getSettings();
     var replicas = new ArrayList<SurvivingReplica>();
     for (NodeId node : JournalIds.getReplicas(settings, journalId)) {
@@ -43,7 +50,10 @@ record SurvivingReplica(Path dataDirectory, int epoch, Disk disk, StoredLog log)
         }
         String owner = log.get().getMetadata().owner();
         String ownerPrefix = node + " of cluster " + settings.clusterId() + " in epoch ";
-        if (owner.startsWith(ownerPrefix)) {
+        if (new ClusterMarker(directory, authority).isForeign()) {
+          ignoredDisks.accept(
+              directory + " belongs to a cluster with another certificate authority");
+        } else if (owner.startsWith(ownerPrefix)) {
           int epoch = Integer.parseInt(owner.substring(ownerPrefix.length()));
           replicas.add(new SurvivingReplica(directory, epoch, disk, log.get()));
         } else {

@@ -215,6 +215,6 @@ final class EventStore {
     }
     endsMillis.sort(null);
     return new RetainedChunk(
-        remaining, endsMillis.isEmpty() ? 0 : endsMillis.getLong(endsMillis.size() / 2));
+        remaining, endsMillis.isEmpty() ? 0 : endsMillis.getLong((endsMillis.size() - 1) / 2));
   }
 }

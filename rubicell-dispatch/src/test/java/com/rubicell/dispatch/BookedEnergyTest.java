@@ -1,0 +1,162 @@
+package com.rubicell.dispatch;
+
+import static com.rubicell.dispatch.BookingFixture.HOUR;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.model.dispatch.RefusalReason;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BookedEnergyTest {
+  private final BookingFixture fixture = new BookingFixture();
+  private final DispatchFixture cluster = fixture.cluster;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sellsStoredEnergyOnceInEitherOrder(boolean isReversed) {
+    int acceptedCount = 0;
+    for (int block = 1; block <= 47; block++) {
+      int startSecond = 1800 * (isReversed ? 96 - block : block);
+      if (fixture.submitRequest(
+              fixture.createBooking(
+                  "block-" + block, startSecond, startSecond + 1800, 20_000, "north"))
+          instanceof DispatchReply.Accepted) {
+        acceptedCount++;
+      }
+    }
+    assertEquals(8, acceptedCount);
+  }
+
+  @Test
+  void creditsBookedChargeAfterLosses() {
+    fixture.bookNorth("empty", HOUR, 3 * HOUR, 40_000);
+    fixture.bookNorth("charge", 3 * HOUR, 4 * HOUR, -30_000);
+    assertEquals(27_000, fetchCapacity(5 * HOUR, HOUR).getFirst().exportCapacityWatts());
+    assertEquals(27_000, requireInsufficient(5 * HOUR, 6 * HOUR, 27_001, "north").availableWatts());
+    long index = fixture.bookNorth("discharge", 5 * HOUR, 6 * HOUR, 27_000).index();
+
+    String detail = requireInsufficient(3 * HOUR, 4 * HOUR, -20_000, "north").detail();
+    assertTrue(detail.contains("'discharge' would then lack 9000 Wh in region north"), detail);
+    assertEquals(
+        List.of(new EnergyDeficit(index, 0, 27_000)),
+        fixture.cancelInstruction("charge").change().atRisk());
+  }
+
+  @Test
+  void sellsFreeCapacityOnce() {
+    fixture.bookNorth("charge", 4 * HOUR, 6 * HOUR, -30_000);
+    assertEquals(-10_000, requireInsufficient(HOUR, 2 * HOUR, -10_001, "north").availableWatts());
+    assertEquals(
+        -10_000, requireInsufficient(7 * HOUR, 8 * HOUR, -10_001, "north").availableWatts());
+  }
+
+  @Test
+  void dividesBookingByUnbookedEnergy() {
+    fixture.bookNorth("evening", 4 * HOUR, 6 * HOUR, 35_000);
+    assertEquals(60_000, requireInsufficient(HOUR, 2 * HOUR, 60_001).availableWatts());
+    cluster.requireAccepted(fixture.createBooking("fleet", HOUR, 2 * HOUR, 60_000));
+    assertEquals(10_000, fixture.fetchNorthSchedule().spans().getFirst().level().watts()[0]);
+  }
+
+  @Test
+  void instructionForNowComesFirstAndNamesBookingsAtRisk() {
+    fixture.bookNorth("covered", 2 * HOUR, 3 * HOUR, 40_000);
+    long index = fixture.bookNorth("exposed", 3 * HOUR, 4 * HOUR, 40_000).index();
+    assertEquals(
+        List.of(new EnergyDeficit(index, 0, 25_000)),
+        fixture.dispatchNow("stress", 1800, 50_000, "north").change().atRisk());
+    assertEquals(List.of(0L, 0L, 25_000L), listMissingWattHours());
+    // A booking that worsens nothing is accepted although the schedule lacks energy.
+    fixture.bookNorth("recharge", HOUR, 2 * HOUR, -10_000);
+    assertEquals(List.of(0L, 0L, 0L, 16_000L), listMissingWattHours());
+    assertEquals(List.of(), fixture.dispatchNow("lower", 1800, 40_000, "north").change().atRisk());
+  }
+
+  @Test
+  void followsBothDirectionsOfRampThroughZero() {
+    cluster.requireAccepted(
+        fixture.createRequest(
+            "ramp",
+            HOUR,
+            new ProfilePoints(new int[] {0, 2_000 * HOUR}, new long[] {40_000, -40_000}),
+            "north"));
+    assertEquals(
+        (80_000 - 20_000 + 18_000) / 2,
+        fetchCapacity(4 * HOUR, 2 * HOUR).getFirst().exportCapacityWatts());
+  }
+
+  @Test
+  void bookingForNextPeriodUsesBatteriesThatMoveIn() {
+    moveSouthBatteriesNorth();
+    assertEquals(30_000, requireInsufficient(25, 35, 50_000, "south").availableWatts());
+    assertEquals(50_000, requireInsufficient(25, 35, 70_000, "north").availableWatts());
+    cluster.requireAccepted(fixture.createBooking("before", 20, 30, 50_000, "south"));
+    fixture.bookNorth("after", 30, 60, 70_000);
+    fixture.runUntil(32);
+    IntStream.range(0, 4).forEach(i -> cluster.connectBattery("south-" + i, 8_000));
+    fixture.runUntil(37);
+    assertEquals(70_000, cluster.sumPowerWatts(""));
+  }
+
+  @Test
+  void movedBatteriesBringOnlyEnergyThatIsNotSold() {
+    moveSouthBatteriesNorth();
+    assertEquals(28_000, fetchCapacity(HOUR, 4 * HOUR).getFirst().exportCapacityWatts());
+    cluster.requireAccepted(fixture.createBooking("before", 12, 30, 50_000, "south"));
+    List<DispatchReply.RegionStatus> regions = fetchCapacity(HOUR, 4 * HOUR);
+    // The booking takes 25 Wh from each battery, and each battery's power is rounded down.
+    assertEquals(28_000 - 25, (double) regions.getFirst().exportCapacityWatts(), 14);
+    assertEquals(6 * (7_975 / 4), regions.getLast().exportCapacityWatts());
+  }
+
+  @Test
+  void retiredBatteriesHaveNoFutureCapacity() {
+    cluster.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test",
+            DispatchRequest.BatteryAction.RETIRE,
+            List.of("north-0", "north-1")));
+    assertEquals(40_000, requireInsufficient(30, 60, 50_000, "north").availableWatts());
+  }
+
+  private void moveSouthBatteriesNorth() {
+    cluster.importRows(
+        IntStream.range(0, 4)
+            .mapToObj(i -> new FleetImportPart.Row("south-" + i, "north", DispatchFixture.RATING))
+            .toList(),
+        true);
+  }
+
+  private DispatchReply.Refused requireInsufficient(
+      int startSecond, int endSecond, long watts, String... regionIds) {
+    return fixture.requireRefused(
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        fixture.createBooking(
+            "refused-" + startSecond + watts, startSecond, endSecond, watts, regionIds));
+  }
+
+  private List<DispatchReply.RegionStatus> fetchCapacity(int startSecond, int durationSeconds) {
+    return cluster
+        .runQuery(
+            new DispatchRequest.GetFleet(
+                durationSeconds, Optional.of(fixture.originMillis + startSecond * 1000L)),
+            DispatchReply.FleetStatus.class)
+        .regions();
+  }
+
+  private List<Long> listMissingWattHours() {
+    return fixture.fetchNorthSchedule().spans().stream()
+        .map(DispatchReply.ScheduledSpan::missingWattHours)
+        .toList();
+  }
+}

@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.rubicell.simulator.workload.DayAheadSchedule;
 import com.rubicell.simulator.workload.EventsCsv;
 import com.rubicell.simulator.workload.GeneratorOptions;
 import com.rubicell.simulator.workload.NamedWorkload;
@@ -65,6 +66,12 @@ final class WorkloadOptions {
       description = "An additional row of events.csv, such as 20000,kill,gateway,2000.")
   private List<String> eventRows = new ArrayList<>();
 
+  @Option(
+      names = "--booked-blocks",
+      paramLabel = "N",
+      description = "Book N half-hour blocks in each region during the last 10 s of the warm-up.")
+  private int bookedBlockCount;
+
   String getName() {
     return name;
   }
@@ -78,7 +85,7 @@ final class WorkloadOptions {
       throw new IllegalArgumentException(
           "--batteries-per-connection must be at least 1, but was " + batteriesPerConnection);
     }
-    Workload workload = loadBaseWorkload();
+    Workload workload = DayAheadSchedule.addBookings(loadBaseWorkload(), bookedBlockCount);
     workload = workload.addEvents(EventsCsv.parseEvents(eventRows, workload.listRegionIds()));
     return batteriesPerConnection == 1 ? workload : workload.assignHubs(batteriesPerConnection);
   }

@@ -7,12 +7,15 @@ import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.InstructionResult.Status;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.simulator.history.InstructionRecord;
 import com.rubicell.simulator.history.InstructionRecord.Answer;
 import com.rubicell.simulator.workload.ScheduledInstruction;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -32,6 +35,11 @@ final class OperatorConnection implements AutoCloseable {
   }
 
   CompletableFuture<Answer> submitInstruction(ScheduledInstruction row, Instant issuedAt) {
+    if (row.isCancellation()) {
+      return client
+          .cancelInstruction(row.cancelledId(), row.instructionId(), issuedAt)
+          .thenApply(this::recordResult);
+    }
     return client
         .submit(
             new OperatorInstruction(
@@ -57,7 +65,10 @@ final class OperatorConnection implements AutoCloseable {
         body.path("reason").asText(),
         body.path("index").asLong(),
         body.path("entry_hash").asText(),
-        0);
+        0,
+        parseSpan(body),
+        parseParts(body, "displaced"),
+        parseParts(body, "spans"));
   }
 
   /** Returns the JSON text of each receipt so far. */
@@ -80,6 +91,29 @@ final class OperatorConnection implements AutoCloseable {
         result.getReason(),
         result.getIndex(),
         receipt.path("entry_hash").asText(),
-        result.getBarrierWaitMicros());
+        result.getBarrierWaitMicros(),
+        parseSpan(result.body()),
+        parseParts(result.body(), "displaced"),
+        List.of());
+  }
+
+  private static List<InstructionRecord.SpanPart> parseParts(JsonNode body, String memberName) {
+    List<InstructionRecord.SpanPart> parts = new ArrayList<>();
+    for (JsonNode element : body.path(memberName)) {
+      long instructionIndex = element.path("instruction_index").asLong(body.path("index").asLong());
+      Span span = parseSpan(element);
+      for (JsonNode regionId : element.path("regions")) {
+        parts.add(new InstructionRecord.SpanPart(instructionIndex, regionId.asText(), span));
+      }
+    }
+    return parts;
+  }
+
+  private static Span parseSpan(JsonNode json) {
+    return json.has("start_at")
+        ? new Span(
+            Instant.parse(json.get("start_at").asText()).toEpochMilli(),
+            Instant.parse(json.path("end_at").asText()).toEpochMilli())
+        : new Span(0, 0);
   }
 }

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +58,18 @@ public final class OperatorRun {
   /** Warms up for {@code warmUpSeconds} before {@code startNanos}, then replays the workload. */
   public OperatorHistory replayWorkload(long startNanos, int warmUpSeconds, Path historyDirectory)
       throws IOException, InterruptedException {
+    long firstOffsetMillis =
+        workload.instructions().stream()
+            .mapToLong(ScheduledInstruction::offsetMillis)
+            .min()
+            .orElse(0);
+    if (firstOffsetMillis < -SECONDS.toMillis(warmUpSeconds)) {
+      throw new IllegalArgumentException(
+          "--warm-up-s must cover the first offset_ms, "
+              + firstOffsetMillis
+              + ", but was "
+              + warmUpSeconds);
+    }
     // The name selects the thread's scheduling class.
     Thread.currentThread().setName("operator");
     try (OperatorConnection connection = new OperatorConnection(cluster);
@@ -76,6 +89,7 @@ public final class OperatorRun {
       }
       List<ScheduledInstruction> instructions = createWarmUp(warmUpSeconds);
       instructions.addAll(workload.instructions());
+      instructions.sort(Comparator.comparingLong(ScheduledInstruction::offsetMillis));
       List<InstructionRecord> records = submitInstructions(connection, instructions, startNanos);
       changes.waitForResults();
       HistoryClock.sleepUntil(startNanos + MILLISECONDS.toNanos(workload.computeEndMillis()));
@@ -92,6 +106,9 @@ public final class OperatorRun {
     long offsetMillis = -SECONDS.toMillis(warmUpSeconds);
     long previousMillis = 0;
     for (ScheduledInstruction row : workload.instructions()) {
+      if (row.offsetMillis() < 0) {
+        continue;
+      }
       offsetMillis += Math.min(row.offsetMillis() - previousMillis, MAX_WARM_UP_GAP_MILLIS);
       previousMillis = row.offsetMillis();
       if (offsetMillis <= -1_000) {

@@ -3,7 +3,9 @@ package com.rubicell.simulator.history;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.rubicell.client.operator.InstructionResult.Status;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.simulator.workload.ScheduledInstruction;
+import java.util.List;
 
 /** One instruction as the operator sent it and the answer it received, in epoch nanoseconds. */
 public record InstructionRecord(
@@ -13,11 +15,37 @@ public record InstructionRecord(
     long answeredNanos,
     Answer answer) {
 
-  /** An answer. Fields that do not apply to its status are empty or 0. */
+  /**
+   * An answer. Fields that do not apply to its status are empty or 0. Only a lookup has {@code
+   * inForce}.
+   */
   public record Answer(
-      Status status, String reason, long index, String entryHash, long barrierWaitMicros) {
+      Status status,
+      String reason,
+      long index,
+      String entryHash,
+      long barrierWaitMicros,
+      Span ownSpan,
+      List<SpanPart> displaced,
+      List<SpanPart> inForce) {
     public static final Answer UNRESOLVED = new Answer(Status.UNRESOLVED, "", 0, "", 0);
+
+    public Answer(
+        Status status, String reason, long index, String entryHash, long barrierWaitMicros) {
+      this(
+          status,
+          reason,
+          index,
+          entryHash,
+          barrierWaitMicros,
+          new Span(0, 0),
+          List.of(),
+          List.of());
+    }
   }
+
+  /** A span of the instruction {@code instructionIndex} in one region. */
+  public record SpanPart(long instructionIndex, String regionId, Span span) {}
 
   public boolean isAccepted() {
     return answer.status() == Status.ACCEPTED;

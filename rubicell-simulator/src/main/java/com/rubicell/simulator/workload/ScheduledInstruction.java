@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param regionIds the target regions; empty for the whole fleet
  * @param profile the points that replace constant power, or empty
  * @param startDelayMillis the time from submission to {@code start_at}, or 0 to start on acceptance
+ * @param cancelledId the instruction that this row cancels, or "" if the row is an instruction
  */
 public record ScheduledInstruction(
     long offsetMillis,
@@ -22,7 +23,38 @@ public record ScheduledInstruction(
     int durationSeconds,
     BigDecimal pricePerMegawattHour,
     List<Point> profile,
-    int startDelayMillis) {
+    int startDelayMillis,
+    String cancelledId) {
+  public ScheduledInstruction(
+      long offsetMillis,
+      String instructionId,
+      List<String> regionIds,
+      long powerWatts,
+      int durationSeconds,
+      BigDecimal pricePerMegawattHour,
+      List<Point> profile,
+      int startDelayMillis) {
+    this(
+        offsetMillis,
+        instructionId,
+        regionIds,
+        powerWatts,
+        durationSeconds,
+        pricePerMegawattHour,
+        profile,
+        startDelayMillis,
+        "");
+  }
+
+  public static ScheduledInstruction createCancellation(
+      long offsetMillis, String instructionId, String cancelledId) {
+    return new ScheduledInstruction(
+        offsetMillis, instructionId, List.of(), 0, 1, BigDecimal.ZERO, List.of(), 0, cancelledId);
+  }
+
+  public boolean isCancellation() {
+    return !cancelledId.isEmpty();
+  }
 
   public InstructionRequest createRequest(long issuedAtMillis) {
     return new InstructionRequest(

@@ -36,7 +36,8 @@ public final class WorkloadDirectory {
           "duration_s",
           "price_per_mwh",
           "profile",
-          "start_delay_ms");
+          "start_delay_ms",
+          "cancel");
   private static final Pattern PROFILE =
       Pattern.compile("0=-?\\d{1,12}(\\|\\d{1,8}=-?\\d{1,12}){1,7}");
 
@@ -81,7 +82,8 @@ public final class WorkloadDirectory {
             row.profile().stream()
                 .map(point -> point.offsetMillis() + "=" + point.powerWatts())
                 .collect(Collectors.joining("|")),
-            row.startDelayMillis());
+            row.startDelayMillis(),
+            row.cancelledId());
       }
     }
   }
@@ -118,9 +120,14 @@ public final class WorkloadDirectory {
 
   private static ScheduledInstruction parseInstruction(CsvRow row) {
 
+    int offsetMillis = row.getInt("offset_ms", -DayAheadSchedule.LEAD_MILLIS, Integer.MAX_VALUE);
+    if (row.hasValue("cancel")) {
+      return ScheduledInstruction.createCancellation(
+          offsetMillis, row.getIdentifier("instruction_id"), row.getIdentifier("cancel"));
+    }
     var instruction =
         new ScheduledInstruction(
-            row.getInt("offset_ms", 0, Integer.MAX_VALUE),
+            offsetMillis,
             row.getIdentifier("instruction_id"),
             parseRegionIds(row, "region_ids"),
             row.getLong("power_w"),

@@ -196,4 +196,21 @@ final class WorkloadTest {
             .getMessage();
     assertTrue(message.contains(expectedMessage), message);
   }
+
+  @Test
+  void writesAndReadsBookingsAndCancellations(@TempDir Path outputDirectory) throws IOException {
+    Workload stress =
+        NamedWorkload.STRESS.generateWorkload(NamedWorkload.STRESS.createOptions(4_000, 60, 5, 1));
+    Workload workload =
+        DayAheadSchedule.addBookings(
+            new Workload(
+                stress.fleet(),
+                List.of(ScheduledInstruction.createCancellation(0, "cancellation", "booking-7")),
+                List.of()),
+            48);
+    assertEquals(1_921, workload.instructions().size());
+    WorkloadDirectory.writeWorkload(workload, outputDirectory);
+    assertEquals(
+        workload.instructions(), WorkloadDirectory.readWorkload(outputDirectory).instructions());
+  }
 }

@@ -24,7 +24,7 @@ class SlowTransferTest {
     cluster.runForMillis(2_000);
     SimulatedReplica follower = cluster.getPeer(cluster.waitForLeader(), 1);
     cluster.replicas.forEach(
-        peer -> cluster.network.setBulkBandwidth(peer.nodeId, follower.nodeId, BYTES_PER_SECOND));
+        peer -> cluster.network.setLinkBandwidth(peer.nodeId, follower.nodeId, BYTES_PER_SECOND));
     cluster.network.addFilter(
         (_, _, message) -> {
           if (message instanceof ReplicaMessage.EntryBatch batch) {

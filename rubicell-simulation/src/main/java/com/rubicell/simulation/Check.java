@@ -18,6 +18,7 @@ enum Check {
   P5_AGREEMENT,
   JOURNAL_TIME,
   LATENCY,
+  LIVENESS,
   PROGRESS;
 
   /** A failed check. It is an error, so that no handler in production code can catch it. */

@@ -30,8 +30,17 @@ final class CommittedJournals {
   private final List<BiConsumer<EntryHeader, DispatchEntry>> dispatchListeners = new ArrayList<>();
   private final List<Consumer<Entry>> entryListeners = new ArrayList<>();
 
+  private long maxTimeLeadMillis = 200;
+
   CommittedJournals(RunContext context) {
     this.context = context;
+  }
+
+  /**
+   * Lets journal time be further ahead of true time, because a majority of wall clocks is wrong.
+   */
+  void increaseMaxTimeLead(long additionalMillis) {
+    maxTimeLeadMillis += additionalMillis;
   }
 
   void addDispatchListener(BiConsumer<EntryHeader, DispatchEntry> listener) {
@@ -67,7 +76,7 @@ final class CommittedJournals {
         containsEntry(header.journalId(), header.index() - 1, header.previousHash()),
         () -> nodeId + " applied an entry that does not extend the committed chain: " + header);
     long minTimeMillis = entries.isEmpty() ? 0 : entries.getLast().header().timeMillis();
-    long maxTimeMillis = context.simulation().getTimeMillis() + 200;
+    long maxTimeMillis = context.simulation().getTimeMillis() + maxTimeLeadMillis;
     Check.JOURNAL_TIME.require(
         header.timeMillis() >= minTimeMillis && header.timeMillis() <= maxTimeMillis,
         () -> "expected a time in [" + minTimeMillis + ", " + maxTimeMillis + "]: " + header);

@@ -34,6 +34,11 @@ final class ReadingChecker {
     validReadings.add(reading);
   }
 
+  boolean isAwaitingCommit(Reading reading) {
+    return validReadings.contains(reading)
+        && !committedKeys.contains(new ReadingKey(reading.batteryId(), reading.second()));
+  }
+
   void checkRefusal(Reading reading, String reason) {
     int ratedWatts = fleet.findRatedWatts(reading.batteryId(), reading.second()).orElseThrow();
     Check.P3_READING.require(

@@ -137,8 +137,15 @@ final class SimulatedBattery implements BatteryDevice {
     device.client.addBacklog(slot, backlog);
   }
 
+  /** A battery meters only once it has connected, which a retired one may never do. */
   boolean hasBufferedReadingBefore(long second) {
-    return bufferedReadings.lowerKey(second) != null;
+    return (nextSecond < second && !cluster.fleet.hasRetirement(batteryId))
+        || bufferedReadings.lowerKey(second) != null;
+  }
+
+  boolean hasUncommittedReadingBefore(long second) {
+    return bufferedReadings.headMap(second).values().stream()
+        .anyMatch(cluster.readingChecker::isAwaitingCommit);
   }
 
   /** Returns the commanded power. */

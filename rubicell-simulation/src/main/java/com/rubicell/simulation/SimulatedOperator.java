@@ -50,7 +50,7 @@ final class SimulatedOperator {
     new Submission(request, _ -> {}).start();
   }
 
-  /** Submits constant power for every region, and reports its acceptance. */
+  /** Submits constant power for every region through both api nodes, and reports its acceptance. */
   void submitToFleet(long watts, Consumer<Accepted> acceptanceListener) {
     var request =
         InstructionRequest.createConstant(
@@ -60,7 +60,9 @@ final class SimulatedOperator {
             1,
             watts,
             300);
-    new Submission(request, acceptanceListener).start();
+    var submission = new Submission(request, acceptanceListener);
+    submission.usesBothApiNodes = true;
+    submission.start();
   }
 
   /** While set, each new instruction goes to both api nodes and must be decided within 500 ms. */
@@ -112,6 +114,7 @@ final class SimulatedOperator {
     private int attemptCount;
 
     private boolean decided;
+    private boolean usesBothApiNodes;
 
     Submission(InstructionRequest request, Consumer<Accepted> acceptanceListener) {
       this.request = request;
@@ -143,7 +146,7 @@ final class SimulatedOperator {
       }
       var message = new DispatchRequest.Submit("operator:simulation", request, afterId);
       for (ClientNode api :
-          checksLatency || context.drawBoolean(0.5)
+          usesBothApiNodes || checksLatency || context.drawBoolean(0.5)
               ? cluster.apis
               : List.of(context.drawElement(cluster.apis))) {
         attemptCount++;

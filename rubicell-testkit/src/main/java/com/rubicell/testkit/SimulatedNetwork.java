@@ -32,10 +32,10 @@ public final class SimulatedNetwork {
 
   private static final class Link {
     private final long[] lastArrivalNanosByLane = new long[Lane.values().length];
+    private final long[] idleNanosByLane = new long[Lane.values().length];
     private boolean blocked;
     private long delayNanos;
-    private long bulkBytesPerSecond = Long.MAX_VALUE;
-    private long bulkIdleNanos;
+    private long bytesPerSecond = Long.MAX_VALUE;
   }
 
   private final Simulation simulation;
@@ -72,9 +72,9 @@ public final class SimulatedNetwork {
     getLink(source, destination).delayNanos = delay.toNanos();
   }
 
-  /** Limits the {@link Lane#BULK} connection in one direction. Its queue is unbounded. */
-  public void setBulkBandwidth(NodeId source, NodeId destination, long bytesPerSecond) {
-    getLink(source, destination).bulkBytesPerSecond = bytesPerSecond;
+  /** Limits each {@link Lane}'s connection in one direction. Its queue is unbounded. */
+  public void setLinkBandwidth(NodeId source, NodeId destination, long bytesPerSecond) {
+    getLink(source, destination).bytesPerSecond = bytesPerSecond;
   }
 
   /** Blocks both directions between {@code side} and every other node that has been started. */
@@ -91,6 +91,11 @@ public final class SimulatedNetwork {
 
   public void unblockAllLinks() {
     links.values().forEach(link -> link.blocked = false);
+  }
+
+  /** Ends every block, delay and bandwidth limit. New messages overtake those in flight. */
+  public void resetAllLinks() {
+    links.clear();
   }
 
   void attachNode(SimulatedEnvironment environment) {
@@ -123,19 +128,17 @@ public final class SimulatedNetwork {
         random.nextLong(conditions.minDelay().toNanos(), conditions.maxDelay().toNanos() + 1)
             + link.delayNanos;
     long nowNanos = simulation.getElapsedNanos();
-    if (message.getLane() == Lane.BULK) {
-      link.bulkIdleNanos =
-          Math.max(link.bulkIdleNanos, nowNanos)
-              + bytes.length * 1_000_000_000L / link.bulkBytesPerSecond;
-      delayNanos += link.bulkIdleNanos - nowNanos;
-    }
+    int lane = message.getLane().ordinal();
+    link.idleNanosByLane[lane] =
+        Math.max(link.idleNanosByLane[lane], nowNanos)
+            + bytes.length * 1_000_000_000L / link.bytesPerSecond;
+    delayNanos += link.idleNanosByLane[lane] - nowNanos;
     if (random.nextDouble() < conditions.duplicateProbability()) {
       simulation.schedule(delayNanos + drawReorderDelayNanos(), delivery);
     }
     if (random.nextDouble() < conditions.reorderProbability()) {
       simulation.schedule(delayNanos + drawReorderDelayNanos(), delivery);
     } else {
-      int lane = message.getLane().ordinal();
       long arrivalNanos = Math.max(link.lastArrivalNanosByLane[lane], nowNanos + delayNanos);
       link.lastArrivalNanosByLane[lane] = arrivalNanos;
       simulation.schedule(arrivalNanos - nowNanos, delivery);

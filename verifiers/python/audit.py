@@ -1,16 +1,18 @@
 """The checks of signatures, of the auditor's own evidence, and across the bundles of one run."""
 
-from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 
 from bundle import Bundle
 from closing_range import JournaledDigest
-from encoding import check_range, encode_json, get_member, parse_json_object
-from entries import DISPATCH_JOURNAL, EntryType, Seal, check_chain_rules, get_cut
+from encoding import JsonObject, check_range, encode_json, format_decimals, get_member, parse_json_object
+from entries import DISPATCH_JOURNAL, Seal, check_chain_rules, get_cut
 from errors import prefix_errors, require, require_equal
+from invoice import compute_invoice
 from merkle import Checkpoint, Frontier, check_consistency_proof, read_signed_checkpoint
-from receipts import Receipt, check_request
-from replay import Replay, replay_bundle
+from receipt_audit import ReceiptAudit
+from replay import Replay, RevisionSummary, replay_bundle
 from statement import Revision
 from trust import MAX_SIGNATURE_COUNT, MAX_TRUST_FILE_BYTES, TrustFile, decode_base64
 
@@ -38,29 +40,40 @@ def _encode_attestation_payload(revision: Revision) -> bytes:
     )
 
 
+def _list_gaps(numbers: Iterable[int]) -> list[JsonObject]:
+    return [format_decimals(first=low + 1, last=high - 1) for low, high in pairwise(sorted(numbers)) if high > low + 1]
+
+
+def format_ranges(ranges: list[JsonObject]) -> str:
+    return ", ".join(item["first"] + ("" if item["last"] == item["first"] else f" to {item['last']}") for item in ranges)
+
+
+def _describe_withheld_revision(seal_number: int, period: int) -> str:
+    return f"withheld revision: by seal {seal_number}, period {period} has a later revision than those given"
+
+
 @dataclass(frozen=True)
-class LatestRevision:
-    seal_number: int
+class _VerifiedPeriod:
     period_seconds: int
-    net_pence: int
-    revision_digests: list[bytes]
+    settlement_date: str
+    revisions: list[RevisionSummary]
+    latest_totals: JsonObject
 
 
 class Audit:
-    """One run: call verify_bundle for each bundle, then check_all_bundles."""
+    """One run: call verify_bundle for each bundle, fastest by ascending period and revision, then create_report."""
 
     def __init__(
-        self, trust: TrustFile, pinned_rulesets: list[str], checkpoint: Checkpoint | None, receipts: list[Receipt]
+        self, trust: TrustFile, pinned_rulesets: list[str], checkpoint: Checkpoint | None, receipts: ReceiptAudit | None
     ) -> None:
-        self.latest_revisions: dict[int, LatestRevision] = {}
-        self.matched_receipts: set[Receipt] = set()
+        self._periods: dict[int, _VerifiedPeriod] = {}
+        self._periods_with_revision_zero: set[int] = set()
+        self._last_replay: Replay | None = None
         self._trust = trust
         self._pinned_rulesets = pinned_rulesets
         self._stored_checkpoint = checkpoint
         self._is_checkpoint_connected = False
-        self._receipts: defaultdict[int, list[Receipt]] = defaultdict(list)
-        for receipt in receipts:
-            self._receipts[receipt.entry_index].append(receipt)
+        self._receipts = receipts
         self._roots: dict[int, bytes] = {}
         self._seals: dict[int, Seal] = {}
         self._journaled_digests: set[JournaledDigest] = set()
@@ -71,7 +84,7 @@ class Audit:
             bundle.read_file(name, MAX_TRUST_FILE_BYTES)
             for name in ("attestation.json", "merkle-frontier.txt", "checkpoint.txt")
         )
-        replay = replay_bundle(bundle)
+        replay = self._last_replay = replay_bundle(bundle, self._take_last_replay())
         document = replay.revision.document
         require_equal("statement.json: cluster_id", document["cluster_id"], self._trust.cluster_id)
         require(
@@ -81,9 +94,14 @@ class Audit:
         with prefix_errors("attestation.json"):
             self._check_envelope(envelope, replay)
         self._check_tree(bundle, replay, frontier, checkpoint)
-        self._check_receipts(replay)
+        if self._receipts:
+            self._receipts.examine_replay(replay)
         self._record_replay(bundle, replay)
         return replay.revision
+
+    def _take_last_replay(self) -> Replay | None:
+        replay, self._last_replay = self._last_replay, None
+        return replay
 
     def _check_envelope(self, content: bytes, replay: Replay) -> None:
         envelope = parse_json_object(content)
@@ -125,61 +143,90 @@ class Audit:
                 check_consistency_proof(proof, stored, checkpoint)
             self._is_checkpoint_connected = True
 
-    def _check_receipts(self, replay: Replay) -> None:
-        for header in replay.closing_range.headers + replay.dispatch_headers:
-            for receipt in self._receipts.get(header.index, []):
-                with prefix_errors(
-                    f"acknowledged instruction {receipt.instruction_id} is omitted: entry {header.index}"
-                ):
-                    require_equal("entry hash", header.entry_hash.hex(), receipt.entry_hash)
-                    require_equal("type", header.entry_type, EntryType.INSTRUCTION.value)
-                    # Only the closing range comes with its payloads.
-                    if not (entry := replay.closing_range.instruction_entries.get(header.index)):
-                        continue
-                    require_equal("instruction_id", entry.instruction.instruction_id, receipt.instruction_id)
-                    require_equal("request_digest", entry.request_digest.hex(), receipt.request_digest)
-                with prefix_errors(
-                    f"acknowledged instruction {receipt.instruction_id} was altered: entry {header.index}"
-                ):
-                    check_request(entry, header.time_ms, replay.registry)
-                self.matched_receipts.add(receipt)
-
     def _record_replay(self, bundle: Bundle, replay: Replay) -> None:
         for number, seal in bundle.seals.items():
             require(
                 self._seals.setdefault(number, seal) == seal, f"forked history: two bundles differ at seal {number}"
             )
+        for number in {*bundle.seals, replay.seal.number + 1}:
+            if number in self._seals and number - 1 in self._seals:
+                with prefix_errors(f"forked history: seal {number}"):
+                    check_chain_rules(self._seals[number - 1], self._seals[number])
         self._journaled_digests.update(replay.closing_range.journaled_digests)
-        latest = self.latest_revisions.get(replay.period)
-        if not latest or latest.seal_number < replay.seal.number:
-            document = replay.revision.document
-            self.latest_revisions[replay.period] = LatestRevision(
-                replay.seal.number, document["period_seconds"], int(document["net_pence"]), replay.revision_digests
+        document = replay.revision.document
+        if document["revision"] == 0:
+            self._periods_with_revision_zero.add(replay.period)
+        if replay.period not in self._periods or len(self._periods[replay.period].revisions) < len(replay.summaries):
+            totals = {
+                **{name: document[name] for name in ("period", "revision", "net_pence")},
+                **{f"readings_{name}": document["readings"][name] for name in ("counted", "expected")},
+                "sha256": replay.revision.digest.hex(),
+            }
+            self._periods[replay.period] = _VerifiedPeriod(
+                document["period_seconds"], document["settlement_date"], replay.summaries, totals
             )
 
-    def check_all_bundles(self) -> None:
+    def _check_seals_for_withheld_revisions(self) -> tuple[list[str], list[int]]:
+        """Return the failures, and the periods with later inputs for which no revision is due yet."""
+        failures = []
         unrevised_periods: set[int] = set()
         for number, seal in sorted(self._seals.items()):
-            if number - 1 in self._seals:
-                with prefix_errors(f"forked history: seal {number}"):
-                    check_chain_rules(self._seals[number - 1], seal)
             unrevised_periods.update(
                 period
                 for period in seal.periods
-                if period in self.latest_revisions and self.latest_revisions[period].seal_number < number
+                if period in self._periods and self._periods[period].revisions[-1].seal_number < number
             )
-            for period in sorted(unrevised_periods):
-                require(
-                    not seal.can_revise(period, self.latest_revisions[period].period_seconds),
-                    f"withheld revision: by seal {number}, period {period} has a later revision than those given",
+            for period in sorted(unrevised_periods, reverse=True):
+                if seal.can_revise(period, self._periods[period].period_seconds):
+                    failures.append(_describe_withheld_revision(number, period))
+                    unrevised_periods.remove(period)
+        return failures, sorted(unrevised_periods)
+
+    def _find_digest_failures(self) -> Iterator[str]:
+        for period, revision, seal_number, digest in sorted(self._journaled_digests):
+            if period in self._periods and revision >= 0:
+                revisions = self._periods[period].revisions
+                if revision >= len(revisions):
+                    yield _describe_withheld_revision(seal_number, period)
+                elif digest != revisions[revision].digest:
+                    yield (
+                        f"replaced revision: revision {revision} of period {period} has digest"
+                        f" {revisions[revision].digest.hex()}, but the journal records {digest.hex()}"
+                    )
+
+    def create_report(self, *, has_every_period: bool, has_every_receipt: bool) -> JsonObject:
+        """Check the bundles against each other, and return the report of docs/spec/bundles.md."""
+        failures, periods_awaiting_revision = self._check_seals_for_withheld_revisions()
+        failures += self._find_digest_failures()
+        stored = self._stored_checkpoint
+        if stored and not self._is_checkpoint_connected:
+            failures.append(
+                f"no bundle covers the stored checkpoint of tree size {stored.size} or has a {PROOF_FILE};"
+                " export with --checkpoint"
+            )
+        # A correction of a period outside the span does not extend the span.
+        first, last = min(self._periods_with_revision_zero, default=0), max(self._periods_with_revision_zero, default=0)
+        if has_every_period and (gaps := _list_gaps(period for period in self._periods if first <= period <= last)):
+            failures.append(
+                f"the span has no bundle of period {format_ranges(gaps)}; pass --sample to verify selected periods"
+            )
+        receipts = self._receipts.create_result() if self._receipts else None
+        if receipts:
+            failures += receipts["mismatches"]
+            if has_every_receipt and receipts["without_receipt"]:
+                failures.append(
+                    f"instructions without a receipt: {len(receipts['without_receipt'])};"
+                    " give every caller's receipts, or pass --partial-receipts"
                 )
-        for period, revision, _, digest in sorted(self._journaled_digests):
-            if period in self.latest_revisions and revision >= 0:
-                digests = self.latest_revisions[period].revision_digests
-                description = f"the journal has a digest of revision {revision} of period {period}"
-                require(revision < len(digests), f"withheld revision: {description}")
-                require(digest == digests[revision], f"replaced revision: {description} that differs: {digest.hex()}")
-        require(
-            not self._stored_checkpoint or self._is_checkpoint_connected,
-            f"no bundle covers the stored checkpoint or has a {PROOF_FILE}; export again with --checkpoint",
-        )
+        periods = [self._periods[period] for period in sorted(self._periods)]
+        last_seal, checkpoint_seal = max(self._seals), stored.seal_number if stored else 0
+        return {
+            "failures": list(dict.fromkeys(failures)),
+            "latest_revisions": [period.latest_totals for period in periods],
+            "periods_without_bundle": _list_gaps(self._periods),
+            "last_seal": str(last_seal),
+            "unexamined_seals": _list_gaps({*self._seals, max(last_seal, checkpoint_seal) + 1}),
+            "periods_awaiting_revision": [format_decimals(first=item, last=item) for item in periods_awaiting_revision],
+            "invoice": compute_invoice(((item.settlement_date, item.revisions) for item in periods), checkpoint_seal),
+            **({"receipts": receipts} if receipts else {}),
+        }

@@ -1,5 +1,6 @@
 """The files under seals/ in a bundle, with their hash checks: docs/spec/bundles.md."""
 
+import filecmp
 import re
 from collections.abc import Callable, Iterator
 from functools import cached_property
@@ -35,11 +36,18 @@ class Bundle:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.seals: dict[int, Seal] = {}
+        self.journal_file_names: set[str] = set()
+        """The header and payload files that were read."""
         self._chains: dict[int, list[Entry]] = {}
 
     def read_file(self, name: str, size_limit: int = MAX_FILE_BYTES) -> bytes:
         with prefix_errors(name):
             return read_file(self.directory / name, size_limit)
+
+    def has_identical_file(self, name: str, other_path: Path) -> bool:
+        path = self.directory / name
+        with prefix_errors(name):
+            return path.is_file() and (path.samefile(other_path) or filecmp.cmp(path, other_path, shallow=False))
 
     def read_entries(self, name: str) -> Iterator[Entry]:
         with prefix_errors(name):
@@ -130,6 +138,7 @@ class Bundle:
         headers = []
         with prefix_errors(name):
             if entry_count:
+                self.journal_file_names.add(name)
                 require_equal("size", get_file_size(self.directory / name), entry_count * HEADER_FORMAT.size)
                 with (self.directory / name).open("rb") as file:
                     headers = [decode_header(file.read(HEADER_FORMAT.size)) for _ in range(entry_count)]
@@ -150,6 +159,7 @@ class Bundle:
         with prefix_errors(name):
             size = sum(map(check_payload_length, selected))
             if size:
+                self.journal_file_names.add(name)
                 require_equal("size", get_file_size(self.directory / name), size)
             file: BinaryIO = (self.directory / name).open("rb") if size else BytesIO()
             with file:

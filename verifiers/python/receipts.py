@@ -27,6 +27,7 @@ class Receipt(NamedTuple):
     entry_index: int
     entry_hash: str
     request_digest: str
+    signature: bytes
 
 
 def _read_signed_receipt(document: object, trust: TrustFile) -> Receipt:
@@ -38,12 +39,13 @@ def _read_signed_receipt(document: object, trust: TrustFile) -> Receipt:
     signature = decode_base64("signature", get_member(document, "signature", str))
     api_keys = [key.public_key for key in trust.keys if key.signer.startswith("api-")]
     require(any(is_valid_signature(key, message, signature) for key in api_keys), "not signed by a trusted api key")
-    return Receipt(instruction_id, parse_decimal("index", index), entry_hash, request_digest)
+    return Receipt(instruction_id, parse_decimal("index", index), entry_hash, request_digest, signature)
 
 
 def read_signed_receipts(content: bytes, trust: TrustFile) -> list[Receipt]:
     """Parse a receipts file, and check the cluster and the signature of each receipt."""
     values = parse_json_sequence(decode_text(content).removeprefix("\ufeff"))
+    values = [value.get("outcomes", value) if isinstance(value, dict) else value for value in values]
     documents = [document for value in values for document in (value if isinstance(value, list) else [value])]
     receipts = []
     for number, document in enumerate(documents, 1):

@@ -3,6 +3,8 @@
 from collections import deque
 from dataclasses import dataclass
 from itertools import zip_longest
+from pathlib import Path
+from typing import NamedTuple
 
 from bundle import MAX_FILE_BYTES, Bundle
 from carried_state import CarriedState, EarlyRange
@@ -22,17 +24,27 @@ from registry import Registry, extend_registry_digest
 from statement import FORMATS, JournalRange, Revision, build_revision
 
 
+class RevisionSummary(NamedTuple):
+    seal_number: int
+    digest: bytes
+    pence_by_region: dict[str, int]
+
+
 @dataclass(frozen=True)
 class Replay:
     """A revision that was recomputed and equals the published files."""
 
     period: int
     revision: Revision
-    revision_digests: list[bytes]
+    summaries: list[RevisionSummary]
+    """By revision, from 0."""
     seal: Seal
     dispatch_headers: list[Header]
     closing_range: ClosingRange
-    registry: Registry
+    inputs: PeriodInputs
+    ranges: list[JournalRange]
+    input_files: dict[str, Path]
+    """By name in the bundle, the files from which `closing_range` and `inputs` were computed."""
 
 
 def _replay_closing_range(bundle: Bundle, seal: Seal) -> ClosingRange:
@@ -70,16 +82,37 @@ class _RegistryLoader:
             with prefix_errors(f"{name}: entry {entry.header.index}"):
                 self.registry.apply_entry(entry)
 
-    def check_state(self, seal: Seal, state: CarriedState) -> None:
-        """Check that the registry at `seal`, which must not be applied beyond it yet, is that of `state`."""
+    def adopt_registry(self, seal: Seal, registry: Registry) -> None:
+        """Continue from the `registry` at `seal`, which another bundle gave."""
+        require_equal("seals/*/registry.entries: registry digest", self._compute_digest(seal), registry.digest)
+        while self.pending and self.pending[0][1].header.index <= seal.cuts[DISPATCH_JOURNAL].entry_index:
+            self.pending.popleft()
+        self.registry = registry
+
+    def _compute_digest(self, seal: Seal) -> bytes:
         digest = self.registry.digest
         for _, entry in self.pending:
             if entry.header.index > seal.cuts[DISPATCH_JOURNAL].entry_index:
                 break
             digest = extend_registry_digest(digest, entry.header)
+        return digest
+
+    def check_state(self, seal: Seal, state: CarriedState) -> None:
+        """Check that the registry at `seal`, which must not be applied beyond it yet, is that of `state`."""
+        digest = self._compute_digest(seal)
         with prefix_errors(f"a registry.entries file of seals 1 to {seal.number} is missing or altered"):
             require_equal("registry digest", digest, state.registry_digest)
             require_equal("period_seconds", self.registry.genesis.period_seconds, state.period_seconds)
+
+
+def _create_inputs(bundle: Bundle, loader: _RegistryLoader, closing: ClosingRange) -> PeriodInputs:
+    if previous := bundle.read_predecessor(closing.seal):
+        loader.advance_registry(previous)
+        loader.registry.closed_period = previous.last_closed_period
+    loader.advance_registry(closing.seal)
+    loader.registry.closed_period = loader.registry.period
+    with prefix_errors(f"seals/{closing.seal.number}/seal.entries: closing state"):
+        return PeriodInputs(loader.registry, closing.state)
 
 
 def _check_members(path: str, published: object, computed: object) -> None:
@@ -95,7 +128,8 @@ def _check_members(path: str, published: object, computed: object) -> None:
     raise VerificationError(f"{path} is {format_value(published)}, but the journal gives {format_value(computed)}")
 
 
-def replay_bundle(bundle: Bundle) -> Replay:
+def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
+    """Continue from `earlier`, which is consumed, if `bundle` has its seal and identical input files."""
     published_json = bundle.read_file("statement.json")
     with prefix_errors("statement.json"):
         published = parse_json_object(published_json)
@@ -113,7 +147,15 @@ def replay_bundle(bundle: Bundle) -> Replay:
         require(seals[0].number > 1, f"statement.json: no seal closes period {period}")
         seals.appendleft(bundle.read_seal(seals[0].number - 1))
 
-    closing = _replay_closing_range(bundle, seals[0])
+    if not (
+        earlier
+        and earlier.period == period
+        and earlier.seal.number < last_seal.number
+        and earlier.seal in seals
+        and all(bundle.has_identical_file(name, path) for name, path in earlier.input_files.items())
+    ):
+        earlier = None
+    closing = earlier.closing_range if earlier else _replay_closing_range(bundle, seals[0])
     early_numbers = [
         item.content.seal_number
         for item in closing.state.inputs
@@ -125,19 +167,16 @@ def replay_bundle(bundle: Bundle) -> Replay:
     loader = _RegistryLoader(bundle, period, last_seal)
     loader.check_state(closing.seal, closing.state)
     loader.check_state(last_seal, bundle.read_carried_state(last_seal))
-    if previous := bundle.read_predecessor(closing.seal):
-        loader.advance_registry(previous)
-        loader.registry.closed_period = previous.last_closed_period
-    loader.advance_registry(closing.seal)
-    loader.registry.closed_period = period
-    with prefix_errors(f"seals/{closing.seal.number}/seal.entries: closing state"):
-        inputs = PeriodInputs(loader.registry, closing.state)
-
-    ranges: list[JournalRange] = []
+    if earlier:
+        loader.adopt_registry(earlier.seal, earlier.inputs.registry)
+    inputs = earlier.inputs if earlier else _create_inputs(bundle, loader, closing)
+    ranges = list(earlier.ranges) if earlier else []
+    revision = earlier.revision if earlier else None
+    summaries = list(earlier.summaries) if earlier else []
     unapplied_seals: list[Seal] = []
-    revision: Revision | None = None
-    revision_digests = []
     for seal in seals:
+        if earlier and seal.number <= earlier.seal.number:
+            continue
         if seal is closing.seal or period in seal.periods:
             unapplied_seals.append(seal)
         is_correcting = seal.number > closing.seal.number and seal.can_revise(period, inputs.period_seconds)
@@ -153,7 +192,8 @@ def replay_bundle(bundle: Bundle) -> Replay:
         unapplied_seals.clear()
         with prefix_errors("statement.json"):
             revision = build_revision(inputs, seal, ranges, revision)
-        revision_digests.append(revision.digest)
+        pence_by_region = {region["region_id"]: int(region["net_pence"]) for region in revision.document["regions"]}
+        summaries.append(RevisionSummary(seal.number, revision.digest, pence_by_region))
     assert revision is not None  # The closing seal always yields one.
 
     published_csv = bundle.read_file("batteries.csv", max(MAX_FILE_BYTES, len(revision.batteries_csv)))
@@ -163,5 +203,9 @@ def replay_bundle(bundle: Bundle) -> Replay:
     with prefix_errors("statement.json"):
         _check_members("", published, revision.document)
         require(published_json == revision.statement_json, "the JSON is not in canonical form")
-    dispatch_headers = bundle.read_ranges(last_seal)[DISPATCH_JOURNAL]
-    return Replay(period, revision, revision_digests, last_seal, dispatch_headers, closing, loader.registry)
+    input_names = {*bundle.journal_file_names, *(earlier.input_files if earlier else ())}
+    if closing.seal.number > 1:
+        input_names.add(f"seals/{closing.seal.number - 1}/carried.state")
+    input_files = {name: bundle.directory / name for name in input_names}
+    headers = bundle.read_ranges(last_seal)[DISPATCH_JOURNAL]
+    return Replay(period, revision, summaries, last_seal, headers, closing, inputs, ranges, input_files)

@@ -83,7 +83,7 @@ def _format_energy(totals: FleetTotals, battery_indexes: Sequence[int]) -> JsonO
     )
 
 
-def _escape_csv_id(identifier: str) -> str:
+def escape_csv_id(identifier: str) -> str:
     return "'" + identifier if identifier.startswith("-") else identifier
 
 
@@ -93,7 +93,7 @@ def _encode_batteries_csv(inputs: PeriodInputs) -> bytes:
         if totals.reading_counts[index] or battery.expected_count:
             region_id = inputs.registry.region_ids[battery.region_index]
             rows.append(
-                f"{_escape_csv_id(battery.battery_id)},{_escape_csv_id(region_id)},"
+                f"{escape_csv_id(battery.battery_id)},{escape_csv_id(region_id)},"
                 f"{totals.reading_counts[index]},{battery.expected_count},"
                 f"{totals.metered_j[index]},{totals.uninstructed_j[index]},{totals.invalid_reference_j[index]}\n"
             )

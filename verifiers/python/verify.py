@@ -2,7 +2,7 @@
 """Reproduces Rubicell statements from their bundles, without Rubicell's Java code.
 
 Requires Python 3.10 and OpenSSL 3.0, or later. The exit status is 0 if every statement is identical
-and correctly signed, 1 at the first difference, and 2 for bad usage.
+and correctly signed, 1 if anything differs or is missing, and 2 for bad usage.
 """
 
 import argparse
@@ -14,15 +14,19 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from audit import Audit
+from audit import Audit, format_ranges
 from bundle import MAX_FILE_BYTES, Bundle
-from encoding import read_file
+from encoding import JsonObject, encode_json, read_file
 from errors import UsageError, VerificationError, prefix_errors
+from invoice import encode_invoice_csv
 from merkle import read_signed_checkpoint
-from receipts import Receipt, read_signed_receipts
+from receipt_audit import ReceiptAudit
+from receipts import read_signed_receipts
 from trust import MAX_TRUST_FILE_BYTES, parse_trust_file
 
 T = TypeVar("T")
+MAX_DEPTH = 2
+"""A directory of zip files, each extracted into a directory of its own name."""
 
 
 def parse_digest(text: str) -> str:
@@ -39,27 +43,33 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
         "--ruleset", metavar="SHA256", type=parse_digest, action="append", help="an agreed ruleset digest; repeatable"
     )
     parser.add_argument("--checkpoint", metavar="FILE", type=Path, help="a checkpoint.txt stored earlier")
-    parser.add_argument("--receipts", metavar="FILE", type=Path, help="the operator's receipts or outcomes, as JSON")
+    parser.add_argument(
+        "--receipts", metavar="FILE", type=Path, action="append", help="the operator's receipts as JSON; repeatable"
+    )
+    parser.add_argument("--partial-receipts", action="store_true", help="only list instructions without a receipt")
+    parser.add_argument("--sample", action="store_true", help="the bundles are selected periods, not a whole span")
+    parser.add_argument("--invoice", metavar="CSV_FILE", type=Path, help="write the totals by day and region")
+    parser.add_argument("--json", action="store_true", help="print the result as one JSON object")
     return parser.parse_intermixed_args(arguments)
 
 
-def is_bundle(directory: Path) -> bool:
-    """An incomplete bundle counts, so that it fails and is not skipped."""
+def has_bundle_content(directory: Path) -> bool:
     return (directory / "statement.json").exists() or (directory / "seals").exists()
 
 
-def find_bundles(directory: Path) -> list[Path]:
-    """Return `directory` if it is a bundle, and otherwise the bundles in it."""
-    if not directory.is_dir():
-        raise UsageError(f"BUNDLE {directory} is not a directory")
+def parse_bundle_name(directory: Path) -> list[int]:
+    """Return the period and the revision, or nothing for another name."""
+    match = re.fullmatch(r"([0-9]{1,18})-r([0-9]{1,18})", directory.name)
+    return [int(number) for number in match.groups()] if match else []
+
+
+def find_bundles(directory: Path, depth: int = 0) -> list[Path]:
+    """An incomplete or empty bundle counts, so that it fails and is not skipped."""
+    children = []
     with prefix_errors(directory):
-        if is_bundle(directory):
-            return [directory]
-        subdirectories = [
-            path for path in directory.iterdir() if re.fullmatch(r"[0-9]+-r[0-9]+", path.name) or is_bundle(path)
-        ]
-    subdirectories.sort(key=lambda path: [int(number) for number in re.findall(r"[0-9]+", path.name)])
-    return subdirectories or [directory]
+        if depth < MAX_DEPTH and directory.is_dir() and not has_bundle_content(directory):
+            children = sorted(path for path in directory.iterdir() if parse_bundle_name(path) or has_bundle_content(path))
+    return [bundle for child in children for bundle in find_bundles(child, depth + 1)] or [directory]
 
 
 def load_file(path: Path, size_limit: int, parse_content: Callable[[bytes], T]) -> T:
@@ -69,51 +79,96 @@ def load_file(path: Path, size_limit: int, parse_content: Callable[[bytes], T]) 
         return parse_content(read_file(path, size_limit))
 
 
-def run_audit(arguments: argparse.Namespace) -> None:
-    directories = [directory for path in arguments.bundles for directory in find_bundles(path)]
+def create_report(arguments: argparse.Namespace, directories: list[Path]) -> JsonObject:
     trust = load_file(arguments.trust, MAX_TRUST_FILE_BYTES, parse_trust_file)
     checkpoint = None
     if arguments.checkpoint:
         checkpoint = load_file(arguments.checkpoint, MAX_TRUST_FILE_BYTES, partial(read_signed_checkpoint, trust=trust))
-    receipts: list[Receipt] = []
-    if arguments.receipts:
-        receipts = load_file(arguments.receipts, MAX_FILE_BYTES, partial(read_signed_receipts, trust=trust))
+    receipts = [
+        receipt
+        for path in arguments.receipts or []
+        for receipt in load_file(path, MAX_FILE_BYTES, partial(read_signed_receipts, trust=trust))
+    ]
+    has_every_receipt = bool(arguments.receipts) and not arguments.partial_receipts
+    receipt_audit = ReceiptAudit(receipts) if receipts or has_every_receipt else None
 
-    audit = Audit(trust, arguments.ruleset or [], checkpoint, receipts)
+    audit = Audit(trust, arguments.ruleset or [], checkpoint, receipt_audit)
     for number, directory in enumerate(directories, 1):
         with prefix_errors(directory):
             revision = audit.verify_bundle(Bundle(directory))
         summary = "period {period} ({period_start}) revision {revision}: net {net_pence} pence".format(
             **revision.document
         )
-        print(f"[{number}/{len(directories)}] {summary}, sha256 {revision.digest.hex()}", flush=True)
-    audit.check_all_bundles()
+        if not arguments.json:
+            print(f"[{number}/{len(directories)}] {summary}, sha256 {revision.digest.hex()}", flush=True)
+    return audit.create_report(has_every_period=not arguments.sample, has_every_receipt=has_every_receipt)
 
-    periods = audit.latest_revisions.keys()
-    if missing_count := max(periods) - min(periods) + 1 - len(periods):
-        print(f"Periods within the span that have no bundle: {missing_count}.")
-    if checkpoint:
+
+def print_receipts(receipts: JsonObject) -> None:
+    print("Receipts: {found_count} found in the journal, {outside_count} outside the verified ranges.".format(**receipts))
+    for label, name in (("No receipt", "without_receipt"), ("Receipt not checked", "unchecked")):
+        for item in receipts[name]:
+            origin = (
+                f"was sent by {item['caller']}"
+                if "caller" in item
+                else f"its entry is in the bundle of `rubicell export --entry {item['entry_index']}`"
+            )
+            description = "instruction {instruction_id} (entry {entry_index}) is billed {amount_pence} pence"
+            print(f"{label}: {description.format(**item)}, and {origin}.")
+
+
+def print_report(report: JsonObject, bundle_count: int, has_checkpoint: bool) -> None:
+    if has_checkpoint and not report["failures"]:
         print("The stored checkpoint is consistent with the bundles.")
-    if arguments.receipts:
-        matched_count = sum(receipt in audit.matched_receipts for receipt in receipts)
-        print(f"Receipts: {matched_count} found, {len(receipts) - matched_count} outside these bundles and unchecked.")
-    latest = audit.latest_revisions.values()
-    net_pence = sum(revision.net_pence for revision in latest)
-    print(f"OK: {len(directories)} statements of {len(latest)} periods. Latest revisions: net {net_pence} pence.")
+    for label, name in (
+        ("Periods within the span that have no bundle", "periods_without_bundle"),
+        ("Later seals exist, were not examined, and may have revised these periods", "unexamined_seals"),
+        ("Periods with late inputs that await a revision", "periods_awaiting_revision"),
+    ):
+        if report[name]:
+            print(f"{label}: {format_ranges(report[name])}.")
+    if "receipts" in report:
+        print_receipts(report["receipts"])
+    if not report["failures"]:
+        print(
+            f"OK: {bundle_count} statements of {len(report['latest_revisions'])} periods."
+            f" Latest revisions as of seal {report['last_seal']}: net {report['invoice']['net_pence']} pence."
+        )
+
+
+def run_audit(arguments: argparse.Namespace) -> int:
+    """Print the results and return the exit status."""
+    for path in arguments.bundles:
+        if not path.is_dir():
+            raise UsageError(f"BUNDLE {path} is not a directory")
+    try:
+        directories = [directory for path in arguments.bundles for directory in find_bundles(path)]
+        report = create_report(arguments, sorted(directories, key=parse_bundle_name))
+        if not arguments.json:
+            print_report(report, len(directories), has_checkpoint=bool(arguments.checkpoint))
+    except VerificationError as error:
+        report = {"failures": [str(error)]}
+    if arguments.json:
+        print(encode_json(report).decode())
+    sys.stdout.flush()
+    for failure in report["failures"]:
+        print(f"FAILED: {failure}", file=sys.stderr)
+    if arguments.invoice and not report["failures"]:
+        try:
+            arguments.invoice.write_bytes(encode_invoice_csv(report["invoice"]))
+        except OSError as error:
+            raise UsageError(f"--invoice {arguments.invoice} cannot be written: {error.strerror}") from None
+    return 1 if report["failures"] else 0
 
 
 def main(arguments: list[str]) -> int:
     # A fleet is millions of long-lived objects without cycles, which each full collection would traverse.
     gc.set_threshold(1_000_000)
     try:
-        run_audit(parse_arguments(arguments))
-    except VerificationError as error:
-        print(f"FAILED: {error}", file=sys.stderr)
-        return 1
+        return run_audit(parse_arguments(arguments))
     except UsageError as error:
         print(f"error: {error}", file=sys.stderr)
         return 2
-    return 0
 
 
 if __name__ == "__main__":

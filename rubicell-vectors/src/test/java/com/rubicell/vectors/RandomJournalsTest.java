@@ -58,7 +58,7 @@ class RandomJournalsTest {
       checkCorrection(latestByPeriod.put(statement.period(), settled), statement);
     }
     assertFalse(latestByPeriod.isEmpty());
-    assertEquals(latestByPeriod.size(), verifier.finish().periods().size());
+    assertEquals(latestByPeriod.size(), verifier.finish().latestRevisions().size());
   }
 
   private static List<SettledStatement> settleOnArrival(

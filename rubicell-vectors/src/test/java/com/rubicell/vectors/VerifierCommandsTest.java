@@ -36,13 +36,15 @@ class VerifierCommandsTest {
   @Test
   void totalsTheLatestRevisionsOfASpan() {
     verifyBundles(correction.getParent())
-        .assertResult(0, "3 statements of 2 periods. Latest revisions: net 40.29 GBP, 241 of 3600");
+        .assertResult(
+            0,
+            "3 statements of 2 periods. Latest revisions as of seal 2: net 40.29 GBP, 241 of 3600");
   }
 
   @Test
   void reportsARevisionThatALaterSealYields() {
     runCommand("verify", bundles.get(0), bundles.get(1), "--trust", trustFile)
-        .assertResult(1, "withheld revision: by this seal, period 911698");
+        .assertResult(1, "withheld revision: by seal 2, period 911698");
   }
 
   @Test

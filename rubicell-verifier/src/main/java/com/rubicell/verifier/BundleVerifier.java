@@ -1,10 +1,15 @@
 package com.rubicell.verifier;
 
 import com.rubicell.attestation.AttestationException;
+import com.rubicell.attestation.Checkpoint;
 import com.rubicell.attestation.StatementClaim;
+import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.statement.Invoice;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.AuditReport.Range;
+import com.rubicell.verifier.AuditReport.VerifiedRevision;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.BundleReplay;
@@ -13,24 +18,28 @@ import com.rubicell.verifier.replay.ReplayedBundle;
 import com.rubicell.verifier.replay.RevisionCache;
 import com.rubicell.verifier.replay.SealedRanges;
 import com.rubicell.verifier.replay.WorkerPool;
+import com.rubicell.verifier.trust.ReceiptAudit;
 import com.rubicell.verifier.trust.TrustInputs;
 import com.rubicell.verifier.trust.TrustVerifier;
-import com.rubicell.verifier.trust.TrustVerifier.ReceiptCounts;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies bundles one by one, then against each other. Call {@link #verifyBundle} in any order,
- * then {@link #finish}. A failure is a {@link VerificationException} or an {@link
- * AttestationException}.
+ * fastest by ascending period and revision, then {@link #finish} or {@link #createReport}. A
+ * failure is a {@link VerificationException} or an {@link AttestationException}.
  */
 public final class BundleVerifier {
   private final Supplier<TrustVerifier> trustVerifierSupplier;
@@ -42,28 +51,53 @@ public final class BundleVerifier {
   private final RegistryCache registryCache = new RegistryCache();
   private final RevisionCache revisionCache = new RevisionCache();
   private int periodSeconds;
-
-  /** The latest verified revision of a period, with the claims of all revisions up to it. */
-  public record VerifiedPeriod(
-      List<StatementClaim> claims, Statement.Readings readings, long netPence) {}
-
-  /** The latest revision of each period, ascending, and how many receipts were found. */
-  public record Summary(List<VerifiedPeriod> periods, ReceiptCounts receipts) {}
+  private final Coverage coverage;
+  private final NavigableSet<Long> periodsWithRevisionZero = new TreeSet<>();
+  private @Nullable ReceiptAudit receiptAudit;
 
   /**
-   * Creates a verifier.
+   * Whether the bundles are meant to be a whole span, and the receipts those of all of its
+   * instructions.
+   */
+  public record Coverage(boolean hasEveryPeriod, boolean hasEveryReceipt) {}
+
+  /**
+   * The latest verified revision of a period, with the claims and totals of all revisions up to it.
+   */
+  private record VerifiedPeriod(
+      VerifiedRevision latest,
+      String settlementDate,
+      List<StatementClaim> claims,
+      List<List<Statement.RegionTotals>> regionTotals) {
+    Invoice.Period compareWithSeal(long sealNumber) {
+      return new Invoice.Period(
+          settlementDate,
+          regionTotals.getLast(),
+          claims.reversed().stream()
+              .filter(claim -> claim.sealNumber() <= sealNumber)
+              .findFirst()
+              .map(claim -> regionTotals.get(claim.revision())));
+    }
+  }
+
+  /**
+   * Creates a verifier for any selection of periods and receipts.
    *
    * @param pinnedRulesets the digests of the agreed rulesets; if empty, any journaled one passes
    */
   public BundleVerifier(TrustVerifier trustVerifier, List<Digest> pinnedRulesets, int threadCount) {
-    this(() -> trustVerifier, pinnedRulesets, threadCount);
+    this(() -> trustVerifier, pinnedRulesets, threadCount, new Coverage(false, false));
   }
 
   /**
    * The replay does not wait for {@code trustVerifierSupplier}, which always returns one instance.
    */
   public BundleVerifier(
-      Supplier<TrustVerifier> trustVerifierSupplier, List<Digest> pinnedRulesets, int threadCount) {
+      Supplier<TrustVerifier> trustVerifierSupplier,
+      List<Digest> pinnedRulesets,
+      int threadCount,
+      Coverage coverage) {
+    this.coverage = coverage;
     this.trustVerifierSupplier = trustVerifierSupplier;
     this.pinnedRulesets = List.copyOf(pinnedRulesets);
     this.threadCount = threadCount;
@@ -94,9 +128,11 @@ public final class BundleVerifier {
     Statement statement = bundle.statement();
     trustVerifier.verifyBundle(
         directory, bundle.claims().getLast(), bundle.dispatchHeaders(), signedContent.join().get());
-    if (trustVerifier.hasUncoveredReceipts()) {
-      replay.readDispatchEntries(
-          bundle, entry -> trustVerifier.verifyReceiptsOfEntry(entry, bundle.inputs().fleet()));
+    if (coverage.hasEveryReceipt() || !trustVerifier.getReceipts().isEmpty()) {
+      if (receiptAudit == null) {
+        receiptAudit = new ReceiptAudit(trustVerifier.getReceipts());
+      }
+      receiptAudit.examineBundle(replay, bundle);
     }
     Digest rulesetDigest = statement.ruleset().digest();
     if (!pinnedRulesets.isEmpty() && !pinnedRulesets.contains(rulesetDigest)) {
@@ -107,18 +143,99 @@ public final class BundleVerifier {
     bundle.seals().forEach(this::recordSeal);
     journaledDigests.addAll(bundle.journaledDigests());
     periodSeconds = statement.periodSeconds();
+    if (statement.revision() == 0) {
+      periodsWithRevisionZero.add(statement.period());
+    }
+    var revision =
+        new VerifiedRevision(
+            statement.period(),
+            statement.revision(),
+            bundle.claims().getLast().statementDigest(),
+            statement.netPence(),
+            statement.readings().counted(),
+            statement.readings().expected());
     latestByPeriod.merge(
         statement.period(),
-        new VerifiedPeriod(bundle.claims(), statement.readings(), statement.netPence()),
+        new VerifiedPeriod(
+            revision, statement.settlementDate(), bundle.claims(), bundle.regionTotals()),
         (first, second) -> first.claims().size() >= second.claims().size() ? first : second);
     return bundle;
   }
 
-  /** Checks that no verified bundle shows a revision of a verified period that is not at hand. */
-  public Summary finish() {
-    checkSealsForWithheldRevisions();
-    journaledDigests.forEach(this::checkJournaledDigest);
-    return new Summary(List.copyOf(latestByPeriod.values()), trustVerifierSupplier.get().finish());
+  /** Like {@link #createReport}, but throws if the report has a failure. */
+  public AuditReport finish() {
+    AuditReport report = createReport();
+    if (!report.failures().isEmpty()) {
+      throw new AttestationException(String.join("; ", report.failures()));
+    }
+    return report;
+  }
+
+  /** Checks the bundles against each other. At least one must have been verified. */
+  public AuditReport createReport() {
+    TrustVerifier trustVerifier = trustVerifierSupplier.get();
+    var failures = new LinkedHashSet<String>();
+    SortedSet<Long> periodsAwaitingRevision = checkSealsForWithheldRevisions(failures);
+    journaledDigests.forEach(journaled -> findDigestFailure(journaled).ifPresent(failures::add));
+    trustVerifier.findCheckpointFailure().ifPresent(failures::add);
+
+    List<Range> gaps = Range.listGaps(latestByPeriod.navigableKeySet());
+    // A correction of a period outside the span does not extend the span.
+    List<Range> missingPeriods =
+        gaps.stream()
+            .filter(
+                gap ->
+                    periodsWithRevisionZero.lower(gap.first()) != null
+                        && periodsWithRevisionZero.higher(gap.last()) != null)
+            .toList();
+    if (coverage.hasEveryPeriod() && !missingPeriods.isEmpty()) {
+      failures.add(
+          "the span has no bundle of period "
+              + Range.formatRanges(missingPeriods)
+              + "; pass --sample to verify selected periods");
+    }
+    ReceiptAudit.Result receipts = receiptAudit == null ? null : receiptAudit.createResult();
+    if (receipts != null) {
+      failures.addAll(receipts.mismatches());
+      if (coverage.hasEveryReceipt() && !receipts.withoutReceipt().isEmpty()) {
+        failures.add(
+            "instructions without a receipt: "
+                + receipts.withoutReceipt().size()
+                + "; give every caller's receipts, or pass --partial-receipts");
+      }
+    }
+
+    long checkpointSeal =
+        trustVerifier.getStoredCheckpoint().map(Checkpoint::sealNumber).orElse(0L);
+    return new AuditReport(
+        List.copyOf(failures),
+        latestByPeriod.values().stream().map(VerifiedPeriod::latest).toList(),
+        gaps,
+        sealByNumber.lastKey(),
+        listUnexaminedSeals(checkpointSeal),
+        periodsAwaitingRevision.stream().map(period -> new Range(period, period)).toList(),
+        receipts,
+        Invoice.sumPeriods(
+            latestByPeriod.values().stream()
+                .map(period -> period.compareWithSeal(checkpointSeal))
+                .toList()));
+  }
+
+  /** Includes the predecessor of each bundle's first seal. */
+  private NavigableMap<Long, Seal> collectSeals() {
+    var seals = new TreeMap<Long, Seal>();
+    sealByNumber.forEach(
+        (number, sealedRanges) -> {
+          sealedRanges.previousSeal().ifPresent(previous -> seals.put(number - 1, previous));
+          seals.put(number, sealedRanges.seal());
+        });
+    return seals;
+  }
+
+  private List<Range> listUnexaminedSeals(long checkpointSeal) {
+    var numbers = new TreeSet<>(collectSeals().keySet());
+    numbers.add(Math.max(checkpointSeal, numbers.last()) + 1);
+    return Range.listGaps(numbers);
   }
 
   private void recordSeal(SealedRanges sealedRanges) {
@@ -139,50 +256,46 @@ public final class BundleVerifier {
     return next.seal().previousSealHash().equals(previous.header().computeHash());
   }
 
-  private void checkSealsForWithheldRevisions() {
+  /** Returns the periods with later inputs for which no revision is due yet. */
+  private SortedSet<Long> checkSealsForWithheldRevisions(Set<String> failures) {
     var periodsWithNewInputs = new TreeSet<Long>();
-    for (SealedRanges sealedRanges : sealByNumber.values()) {
-      long number = sealedRanges.seal().number();
-      for (long period : sealedRanges.seal().periods()) {
+    for (Seal seal : collectSeals().values()) {
+      long number = seal.number();
+      for (long period : seal.periods()) {
         VerifiedPeriod verified = latestByPeriod.get(period);
         if (verified != null && verified.claims().getLast().sealNumber() < number) {
           periodsWithNewInputs.add(period);
         }
       }
-      if (!periodsWithNewInputs.isEmpty()
-          && sealedRanges.revisesPeriod(periodsWithNewInputs.last(), periodSeconds)) {
-        throw createWithheldError(number, periodsWithNewInputs.last());
+      while (!periodsWithNewInputs.isEmpty()
+          && SealedRanges.revisesPeriod(seal, periodsWithNewInputs.last(), periodSeconds)) {
+        failures.add(describeWithheldRevision(number, periodsWithNewInputs.removeLast()));
       }
     }
+    return periodsWithNewInputs;
   }
 
-  private void checkJournaledDigest(StatementDigest journaled) {
+  private Optional<String> findDigestFailure(StatementDigest journaled) {
     VerifiedPeriod verified = latestByPeriod.get(journaled.period());
     if (verified == null || journaled.revision() < 0) {
-      return;
+      return Optional.empty();
     }
     if (journaled.revision() >= verified.claims().size()) {
-      throw createWithheldError(journaled.sealNumber(), journaled.period());
+      return Optional.of(describeWithheldRevision(journaled.sealNumber(), journaled.period()));
     }
     Digest digest = verified.claims().get(journaled.revision()).statementDigest();
-    if (!digest.equals(journaled.digest())) {
-      throw new VerificationException(
-          Statement.FILE_NAME,
-          String.format(
-              Locale.ROOT,
-              "revision %s of period %s has digest %s, but the journal records %s",
-              journaled.revision(),
-              journaled.period(),
-              digest,
-              journaled.digest()));
-    }
+    return digest.equals(journaled.digest())
+        ? Optional.empty()
+        : Optional.of(
+            "replaced revision: revision %s of period %s has digest %s, but the journal records %s"
+                .formatted(journaled.revision(), journaled.period(), digest, journaled.digest()));
   }
 
-  private static VerificationException createWithheldError(long sealNumber, long period) {
-    return new VerificationException(
-        SealFiles.getSealPath(sealNumber),
-        "withheld revision: by this seal, period "
-            + period
-            + " has a later revision than any of the bundles");
+  private static String describeWithheldRevision(long sealNumber, long period) {
+    return "withheld revision: by seal "
+        + sealNumber
+        + ", period "
+        + period
+        + " has a later revision than those given";
   }
 }

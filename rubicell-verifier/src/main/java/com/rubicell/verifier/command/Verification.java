@@ -3,10 +3,10 @@ package com.rubicell.verifier.command;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Money;
+import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.AuditReport;
 import com.rubicell.verifier.BundleVerifier;
-import com.rubicell.verifier.BundleVerifier.VerifiedPeriod;
-import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.ReplayedBundle;
 import com.rubicell.verifier.replay.WorkerPool;
@@ -15,6 +15,9 @@ import com.rubicell.verifier.trust.TrustVerifier;
 import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +25,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,15 @@ public record Verification(
     Path trustFile,
     List<Digest> pinnedRulesets,
     @Nullable Path checkpointFile,
-    @Nullable Path receiptsFile,
+    List<Path> receiptsFiles,
+    BundleVerifier.Coverage coverage,
+    @Nullable Path invoiceFile,
+    boolean printsJson,
     int threadCount) {
+
+  /** The JSON of a run that ended at a bundle or an input file. */
+  private record EarlyFailure(List<String> failures) {}
+
   static int getDefaultThreadCount() {
     return Math.min(16, Runtime.getRuntime().availableProcessors());
   }
@@ -54,40 +63,70 @@ public record Verification(
     return Files.isDirectory(directory) && Files.isRegularFile(trustFile)
         ? Optional.of(
             new Verification(
-                List.of(directory), trustFile, List.of(), null, null, getDefaultThreadCount()))
+                List.of(directory),
+                trustFile,
+                List.of(),
+                null,
+                List.of(),
+                new BundleVerifier.Coverage(true, false),
+                null,
+                false,
+                getDefaultThreadCount()))
         : Optional.empty();
   }
 
   /** Prints the results and returns the exit status. */
   public int verifyBundles(PrintWriter output, PrintWriter errorOutput) throws IOException {
-    List<Path> bundles = listBundles();
-
-    // Result lines wait for the end of the progress bar, which redraws its own line.
-    var pendingLines = new ArrayList<String>();
-    String failurePrefix = "FAILED: ";
+    List<Path> bundles = BundleDirectories.listBundles(inputDirectories);
+    AuditReport report;
     try {
-      BundleVerifier verifier = createVerifier();
-      try (ProgressBar progress = createProgressBar(bundles.size())) {
-        for (Path directory : bundles) {
-          failurePrefix = "FAILED " + directory + ": ";
-          String line = formatResult(verifier.verifyBundle(directory));
-          if (progress == null) {
-            output.println(line);
-          } else {
-            pendingLines.add(line);
-            progress.step();
-          }
-        }
-      } finally {
-        pendingLines.forEach(output::println);
+      report = createReport(bundles, printsJson ? new PrintWriter(Writer.nullWriter()) : output);
+    } catch (VerificationException e) {
+      errorOutput.println("FAILED " + e.getMessage());
+      if (printsJson) {
+        printJson(output, new EarlyFailure(List.of(String.valueOf(e.getMessage()))));
       }
-      failurePrefix = "FAILED: ";
-      printSummary(output, bundles.size(), verifier.finish());
-      return 0;
-    } catch (VerificationException | AttestationException e) {
-      errorOutput.println(failurePrefix + e.getMessage());
       return 1;
     }
+    if (printsJson) {
+      printJson(output, report);
+    } else {
+      printSummary(output, bundles.size(), report);
+    }
+    for (String failure : report.failures()) {
+      errorOutput.println("FAILED: " + failure);
+    }
+    if (invoiceFile != null && report.failures().isEmpty()) {
+      var csv = new StringWriter();
+      InvoiceFormat.CSV.printInvoice(report.invoice(), new PrintWriter(csv));
+      Files.writeString(invoiceFile, csv.toString());
+    }
+    return report.failures().isEmpty() ? 0 : 1;
+  }
+
+  private AuditReport createReport(List<Path> bundles, PrintWriter output) {
+    BundleVerifier verifier = createVerifier();
+    // Result lines wait for the end of the progress bar, which redraws its own line.
+    var pendingLines = new ArrayList<String>();
+    try (ProgressBar progress = createProgressBar(bundles.size())) {
+      for (Path directory : bundles) {
+        String line;
+        try {
+          line = formatResult(verifier.verifyBundle(directory));
+        } catch (VerificationException | AttestationException e) {
+          throw new VerificationException(directory.toString(), String.valueOf(e.getMessage()), e);
+        }
+        if (progress == null) {
+          output.println(line);
+        } else {
+          pendingLines.add(line);
+          progress.step();
+        }
+      }
+    } finally {
+      pendingLines.forEach(output::println);
+    }
+    return verifier.createReport();
   }
 
   private BundleVerifier createVerifier() {
@@ -100,27 +139,10 @@ public record Verification(
                         TrustInputs.readTrustFile(trustFile),
                         Optional.ofNullable(checkpointFile)
                             .map(file -> TrustInputs.parseFile(file, text -> text)),
-                        receiptsFile == null ? List.of() : TrustInputs.readReceipts(receiptsFile)));
-    return new BundleVerifier(trustVerifier, pinnedRulesets, threadCount);
-  }
-
-  private List<Path> listBundles() throws IOException {
-    var bundles = new ArrayList<Path>();
-    for (Path directory : inputDirectories) {
-      try (Stream<Path> children = Files.list(directory)) {
-        List<Path> childBundles = children.filter(Verification::isBundle).sorted().toList();
-        bundles.addAll(
-            isBundle(directory) || childBundles.isEmpty() ? List.of(directory) : childBundles);
-      }
-    }
-    return bundles;
-  }
-
-  /** An incomplete bundle counts, so that it fails and is not skipped. */
-  private static boolean isBundle(Path directory) {
-    return String.valueOf(directory.getFileName()).matches("[0-9]+-r[0-9]+")
-        || Files.exists(directory.resolve(Statement.FILE_NAME))
-        || Files.exists(directory.resolve(SealFiles.DIRECTORY));
+                        receiptsFiles.stream()
+                            .flatMap(file -> TrustInputs.readReceipts(file).stream())
+                            .toList()));
+    return new BundleVerifier(trustVerifier, pinnedRulesets, threadCount, coverage);
   }
 
   @SuppressWarnings("SystemConsoleNull") // Java 25 returns null again without a terminal.
@@ -146,33 +168,19 @@ public record Verification(
         bundle.claims().getLast().statementDigest());
   }
 
-  private void printSummary(PrintWriter output, int bundleCount, BundleVerifier.Summary summary) {
-    List<VerifiedPeriod> periods = summary.periods();
-    if (bundleCount > 1) {
-      output.printf(
-          "Verified %s statements of %s periods. Latest revisions: net %s, %s of %s readings.%n",
-          bundleCount,
-          periods.size(),
-          Money.formatPence(
-              periods.stream().mapToLong(VerifiedPeriod::netPence).reduce(0, Math::addExact)),
-          periods.stream().mapToLong(period -> period.readings().counted()).sum(),
-          periods.stream().mapToLong(period -> period.readings().expected()).sum());
+  private static void printJson(PrintWriter output, Object report) {
+    output.println(new String(CanonicalJson.encodeValue(report), StandardCharsets.UTF_8));
+  }
+
+  private void printSummary(PrintWriter output, int bundleCount, AuditReport report) {
+    var printer = new ReportPrinter(output, report);
+    if (bundleCount > 1 && report.failures().isEmpty()) {
+      printer.printTotals(bundleCount);
     }
-    long spanLength =
-        periods.getLast().claims().getLast().period()
-            - periods.getFirst().claims().getLast().period()
-            + 1;
-    if (spanLength > periods.size()) {
-      output.printf(
-          "Periods within the span that have no bundle: %s.%n", spanLength - periods.size());
-    }
-    if (checkpointFile != null) {
+    if (checkpointFile != null && report.failures().isEmpty()) {
       output.println("The stored checkpoint is consistent with the bundles.");
     }
-    if (receiptsFile != null) {
-      output.printf(
-          "Receipts: %s found in the journal, %s outside the verified ranges.%n",
-          summary.receipts().verifiedCount(), summary.receipts().uncoveredCount());
-    }
+    printer.printLimits();
+    printer.printReceipts();
   }
 }

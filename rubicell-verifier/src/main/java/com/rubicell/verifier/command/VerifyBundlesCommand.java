@@ -1,12 +1,14 @@
 package com.rubicell.verifier.command;
 
 import com.rubicell.protocol.Digest;
+import com.rubicell.verifier.BundleVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description = "Reproduces statements from their bundles, offline, and checks their signatures.",
     exitCodeListHeading = "Exit codes:%n",
-    exitCodeList = {"0:identical", "1:a statement differs, or a file was altered", "2:bad usage"})
+    exitCodeList = {"0:identical", "1:something differs, is missing or was altered", "2:bad usage"})
 @SuppressWarnings("NullAway.Init")
 public class VerifyBundlesCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -55,8 +57,28 @@ public class VerifyBundlesCommand implements Callable<Integer> {
   @Option(
       names = "--receipts",
       paramLabel = "FILE",
-      description = "The operator's receipts as JSON. Each must match the journal.")
-  private @Nullable Path receiptsFile;
+      description =
+          "The operator's receipts as JSON. Each must match the journal, and each instruction must have one. Repeatable.")
+  private List<Path> receiptsFiles = new ArrayList<>();
+
+  @Option(
+      names = "--partial-receipts",
+      description = "List instructions without a receipt, but do not fail for them.")
+  private boolean hasPartialReceipts;
+
+  @Option(
+      names = "--sample",
+      description = "The bundles are selected periods, and not a whole span.")
+  private boolean isSample;
+
+  @Option(
+      names = "--invoice",
+      paramLabel = "CSV_FILE",
+      description = "Write the totals by day and region, with the adjustments since --checkpoint.")
+  private @Nullable Path invoiceFile;
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  private boolean printsJson;
 
   @Option(
       names = "--threads",
@@ -71,10 +93,17 @@ public class VerifyBundlesCommand implements Callable<Integer> {
         throw new ParameterException(spec.commandLine(), directory + " is not a directory");
       }
     }
-    for (Path file : new Path[] {trustFile, checkpointFile, receiptsFile}) {
+    for (Path file :
+        Stream.concat(Stream.of(trustFile, checkpointFile), receiptsFiles.stream()).toList()) {
       if (file != null && !Files.isRegularFile(file)) {
         throw new ParameterException(spec.commandLine(), file + " is not a file");
       }
+    }
+    if (invoiceFile != null
+        && (Files.isDirectory(invoiceFile)
+            || !Files.isWritable(invoiceFile.toAbsolutePath().resolveSibling(".")))) {
+      throw new ParameterException(
+          spec.commandLine(), "--invoice " + invoiceFile + " cannot be written");
     }
     if (threadCount < 1) {
       throw new ParameterException(
@@ -87,7 +116,15 @@ public class VerifyBundlesCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "--ruleset: " + e.getMessage(), e);
     }
     return new Verification(
-            inputDirectories, trustFile, pinnedRulesets, checkpointFile, receiptsFile, threadCount)
+            inputDirectories,
+            trustFile,
+            pinnedRulesets,
+            checkpointFile,
+            receiptsFiles,
+            new BundleVerifier.Coverage(!isSample, !receiptsFiles.isEmpty() && !hasPartialReceipts),
+            invoiceFile,
+            printsJson,
+            threadCount)
         .verifyBundles(spec.commandLine().getOut(), spec.commandLine().getErr());
   }
 }

@@ -128,6 +128,7 @@ public final class BundleReplay {
         revision.statement(),
         result.inputs(),
         progress.copyClaims(),
+        progress.copyRegionTotals(),
         List.copyOf(seals),
         dispatchHeaders,
         dispatch.statementDigests());

@@ -11,6 +11,7 @@ import java.util.List;
  * A bundle whose statement the replay reproduced. Its signatures are a separate check.
  *
  * @param claims by revision, from 0 to that of {@code statement}
+ * @param regionTotals by revision, likewise
  * @param seals every seal from the first with inputs to the one that yielded the statement
  * @param dispatchHeaders the dispatch range of the last seal
  * @param journaledDigests the statement digests in the dispatch range that closed the period
@@ -19,6 +20,7 @@ public record ReplayedBundle(
     Statement statement,
     PeriodInputs inputs,
     List<StatementClaim> claims,
+    List<List<Statement.RegionTotals>> regionTotals,
     List<SealedRanges> seals,
     List<EntryHeader> dispatchHeaders,
     List<StatementDigest> journaledDigests) {}

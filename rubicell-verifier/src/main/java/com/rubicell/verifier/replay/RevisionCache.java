@@ -1,6 +1,7 @@
 package com.rubicell.verifier.replay;
 
 import com.rubicell.attestation.StatementClaim;
+import com.rubicell.settlement.statement.Statement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ public final class RevisionCache {
   /** The revisions of one period that were computed so far. */
   static final class Progress {
     private final List<StatementClaim> claims = new ArrayList<>();
+    private final List<List<Statement.RegionTotals>> regionTotals = new ArrayList<>();
     private final List<String> inputPaths = new ArrayList<>();
     private Optional<PeriodReplay.Result> lastResult = Optional.empty();
 
@@ -31,6 +33,7 @@ public final class RevisionCache {
         inputPaths.addAll(PeriodReplay.listClosingPaths(claim.sealNumber()));
       }
       claims.add(claim);
+      regionTotals.add(result.revision().createSummary().regions());
       inputPaths.addAll(result.additions().inputPaths());
       lastResult = Optional.of(result);
     }
@@ -41,6 +44,10 @@ public final class RevisionCache {
 
     Optional<PeriodReplay.Previous> findPrevious() {
       return lastResult.map(PeriodReplay.Result::toPrevious);
+    }
+
+    List<List<Statement.RegionTotals>> copyRegionTotals() {
+      return List.copyOf(regionTotals);
     }
 
     List<StatementClaim> copyClaims() {

@@ -56,6 +56,10 @@ public record SealedRanges(
 
   /** Returns whether this seal revises the closed {@code period}, provided it has new inputs. */
   public boolean revisesPeriod(long period, int periodSeconds) {
+    return revisesPeriod(seal, period, periodSeconds);
+  }
+
+  public static boolean revisesPeriod(Seal seal, long period, int periodSeconds) {
     return seal.reviseAll()
         || seal.lastClosedPeriod() - period <= LondonCalendar.SECONDS_PER_DAY / periodSeconds;
   }

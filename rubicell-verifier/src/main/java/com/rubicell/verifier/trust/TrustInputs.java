@@ -1,7 +1,7 @@
 package com.rubicell.verifier.trust;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.Receipt;
@@ -30,19 +30,23 @@ public final class TrustInputs {
   }
 
   /**
-   * Reads a JSON array, or a sequence of JSON objects. Each is a receipt or an outcome as the API
-   * returns it; outcomes other than {@code accepted} have no receipt and are skipped.
+   * Reads a sequence of JSON objects and arrays of them. Each object is a receipt, or an outcome or
+   * a batch's answer as the API returns it; outcomes other than {@code accepted} have no receipt
+   * and are skipped.
    */
   public static List<Receipt> readReceipts(Path file) {
     var receipts = new ArrayList<Receipt>();
-    try (MappingIterator<JsonNode> values =
-        new ObjectMapper().readerFor(JsonNode.class).readValues(file.toFile())) {
-      while (values.hasNextValue()) {
-        JsonNode value = values.nextValue();
-        if (value.path("outcome").asText("accepted").equals("accepted")) {
-          JsonNode receipt = value.has("receipt") ? value.path("receipt") : value;
-          String location = file + ", line " + values.getCurrentLocation().getLineNr();
-          receipts.add(prefixErrors(location, () -> Receipt.fromJson(receipt)));
+    try (JsonParser parser = new ObjectMapper().createParser(file.toFile())) {
+      while (parser.nextToken() != null) {
+        JsonNode value = parser.readValueAsTree();
+        String location = file + ", line " + parser.currentLocation().getLineNr();
+        JsonNode container = value.has("outcomes") ? value.path("outcomes") : value;
+        Iterable<JsonNode> outcomes = container.isArray() ? container : List.of(value);
+        for (JsonNode outcome : outcomes) {
+          if (outcome.path("outcome").asText("accepted").equals("accepted")) {
+            JsonNode receipt = outcome.has("receipt") ? outcome.path("receipt") : outcome;
+            receipts.add(prefixErrors(location, () -> Receipt.fromJson(receipt)));
+          }
         }
       }
     } catch (IOException e) {

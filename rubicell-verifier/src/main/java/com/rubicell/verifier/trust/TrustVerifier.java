@@ -9,34 +9,27 @@ import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.attestation.TrustFile;
-import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
-import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.dispatch.DispatchEntryType;
-import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.protocol.Digest;
-import com.rubicell.settlement.period.PeriodFleet;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * Checks replayed bundles against what the auditor holds independently of them: the trust file, a
- * stored checkpoint and the operator's receipts. Call {@link #verifyBundle} for each bundle, in any
- * order, then {@link #finish}. Every failure is an {@link AttestationException}. Thread-safe.
+ * stored checkpoint and the signatures of receipts. Call {@link #verifyBundle} for each bundle, in
+ * any order, then {@link #findCheckpointFailure}. Every failure is an {@link AttestationException}.
+ * Thread-safe.
  */
 public final class TrustVerifier {
   private final TrustFile trustFile;
   private final Optional<Checkpoint> storedCheckpoint;
-  private final NavigableMap<Long, List<Receipt>> uncoveredReceipts = new TreeMap<>();
+  private final List<Receipt> receipts;
   private final Map<Long, Digest> rootHashByTreeSize = new TreeMap<>();
-  private final int receiptCount;
   private boolean isStoredCheckpointVerified;
 
   /** Verifies the signatures of {@code storedCheckpointText} and of each receipt. */
@@ -48,7 +41,7 @@ public final class TrustVerifier {
             text ->
                 TrustInputs.prefixErrors(
                     "stored checkpoint", () -> verifyCheckpoint(text, trustFile)));
-    this.receiptCount = receipts.size();
+    this.receipts = receipts;
     Optional<Receipt> untrustedReceipt =
         receipts.parallelStream().filter(receipt -> !receipt.isSignedBy(trustFile)).findFirst();
     if (untrustedReceipt.isPresent()) {
@@ -57,16 +50,15 @@ public final class TrustVerifier {
               + untrustedReceipt.get().instructionId()
               + " is not signed by an api node in the trust file");
     }
-    for (Receipt receipt : receipts) {
-      uncoveredReceipts.computeIfAbsent(receipt.index(), _ -> new ArrayList<>()).add(receipt);
-    }
   }
 
-  /**
-   * How many receipts were found in a verified range, and how many name an index outside all of
-   * them.
-   */
-  public record ReceiptCounts(int verifiedCount, int uncoveredCount) {}
+  public List<Receipt> getReceipts() {
+    return receipts;
+  }
+
+  public Optional<Checkpoint> getStoredCheckpoint() {
+    return storedCheckpoint;
+  }
 
   /** What a quorum signed in a bundle, and the tree that the bundle's headers give. */
   public record SignedContent(StatementClaim claim, Checkpoint checkpoint, DispatchTree tree) {}
@@ -115,45 +107,22 @@ public final class TrustVerifier {
     storedCheckpoint.ifPresent(
         stored ->
             verifyStoredCheckpoint(stored, bundleDirectory, checkpoint, frontier, entryHashes));
-    if (hasUncoveredReceipts()) {
-      dispatchHeaders.forEach(this::compareReceiptsWithHeader);
-    }
-  }
-
-  public synchronized boolean hasUncoveredReceipts() {
-    return !uncoveredReceipts.isEmpty();
   }
 
   /**
-   * Counts the receipts that name a chain-checked dispatch entry as found. The entry hash does not
-   * suffice: the operator cannot tell if a receipt carries the hash of an unrelated or altered
-   * entry.
+   * Returns a message if no verified bundle was shown to share its history with the stored
+   * checkpoint.
    */
-  public synchronized void verifyReceiptsOfEntry(Entry entry, PeriodFleet fleet) {
-    compareReceiptsWithHeader(entry.header());
-    for (Receipt receipt : uncoveredReceipts.getOrDefault(entry.header().index(), List.of())) {
-      var instruction = (Instruction) DispatchEntry.decode(entry).orElseThrow();
-      compareReceiptField(
-          receipt, "instruction_id", receipt.instructionId(), instruction.instructionId());
-      compareReceiptField(
-          receipt, "request_digest", receipt.requestDigest(), instruction.requestDigest());
-      RequestCheck.checkInstruction(entry.header(), instruction, fleet);
-    }
-    uncoveredReceipts.remove(entry.header().index());
-  }
-
-  /** Throws if no verified bundle was shown to share its history with the stored checkpoint. */
-  public synchronized ReceiptCounts finish() {
-    if (storedCheckpoint.isPresent() && !isStoredCheckpointVerified) {
-      throw new AttestationException(
-          "no bundle covers the stored checkpoint of tree size "
-              + storedCheckpoint.get().treeSize()
-              + " or has a "
-              + ConsistencyProof.FILE_NAME
-              + "; export with --checkpoint");
-    }
-    int uncoveredCount = uncoveredReceipts.values().stream().mapToInt(List::size).sum();
-    return new ReceiptCounts(receiptCount - uncoveredCount, uncoveredCount);
+  public synchronized Optional<String> findCheckpointFailure() {
+    return storedCheckpoint
+        .filter(_ -> !isStoredCheckpointVerified)
+        .map(
+            stored ->
+                "no bundle covers the stored checkpoint of tree size "
+                    + stored.treeSize()
+                    + " or has a "
+                    + ConsistencyProof.FILE_NAME
+                    + "; export with --checkpoint");
   }
 
   private StatementClaim verifyAttestation(String text) {
@@ -225,22 +194,5 @@ public final class TrustVerifier {
               + stored.treeSize());
     }
     isStoredCheckpointVerified = true;
-  }
-
-  private void compareReceiptsWithHeader(EntryHeader header) {
-    for (Receipt receipt : uncoveredReceipts.getOrDefault(header.index(), List.of())) {
-      compareReceiptField(receipt, "entry hash", receipt.entryHash(), header.computeHash());
-      compareReceiptField(
-          receipt, "type", DispatchEntryType.INSTRUCTION.getNumber(), header.type());
-    }
-  }
-
-  private static <T> void compareReceiptField(
-      Receipt receipt, String fieldName, T expected, T actual) {
-    if (!expected.equals(actual)) {
-      throw new AttestationException(
-          "acknowledged instruction %s is omitted: its receipt requires %s %s at index %s, but the journal has %s"
-              .formatted(receipt.instructionId(), fieldName, expected, receipt.index(), actual));
-    }
   }
 }

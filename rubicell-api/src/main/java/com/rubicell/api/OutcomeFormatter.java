@@ -108,6 +108,8 @@ final class OutcomeFormatter {
             .put("superseded", delivery.superseded())
             .put("undelivered", delivery.undelivered())
             .put("unconfirmed", delivery.unconfirmed())
+            .put("idle", delivery.idle())
+            .put("continued", delivery.continued())
             .put("pending", delivery.pending());
       }
       case DispatchEvent.CancellationAccepted accepted ->

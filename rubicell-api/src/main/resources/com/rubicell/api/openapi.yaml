@@ -609,12 +609,14 @@ components:
         detail: {type: string}
     Delivery:
       type: object
-      required: [applied, superseded, undelivered, unconfirmed, pending]
+      required: [applied, superseded, undelivered, unconfirmed, idle, continued, pending]
       properties:
         applied: {type: integer, format: int64}
         superseded: {type: integer, format: int64}
         undelivered: {type: integer, format: int64}
         unconfirmed: {type: integer, format: int64}
+        idle: {type: integer, format: int64, description: Setpoints of 0 W for batteries that were already idle.}
+        continued: {type: integer, format: int64, description: Setpoints whose power the battery had already confirmed.}
         pending: {type: integer, format: int64}
     DisplacedEvent:
       type: object

@@ -6,6 +6,7 @@ import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
 import java.util.Arrays;
@@ -30,17 +31,21 @@ public final class DispatchStateBenchmark {
   private DispatchStateBenchmark() {}
 
   public static void main(String[] arguments) {
-    Fleet fleet = createFleet(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
+    var state =
+        new DispatchState(
+            new ClusterSettings("benchmark", 1, 5, 1, 3, 1800, 60, 60, 0, 250, 15, 60));
+    Fleet fleet = state.getFleet();
+    enrolFleet(fleet, Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
     measureSplit(
         "constant",
-        fleet,
+        state,
         new Profile(
             0,
             new int[] {0, 1_800_000},
             LongStream.of(1, 1).map(factor -> factor * 1_234 * fleet.getBatteryCount()).toArray()));
     measureSplit(
         "8 points",
-        fleet,
+        state,
         new Profile(
             0,
             IntStream.range(0, 8).map(point -> point * 300_000).toArray(),
@@ -77,7 +82,8 @@ public final class DispatchStateBenchmark {
         "outcomes", EventStore.Snapshot.class, events::captureSnapshot, EventStore::new);
   }
 
-  private static void measureSplit(String name, Fleet fleet, Profile profile) {
+  private static void measureSplit(String name, DispatchState state, Profile profile) {
+    Fleet fleet = state.getFleet();
     int[] regionIndexes = IntStream.range(0, REGION_COUNT).toArray();
     int runCount = 100_000_000 / fleet.getBatteryCount() / profile.watts().length + 4;
     var result =
@@ -86,12 +92,12 @@ public final class DispatchStateBenchmark {
                 name + ": split, one thread",
                 runCount,
                 () ->
-                    Splitter.splitInstruction(
-                        fleet, regionIndexes, profile, ParallelLoop.SEQUENTIAL));
+                    new Splitter(state, ParallelLoop.SEQUENTIAL)
+                        .splitInstruction(regionIndexes, profile));
     measureOperation(
         name + ": split, parallel",
         runCount,
-        () -> Splitter.splitInstruction(fleet, regionIndexes, profile, PARALLEL));
+        () -> new Splitter(state, PARALLEL).splitInstruction(regionIndexes, profile));
     List<byte[]> columns =
         result.regions().stream().flatMap(split -> split.columns().stream()).toList();
     long setpointCount =
@@ -142,9 +148,9 @@ public final class DispatchStateBenchmark {
   }
 
   /** Creates equal regions of batteries at uniformly random charge levels. */
-  private static Fleet createFleet(int batteryCount, int modelCount) {
+  private static void enrolFleet(Fleet fleet, int batteryCount, int modelCount) {
     var random = new SplittableRandom(1);
-    var fleet = new Fleet(Fleet.Snapshot.EMPTY);
+
     fleet.applyEnrolment(
         new Enrolment(
             "",
@@ -166,9 +172,10 @@ public final class DispatchStateBenchmark {
       byte[] states = new byte[fleet.getRegion(regionIndex).getOffsetCount()];
       for (int i = 0; i < states.length; i++) {
         states[i] =
-            (byte)
-                (RegionAvailability.AVAILABLE
-                    + random.nextInt(RegionAvailability.CHARGE_LEVEL_COUNT));
+            RegionAvailability.createState(
+                random.nextInt(
+                    SplitPolicy.MIN_PREFERRED_LINK_CLASS, RegionAvailability.LINK_CLASS_COUNT),
+                random.nextInt(RegionAvailability.CHARGE_LEVEL_COUNT));
       }
       fleet
           .getRegion(regionIndex)
@@ -176,6 +183,5 @@ public final class DispatchStateBenchmark {
               new RegionAvailability(
                   regionIndex, IntStream.range(0, states.length).toArray(), states));
     }
-    return fleet;
   }
 }

@@ -1,17 +1,19 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Groups a region's batteries by rating and charge level. The members of a class have equal
- * capacity, so a split does its arithmetic once for each class. Class numbers depend on the order
- * of changes since this replica started, and are not replicated state.
+ * Groups a region's batteries by rating, power limits, link class and charge level. The members of
+ * a class have equal capacity, so a split does its arithmetic once for each class. Class numbers
+ * depend on the order of changes since this replica started, and are not replicated state.
  */
 final class BatteryClasses {
   /** The class of every offset that has no capacity, and the rating of one out of service. */
@@ -28,10 +30,10 @@ final class BatteryClasses {
   private final IntArrayList ratingByOffset = new IntArrayList();
   private final IntArrayList classByOffset = new IntArrayList();
 
-  /** A key is {@code ratingIndex * LEVEL_COUNT + level}. */
-  private final Int2IntOpenHashMap classByKey = new Int2IntOpenHashMap();
+  /** A key is the rating's index, followed by one byte each for the power limits and the state. */
+  private final Long2IntOpenHashMap classByKey = new Long2IntOpenHashMap();
 
-  private final IntArrayList keyByClass = IntArrayList.of(0);
+  private final LongArrayList keyByClass = LongArrayList.of(0);
   private final IntArrayList memberCounts = IntArrayList.of(0);
   private final IntArrayList emptyClasses = new IntArrayList();
 
@@ -39,6 +41,7 @@ final class BatteryClasses {
   private final IntArrayList exportLimitWatts = IntArrayList.of(0);
   private final IntArrayList importLimitWatts = IntArrayList.of(0);
   private final IntArrayList capacityWattHours = IntArrayList.of(0);
+  private final IntArrayList linkClasses = IntArrayList.of(0);
 
   /** The sums of {@link #getUsableJoules} over all offsets. */
   private long exportableJoules;
@@ -53,7 +56,7 @@ final class BatteryClasses {
     }
   }
 
-  void setRating(int offset, BatteryRating batteryRating, byte state) {
+  void setRating(int offset, BatteryRating batteryRating, byte state, byte limits) {
     var rating =
         new Rating(
             batteryRating.maxDischargeWatts(),
@@ -65,25 +68,28 @@ final class BatteryClasses {
       ratings.add(rating);
     }
     ratingByOffset.set(offset, ratingIndex);
-    setState(offset, state);
+    setState(offset, state, limits);
   }
 
   void removeFromService(int offset) {
     ratingByOffset.set(offset, NO_CAPACITY);
-    setState(offset, RegionAvailability.OFFLINE);
+    setState(offset, RegionAvailability.OFFLINE, PowerLimits.NONE);
   }
 
-  void setState(int offset, byte state) {
+  void setState(int offset, byte state, byte limits) {
     int ratingIndex = ratingByOffset.getInt(offset);
     int classIndex =
-        ratingIndex == NO_CAPACITY || state < RegionAvailability.AVAILABLE
+        ratingIndex == NO_CAPACITY || !RegionAvailability.isAvailable(state)
             ? NO_CAPACITY
-            : addMember(ratingIndex * LEVEL_COUNT + state - RegionAvailability.AVAILABLE);
+            : addMember(
+                ((long) ratingIndex << Short.SIZE)
+                    | (Byte.toUnsignedLong(limits) << Byte.SIZE)
+                    | Byte.toUnsignedLong(state));
     addToEnergySums(offset, -1);
     int previousClass = classByOffset.set(offset, classIndex);
     addToEnergySums(offset, 1);
     if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
-      classByKey.remove(keyByClass.getInt(previousClass));
+      classByKey.remove(keyByClass.getLong(previousClass));
       capacityWattHours.set(previousClass, 0);
       emptyClasses.add(previousClass);
     }
@@ -106,19 +112,21 @@ final class BatteryClasses {
     long totalWatts = 0;
     int[] limits = (direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts).elements();
     int[] energies = capacityWattHours.elements();
-    int[] keys = keyByClass.elements();
+    long[] keys = keyByClass.elements();
     int[] counts = memberCounts.elements();
     for (int i = 0; i < wattsByClass.length; i++) {
       long watts =
           Math.min(
               limits[i],
-              (energies[i] * wattsPerWattHour[keys[i] & (LEVEL_COUNT - 1)]) >>> FRACTION_BITS);
+              (energies[i] * wattsPerWattHour[RegionAvailability.getChargeLevel((byte) keys[i])])
+                  >>> FRACTION_BITS);
       wattsByClass[i] = (int) watts;
       totalWatts += watts * counts[i];
     }
     return new Capacity(
         direction,
         wattsByClass,
+        linkClasses.elements(),
         counts,
         classByOffset.elements(),
         classByOffset.size(),
@@ -136,9 +144,16 @@ final class BatteryClasses {
    */
   long getUsableJoules(int offset, Direction direction) {
     int classIndex = classByOffset.getInt(offset);
-    int level = keyByClass.getInt(classIndex) % LEVEL_COUNT;
+    int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
     long usableLevels = direction == Direction.EXPORT ? level : LEVEL_COUNT - 1 - level;
-    return usableLevels * capacityWattHours.getInt(classIndex) * 3600 / LEVEL_COUNT;
+    return getLimitWatts(offset, direction) == 0
+        ? 0
+        : usableLevels * capacityWattHours.getInt(classIndex) * 3600 / LEVEL_COUNT;
+  }
+
+  /** Returns the battery's rated energy, or 0 if it has no capacity. */
+  int getCapacityWattHours(int offset) {
+    return capacityWattHours.getInt(classByOffset.getInt(offset));
   }
 
   long sumUsableJoules(Direction direction) {
@@ -150,20 +165,25 @@ final class BatteryClasses {
     importableJoules += sign * getUsableJoules(offset, Direction.IMPORT);
   }
 
-  private int addMember(int key) {
+  private int addMember(long key) {
     int classIndex = classByKey.getOrDefault(key, NO_CAPACITY);
     if (classIndex == NO_CAPACITY) {
       if (emptyClasses.isEmpty()) {
         emptyClasses.add(keyByClass.size());
-        List.of(keyByClass, memberCounts, exportLimitWatts, importLimitWatts, capacityWattHours)
+        keyByClass.add(0);
+        List.of(linkClasses, memberCounts, exportLimitWatts, importLimitWatts, capacityWattHours)
             .forEach(column -> column.add(0));
       }
       classIndex = emptyClasses.popInt();
       keyByClass.set(classIndex, key);
       classByKey.put(key, classIndex);
-      Rating rating = ratings.get(key / LEVEL_COUNT);
-      exportLimitWatts.set(classIndex, rating.exportLimitWatts());
-      importLimitWatts.set(classIndex, rating.importLimitWatts());
+      Rating rating = ratings.get((int) (key >> Short.SIZE));
+      byte limits = (byte) (key >> Byte.SIZE);
+      exportLimitWatts.set(
+          classIndex, PowerLimits.applyLimit(limits, 1, rating.exportLimitWatts()));
+      importLimitWatts.set(
+          classIndex, PowerLimits.applyLimit(limits, -1, rating.importLimitWatts()));
+      linkClasses.set(classIndex, RegionAvailability.getLinkClass((byte) key));
       capacityWattHours.set(classIndex, rating.capacityWattHours());
     }
     memberCounts.elements()[classIndex]++;

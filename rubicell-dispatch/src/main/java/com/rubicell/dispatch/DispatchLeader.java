@@ -66,11 +66,12 @@ final class DispatchLeader {
     this.delivery = delivery;
     log = new LeaderLog(environment, journal);
     var transfers = new PlannedTransfers(state);
-    instructions = new InstructionProcessor(log, state, delivery, seals, transfers, parallelLoop);
+    var splitter = new Splitter(state, parallelLoop);
+    instructions = new InstructionProcessor(log, state, delivery, seals, transfers, splitter);
     submissions = new SubmissionQueue(log, instructions);
     commands = new CommandProcessor(log, state, settings);
     queries = new QueryProcessor(log, state, delivery, seals, transfers);
-    resplits = new ResplitPlanner(log, state);
+    resplits = new ResplitPlanner(log, state, splitter, delivery::getRegionOutput);
     appendSetupEntries(settings);
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
   }

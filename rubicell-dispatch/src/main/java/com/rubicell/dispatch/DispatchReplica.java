@@ -32,6 +32,7 @@ import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.Overtake;
+import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.Refusal;
@@ -44,9 +45,11 @@ import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.SpanInstruction;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
+import com.rubicell.model.dispatch.TrimmedResplit;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
@@ -152,6 +155,7 @@ public final class DispatchReplica implements StateMachine {
     EntryHeader header = entry.header();
     delivery.beginEntry(header);
     instructions.removeEndedLevels(header.timeMillis());
+    state.getWear().sampleNextRegion(state.getFleet(), state.getSchedule(), header.timeMillis());
     // One change for each entry bounds the time of this call.
     if (state.getFleet().hasDueChange(state.getPeriod(header.timeMillis()))) {
       delivery.invalidateBatteries(
@@ -236,7 +240,11 @@ public final class DispatchReplica implements StateMachine {
               .forEach(
                   changes -> fleet.getRegion(changes.regionIndex()).applyAvailability(changes));
       case GatewayRegistration registration -> delivery.applyRegistration(registration);
-      case DeliveryEntry deliveries -> delivery.applyDelivery(deliveries);
+      case DeliveryEntry deliveries ->
+          delivery.applyDelivery(SparseDeliveryEntry.convertEntry(deliveries));
+      case SparseDeliveryEntry deliveries -> delivery.applyDelivery(deliveries);
+      case TrimmedResplit trimmed -> applyPayload(entry, trimmed.resplit());
+      case PowerLimitEntry limits -> fleet.applyPowerLimits(limits.regions());
       case FleetImportPart part -> state.getImports().applyPart(part, entry.payload());
       case FleetImportEnd end -> state.getImports().applyEnd(end);
       case Enrolment enrolment -> {

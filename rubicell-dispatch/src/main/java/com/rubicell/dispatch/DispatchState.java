@@ -7,6 +7,7 @@ import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,13 +24,15 @@ final class DispatchState implements DeliveryHost, SealContext {
   private EventStore events = new EventStore(EventStore.Snapshot.EMPTY);
   private Registry registry = new Registry(Registry.Snapshot.EMPTY);
   private ImportLedger imports = new ImportLedger(ImportLedger.Snapshot.EMPTY);
+  private WearLedger wear = new WearLedger(WearLedger.Snapshot.EMPTY);
 
   record Snapshot(
       Fleet.Snapshot fleet,
       Schedule.Snapshot schedule,
       EventStore.Snapshot events,
       Registry.Snapshot registry,
-      ImportLedger.Snapshot imports) {}
+      ImportLedger.Snapshot imports,
+      @Since(2) WearLedger.Snapshot wear) {}
 
   DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
@@ -42,7 +45,8 @@ final class DispatchState implements DeliveryHost, SealContext {
         schedule.captureSnapshot(),
         events.captureSnapshot(),
         registry.captureSnapshot(),
-        imports.captureSnapshot());
+        imports.captureSnapshot(),
+        wear.captureSnapshot());
   }
 
   /** Replaces every part, so callers must not keep references to the parts. */
@@ -55,6 +59,7 @@ final class DispatchState implements DeliveryHost, SealContext {
     }
     registry = new Registry(snapshot.registry());
     imports = new ImportLedger(snapshot.imports());
+    wear = new WearLedger(snapshot.wear());
   }
 
   long getPeriod(long timeMillis) {
@@ -101,6 +106,10 @@ final class DispatchState implements DeliveryHost, SealContext {
     return registry;
   }
 
+  WearLedger getWear() {
+    return wear;
+  }
+
   ImportLedger getImports() {
     return imports;
   }
@@ -142,6 +151,11 @@ final class DispatchState implements DeliveryHost, SealContext {
   @Override
   public byte[] getAvailability(int regionIndex) {
     return fleet.getRegion(regionIndex).getStates();
+  }
+
+  @Override
+  public byte[] getPowerLimits(int regionIndex) {
+    return fleet.getRegion(regionIndex).getPowerLimits();
   }
 
   @Override

@@ -21,8 +21,8 @@ final class EventChunk {
 
   private static final VersionedCodec<DispatchEvent> CODEC = VersionedCodec.of(DispatchEvent.class);
 
-  /** Four delivery counts, then the greatest shortfall. */
-  private static final int COUNTER_COUNT = 5;
+  /** Four delivery counts, the greatest shortfall, and two more counts that version 1 lacks. */
+  private static final int COUNTER_COUNT = 7;
 
   private static final int POSITION_MASK = 0xffff;
 
@@ -73,7 +73,7 @@ final class EventChunk {
     idHashes = snapshot.idHashes();
     endOffsets = snapshot.endOffsets();
     encodedEvents = snapshot.encodedEvents();
-    counters = snapshot.counters();
+    counters = widenCounters(snapshot.counters(), eventCount);
     spans = new SpanTable(snapshot.spans());
     isShared = true;
     rebuildSlots();
@@ -172,7 +172,13 @@ final class EventChunk {
         timesMillis[position],
         event,
         new DeliveryCounts(
-            counters[first], counters[first + 1], counters[first + 2], counters[first + 3], 0),
+            counters[first],
+            counters[first + 1],
+            counters[first + 2],
+            counters[first + 3],
+            0,
+            counters[first + 5],
+            counters[first + 6]),
         counters[first + 4],
         event instanceof InstructionAccepted accepted
             ? spans.listSpans(position, accepted)
@@ -210,7 +216,22 @@ final class EventChunk {
     counters[first + 1] += closedCounts.superseded();
     counters[first + 2] += closedCounts.undelivered();
     counters[first + 3] += closedCounts.unconfirmed();
+    counters[first + 5] += closedCounts.idle();
+    counters[first + 6] += closedCounts.continued();
     counters[first + 4] = Math.max(counters[first + 4], shortfallWatts);
+  }
+
+  private static long[] widenCounters(long[] stored, int eventCount) {
+    if (stored.length == eventCount * COUNTER_COUNT) {
+      return stored;
+    }
+    int storedCount = Math.min(COUNTER_COUNT, stored.length / Math.max(1, eventCount));
+    long[] widened = new long[eventCount * COUNTER_COUNT];
+    for (int position = 0; position < eventCount; position++) {
+      System.arraycopy(
+          stored, position * storedCount, widened, position * COUNTER_COUNT, storedCount);
+    }
+    return widened;
   }
 
   private int getStartOffset(int position) {

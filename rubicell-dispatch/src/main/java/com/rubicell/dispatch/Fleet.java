@@ -6,12 +6,15 @@ import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.protocol.Since;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The committed batteries and regions. */
 final class Fleet {
@@ -29,9 +32,10 @@ final class Fleet {
       List<String> regionIds,
       List<byte[]> regionStates,
       BatteryTable.Snapshot batteries,
-      List<PlannedChange> plannedChanges) {
+      List<PlannedChange> plannedChanges,
+      @Since(2) List<RegionAvailability> powerLimits) {
     static final Snapshot EMPTY =
-        new Snapshot(List.of(), List.of(), BatteryTable.Snapshot.EMPTY, List.of());
+        new Snapshot(List.of(), List.of(), BatteryTable.Snapshot.EMPTY, List.of(), List.of());
   }
 
   Fleet(Snapshot snapshot) {
@@ -40,6 +44,7 @@ final class Fleet {
     }
     batteries = new BatteryTable(snapshot.batteries(), this::updateRegion);
     plannedChanges.addAll(snapshot.plannedChanges());
+    applyPowerLimits(snapshot.powerLimits());
   }
 
   Snapshot captureSnapshot() {
@@ -49,7 +54,14 @@ final class Fleet {
             .map(region -> Arrays.copyOf(region.getStates(), region.getOffsetCount()))
             .toList(),
         batteries.captureSnapshot(),
-        List.copyOf(plannedChanges));
+        List.copyOf(plannedChanges),
+        IntStream.range(0, regions.size())
+            .mapToObj(index -> getRegion(index).listPowerLimits(index))
+            .toList());
+  }
+
+  void applyPowerLimits(List<RegionAvailability> changes) {
+    changes.forEach(region -> getRegion(region.regionIndex()).applyPowerLimits(region));
   }
 
   int getBatteryCount() {

@@ -71,7 +71,7 @@ final class InstructionApplier {
     for (Level level : state.getSchedule().removeEndedLevels(timeMillis)) {
       if (!state.getSchedule().isAssigned(level)) {
         state.addClosedDelivery(
-            level.instructionIndex(), new DeliveryCounts(0, 0, level.setpointCount(), 0, 0));
+            level.instructionIndex(), new DeliveryCounts(0, 0, level.setpointCount(), 0, 0, 0, 0));
       }
     }
   }
@@ -156,7 +156,7 @@ final class InstructionApplier {
       if (cut.removesLevel(header.timeMillis()) && !schedule.isAssigned(cut.level())) {
         state.addClosedDelivery(
             cut.level().instructionIndex(),
-            new DeliveryCounts(0, cut.level().setpointCount(), 0, 0, 0));
+            new DeliveryCounts(0, cut.level().setpointCount(), 0, 0, 0, 0, 0));
       }
     }
     return recordCuts(

@@ -52,7 +52,7 @@ final class InstructionDecision {
       LeaderLog log,
       SealCoordinator seals,
       PlannedTransfers transfers,
-      ParallelLoop parallelLoop) {}
+      Splitter splitter) {}
 
   InstructionDecision(Context context, Submit submission, Digest requestDigest, long timeMillis) {
     this.context = context;
@@ -150,7 +150,7 @@ final class InstructionDecision {
     Splitter.Result result =
         isBooking
             ? createPlanner().splitBooking(regionIndexes, profile)
-            : Splitter.splitInstruction(fleet, regionIndexes, profile, context.parallelLoop());
+            : context.splitter().splitInstruction(regionIndexes, profile);
     if (result instanceof Splitter.Infeasible infeasible) {
       return createCapacityRefusal(infeasible, isBooking);
     }

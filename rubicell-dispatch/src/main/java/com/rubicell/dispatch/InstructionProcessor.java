@@ -41,12 +41,12 @@ final class InstructionProcessor {
       DeliveryCoordinator delivery,
       SealCoordinator seals,
       PlannedTransfers transfers,
-      ParallelLoop parallelLoop) {
+      Splitter splitter) {
     this.log = log;
     this.state = state;
     this.delivery = delivery;
     appended = new AppendedDecisions(log, state);
-    context = new InstructionDecision.Context(state, appended, log, seals, transfers, parallelLoop);
+    context = new InstructionDecision.Context(state, appended, log, seals, transfers, splitter);
   }
 
   boolean hasEntry(String instructionId) {

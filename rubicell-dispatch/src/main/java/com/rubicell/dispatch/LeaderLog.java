@@ -71,7 +71,8 @@ final class LeaderLog {
           recordAssignment(split, index, index);
         }
       }
-    } else if (entry instanceof Resplit resplit) {
+    } else if (entry.findResplit().isPresent()) {
+      Resplit resplit = entry.findResplit().get();
       recordAssignment(resplit.split(), index, resplit.instructionIndex());
     } else if (entry instanceof Cancellation cancellation) {
       lastCancellationIndex = index;

@@ -105,6 +105,21 @@ record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
         Arrays.copyOfRange(watts, first, watts.length));
   }
 
+  int findNearestPoint(long timeMillis) {
+    int index = findSegment(timeMillis);
+    return 2 * (timeMillis - startMillis) > (long) offsetsMillis[index] + offsetsMillis[index + 1]
+        ? index + 1
+        : index;
+  }
+
+  /** Returns this profile with each point raised by {@code thousandths} of its power. */
+  Profile addTrim(int thousandths) {
+    return new Profile(
+        startMillis,
+        offsetsMillis,
+        Arrays.stream(watts).map(value -> value + value * thousandths / 1000).toArray());
+  }
+
   /** Returns the point with the greatest power in a direction, or -1 if no point has any. */
   int findPeakIndex(Direction direction) {
     int peakIndex = -1;
@@ -132,11 +147,15 @@ record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
           startMillis + offsetsMillis[i + 1] - Math.max(fromMillis, segmentStartMillis);
       if (remainingMillis > 0) {
         long firstWatts = fromMillis > segmentStartMillis ? computeWatts(fromMillis) : watts[i];
+        // Rounding the unused time down rounds the result up.
         totalMillis +=
-            Proportions.scaleValue(
-                remainingMillis,
-                direction.getMagnitude(firstWatts) + direction.getMagnitude(watts[i + 1]),
-                2 * peakWatts);
+            remainingMillis
+                - Proportions.scaleValue(
+                    remainingMillis,
+                    2 * peakWatts
+                        - direction.getMagnitude(firstWatts)
+                        - direction.getMagnitude(watts[i + 1]),
+                    2 * peakWatts);
       }
     }
     return Math.max(1, totalMillis);

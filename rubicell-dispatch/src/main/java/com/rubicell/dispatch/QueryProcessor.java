@@ -209,13 +209,11 @@ final class QueryProcessor {
     long instructionIndex = level.map(Schedule.Level::instructionIndex).orElse(0L);
     long instructedWatts =
         level.map(current -> current.profile().computeWatts(timeMillis)).orElse(0L);
-    long assignedWatts =
-        state
-            .getSchedule()
-            .findAssignment(regionIndex)
-            .filter(assignment -> assignment.instructionIndex() == instructionIndex)
-            .map(assignment -> assignment.profile().computeWatts(timeMillis))
-            .orElse(0L);
+    long shortfallWatts =
+        Math.clamp(
+            instructedWatts - telemetry.output().deliveredWatts(),
+            Math.min(0, instructedWatts),
+            Math.max(0, instructedWatts));
     return new RegionStatus(
         region.getRegionId(),
         counts[RegionAvailability.AVAILABLE],
@@ -227,7 +225,7 @@ final class QueryProcessor {
         computeCapacityWatts(regionIndex, Direction.IMPORT, query, timeMillis),
         instructionIndex,
         instructedWatts,
-        instructedWatts - assignedWatts,
+        shortfallWatts,
         telemetry.meteredWatts());
   }
 
@@ -287,7 +285,7 @@ final class QueryProcessor {
         battery.shard(),
         battery.rating(),
         battery.enrolledFromSecond(),
-        region.getStates()[battery.regionOffset()],
+        region.getCategory(battery.regionOffset()),
         battery.excluded(),
         battery.retired());
   }

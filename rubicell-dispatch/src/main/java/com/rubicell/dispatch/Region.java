@@ -1,16 +1,16 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The columns of one region that a split reads, by region offset. An offset is never reused. */
 final class Region {
-  private static final int STATE_COUNT =
-      RegionAvailability.AVAILABLE + RegionAvailability.CHARGE_LEVEL_COUNT;
 
   private final String regionId;
   private final BitSet vacatedOffsets = new BitSet();
@@ -30,6 +30,9 @@ final class Region {
   private final int[] stateCounts = new int[RegionAvailability.AVAILABLE + 1];
 
   private byte[] states;
+
+  /** {@link PowerLimits} by offset. */
+  private byte[] limits = {};
 
   /** Counts changes on this replica. It is not replicated state. */
   private long changeCount;
@@ -80,7 +83,7 @@ final class Region {
     if (battery.excluded()) {
       classes.removeFromService(offset);
     } else {
-      classes.setRating(offset, battery.rating(), states[offset]);
+      classes.setRating(offset, battery.rating(), states[offset], limits[offset]);
     }
     changeCount++;
   }
@@ -94,7 +97,7 @@ final class Region {
 
   void applyAvailability(RegionAvailability changes) {
     for (int i = 0; i < changes.offsets().length; i++) {
-      setState(changes.offsets()[i], (byte) (changes.states()[i] & (STATE_COUNT - 1)));
+      setState(changes.offsets()[i], changes.states()[i]);
     }
     changeCount++;
   }
@@ -112,6 +115,46 @@ final class Region {
   /** Returns the sum of {@link #getUsableJoules} over all offsets, in constant time. */
   long sumUsableJoules(Direction direction) {
     return classes.sumUsableJoules(direction);
+  }
+
+  /** Returns the battery's rated energy, or 0 if it has no capacity. */
+  int getCapacityWattHours(int offset) {
+    return classes.getCapacityWattHours(offset);
+  }
+
+  /** Returns the power limits without copying. The array may have spare capacity. */
+  byte[] getPowerLimits() {
+    return limits;
+  }
+
+  void applyPowerLimits(RegionAvailability changes) {
+    for (int i = 0; i < changes.offsets().length; i++) {
+      int offset = changes.offsets()[i];
+      setStateAndLimits(offset, states[offset], changes.states()[i]);
+    }
+    changeCount++;
+  }
+
+  /** Returns what {@link #applyPowerLimits} needs to restore the limits. */
+  RegionAvailability listPowerLimits(int regionIndex) {
+    SortedMap<Integer, Byte> limitsByOffset = new TreeMap<>();
+    for (int offset = 0; offset < offsetCount; offset++) {
+      if (limits[offset] != PowerLimits.NONE) {
+        limitsByOffset.put(offset, limits[offset]);
+      }
+    }
+    return RegionAvailability.createFromMap(regionIndex, limitsByOffset);
+  }
+
+  /**
+   * Returns {@link RegionAvailability#AVAILABLE}, or the reason why the battery is unavailable. One
+   * that is not delivering may still have capacity in the other direction.
+   */
+  byte getCategory(int offset) {
+    return RegionAvailability.isAvailable(states[offset])
+            && PowerLimits.selectFailures(limits[offset]) != PowerLimits.NONE
+        ? RegionAvailability.NOT_DELIVERING
+        : RegionAvailability.getCategory(states[offset]);
   }
 
   Capacity computeCapacity(Direction direction, long durationMillis) {
@@ -140,8 +183,7 @@ final class Region {
    */
   int[] countByState() {
     int[] counts = stateCounts.clone();
-    streamOffsetsOutOfService()
-        .forEach(offset -> counts[Math.min(states[offset], RegionAvailability.AVAILABLE)]--);
+    streamOffsetsOutOfService().forEach(offset -> counts[getCategory(offset)]--);
     return counts;
   }
 
@@ -165,17 +207,23 @@ final class Region {
   /** Adds offline offsets until there are {@code newOffsetCount}. */
   private void extendTo(int newOffsetCount) {
     states = ByteArrays.grow(states, newOffsetCount);
+    limits = ByteArrays.grow(limits, newOffsetCount);
     classes.extendTo(newOffsetCount);
     stateCounts[RegionAvailability.OFFLINE] += newOffsetCount - offsetCount;
     offsetCount = newOffsetCount;
   }
 
   private void setState(int offset, byte state) {
-    stateCounts[Math.min(states[offset], RegionAvailability.AVAILABLE)]--;
-    stateCounts[Math.min(state, RegionAvailability.AVAILABLE)]++;
+    setStateAndLimits(offset, state, limits[offset]);
+  }
+
+  private void setStateAndLimits(int offset, byte state, byte newLimits) {
+    stateCounts[getCategory(offset)]--;
     states[offset] = state;
+    limits[offset] = newLimits;
+    stateCounts[getCategory(offset)]++;
     reachableOffsets.set(
         offset, state != RegionAvailability.OFFLINE && state != RegionAvailability.SLOW_LINK);
-    classes.setState(offset, state);
+    classes.setState(offset, state, newLimits);
   }
 }

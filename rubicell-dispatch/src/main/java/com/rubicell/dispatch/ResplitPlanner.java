@@ -1,14 +1,17 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.delivery.RegionOutput;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.TrimmedResplit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
- * Journals a re-split when a region's setpoints no longer fit its batteries, or when {@link
- * BookingStarter} needs one.
+ * Journals a re-split when a region's setpoints no longer fit its batteries or its metered power,
+ * when its batteries are due for rotation, or when {@link BookingStarter} needs one.
  */
 final class ResplitPlanner {
   /**
@@ -16,8 +19,8 @@ final class ResplitPlanner {
    */
   private static final long MATERIAL_ERROR_DIVISOR = 200;
 
-  /** A re-split sends a packet to every battery of the region, so smaller errors wait this long. */
-  private static final long MINOR_ERROR_DELAY_MILLIS = 10_000;
+  /** A re-split journals a whole column, so smaller errors wait this long. */
+  private static final long MINOR_ERROR_DELAY_MILLIS = 2_000;
 
   private static final long CHECK_INTERVAL_MILLIS = 250;
   private static final int BATTERIES_PER_TURN = 200_000;
@@ -25,6 +28,10 @@ final class ResplitPlanner {
   private final LeaderLog log;
   private final DispatchState state;
   private final BookingStarter starter;
+  private final Splitter splitter;
+  private final IntFunction<RegionOutput> outputByRegion;
+  private final TrimController trims;
+  private final Map<Integer, SteadyRun> runByRegion = new TreeMap<>();
   private final Map<Integer, Check> lastCheckByRegion = new TreeMap<>();
 
   /**
@@ -34,7 +41,11 @@ final class ResplitPlanner {
 
   private int nextRegionIndex;
 
-  private record Check(long timeMillis, long changeCount, long setpointIndex, Misfit misfit) {}
+  private record Check(
+      long timeMillis, long changeCount, long setpointIndex, int trimThousandths, Misfit misfit) {}
+
+  /** A region has kept the direction {@code sign} without a rotation since {@code startMillis}. */
+  private record SteadyRun(int sign, long startMillis) {}
 
   private enum Misfit {
     NONE,
@@ -42,11 +53,18 @@ final class ResplitPlanner {
     MATERIAL
   }
 
-  ResplitPlanner(LeaderLog log, DispatchState state) {
+  ResplitPlanner(
+      LeaderLog log,
+      DispatchState state,
+      Splitter splitter,
+      IntFunction<RegionOutput> outputByRegion) {
     this.log = log;
+    this.splitter = splitter;
+    this.outputByRegion = outputByRegion;
     this.state = state;
     starter = new BookingStarter(state, this);
     startMillis = log.getTimeMillis();
+    trims = new TrimController(startMillis);
   }
 
   /**
@@ -85,8 +103,16 @@ final class ResplitPlanner {
     }
     Schedule.Level level = accepted.getRemainder(timeMillis, assignment.profile().getEndMillis());
     Region region = state.getFleet().getRegion(regionIndex);
+    long levelWatts = level.profile().computeWatts(timeMillis);
+    int trimThousandths =
+        trims.updateTrim(assignment, levelWatts, outputByRegion.apply(regionIndex), timeMillis);
+    if (startRotationIfDue(regionIndex, Long.signum(levelWatts), timeMillis)
+        && rotateBatteries(level, assignment, trimThousandths, timeMillis)) {
+      return true;
+    }
     boolean hasReadBatteries = false;
     if (check == null
+        || check.trimThousandths() != trimThousandths
         || check.changeCount() != region.getChangeCount()
         || check.setpointIndex() != assignment.setpointIndex()) {
       check =
@@ -94,14 +120,24 @@ final class ResplitPlanner {
               timeMillis,
               region.getChangeCount(),
               assignment.setpointIndex(),
-              assessMisfit(region, level, assignment));
+              trimThousandths,
+              assessMisfit(region, level.profile().addTrim(trimThousandths), assignment));
       lastCheckByRegion.put(regionIndex, check);
       hasReadBatteries = true;
     }
     if (check.misfit() == Misfit.MATERIAL
         || (check.misfit() == Misfit.MINOR
             && timeMillis - assignment.timeMillis() >= MINOR_ERROR_DELAY_MILLIS)) {
-      appendResplit(level, assignment.startIndex(), timeMillis);
+      appendSplit(
+          level,
+          splitter.splitLevel(
+              regionIndex,
+              assignment.startIndex(),
+              level.profile().addTrim(trimThousandths),
+              Splitter.Cause.CORRECTION,
+              timeMillis),
+          trimThousandths,
+          timeMillis);
       return true;
     }
     return hasReadBatteries;
@@ -109,12 +145,11 @@ final class ResplitPlanner {
 
   /**
    * Compares setpoints with capacities at the remaining peak in each direction. The error is the
-   * power that is assigned but cannot be delivered, or that could be delivered in addition,
-   * whichever is greater.
+   * power that is assigned but cannot be delivered, or is not needed, or that could be delivered in
+   * addition, whichever is greater.
    */
   private static Misfit assessMisfit(
-      Region region, Schedule.Level level, Schedule.Assignment assignment) {
-    Profile remaining = level.profile();
+      Region region, Profile remaining, Schedule.Assignment assignment) {
     int droppedPointCount = assignment.profile().watts().length - remaining.watts().length;
     Misfit misfit = Misfit.NONE;
     for (Direction direction : Direction.values()) {
@@ -133,7 +168,8 @@ final class ResplitPlanner {
       long peakWatts = Math.abs(remaining.watts()[peakIndex]);
       long assignedWatts = Math.abs(assignment.profile().watts()[droppedPointCount + peakIndex]);
       long errorWatts =
-          Math.max(assignedWatts, Math.min(peakWatts, capacity.totalWatts())) - deliverableWatts;
+          Math.max(assignedWatts, Math.min(peakWatts, capacity.totalWatts()))
+              - Math.min(peakWatts, deliverableWatts);
       if (errorWatts * MATERIAL_ERROR_DIVISOR > peakWatts
           || region.hasSetpointOutOfService(setpoints)) {
         return Misfit.MATERIAL;
@@ -148,19 +184,82 @@ final class ResplitPlanner {
    * batteries that moved into the region after the entry {@code startIndex}.
    */
   void appendResplit(Schedule.Level level, long startIndex, long timeMillis) {
-    Profile remaining = level.profile();
+    boolean isAssigned =
+        state
+            .getSchedule()
+            .findAssignment(level.regionIndex())
+            .filter(assignment -> assignment.instructionIndex() == level.instructionIndex())
+            .isPresent();
+    Splitter.Cause cause = isAssigned ? Splitter.Cause.CORRECTION : Splitter.Cause.NEW_LEVEL;
+    int trimThousandths = trims.getTrim(level.regionIndex(), level.instructionIndex());
+    appendSplit(
+        level,
+        splitter.splitLevel(
+            level.regionIndex(),
+            startIndex,
+            level.profile().addTrim(trimThousandths),
+            cause,
+            timeMillis),
+        trimThousandths,
+        timeMillis);
+  }
+
+  private boolean startRotationIfDue(int regionIndex, int sign, long timeMillis) {
+    SteadyRun run = runByRegion.get(regionIndex);
+    boolean isSteady = run != null && run.sign() == sign;
+    boolean isDue = run != null && timeMillis - run.startMillis() >= Rotation.INTERVAL_MILLIS;
+    if (isDue || !isSteady) {
+      runByRegion.put(regionIndex, new SteadyRun(sign, timeMillis));
+    }
+    return isDue && isSteady;
+  }
+
+  /** Returns whether any battery changed. */
+  private boolean rotateBatteries(
+      Schedule.Level level, Schedule.Assignment assignment, int trimThousandths, long timeMillis) {
     RegionSplit split =
-        Splitter.splitLevel(
-            state.getFleet(), level.regionIndex(), startIndex, remaining, timeMillis);
-    long[] shortfallWatts = new long[remaining.watts().length];
-    Arrays.setAll(shortfallWatts, point -> remaining.watts()[point] - split.levelWatts()[point]);
-    log.appendEntry(
+        splitter.splitLevel(
+            level.regionIndex(),
+            assignment.startIndex(),
+            level.profile().addTrim(trimThousandths),
+            Splitter.Cause.ROTATION,
+            timeMillis);
+    boolean isChanged =
+        !Arrays.deepEquals(split.columns().toArray(), assignment.split().columns().toArray());
+    if (isChanged) {
+      appendSplit(level, split, trimThousandths, timeMillis);
+    }
+    return isChanged;
+  }
+
+  /**
+   * Records as a trim what exceeds the level or was left out on purpose, and the rest as shortfall.
+   */
+  private void appendSplit(
+      Schedule.Level level, RegionSplit split, int trimThousandths, long timeMillis) {
+    Profile remaining = level.profile();
+    long[] requiredWatts = remaining.addTrim(Math.min(0, trimThousandths)).watts();
+    long[] shortfallWatts = new long[requiredWatts.length];
+    long[] trimWatts = new long[requiredWatts.length];
+    for (int point = 0; point < requiredWatts.length; point++) {
+      long splitWatts = split.levelWatts()[point];
+      shortfallWatts[point] =
+          Math.abs(splitWatts) < Math.abs(requiredWatts[point])
+              ? requiredWatts[point] - splitWatts
+              : 0;
+      trimWatts[point] = splitWatts + shortfallWatts[point] - remaining.watts()[point];
+    }
+    var resplit =
         new Resplit(
             level.instructionIndex(),
             remaining.startMillis(),
             remaining.offsetsMillis(),
             shortfallWatts,
-            split),
+            split);
+    log.appendEntry(
+        Arrays.stream(trimWatts).allMatch(watts -> watts == 0)
+            ? resplit
+            : new TrimmedResplit(resplit, trimWatts),
         timeMillis);
   }
 }

@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Since;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,6 +95,7 @@ final class Schedule {
           instructionIndex,
           profile.startMillis(),
           profile.offsetsMillis(),
+          Arrays.stream(profile.watts()).allMatch(watts -> watts == 0),
           IntColumn.countValues(split.columns().getFirst()),
           split.columnIndexes(),
           () -> {

@@ -1,22 +1,57 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.column.DictionaryEncoder;
 import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 
-/** Divides a profile among regions and their batteries, pro rata to what each can deliver. */
+/**
+ * Divides profiles among regions, pro rata to capacity, and among their batteries, during one
+ * leadership.
+ */
 final class Splitter {
   /** The shortest time for which a re-split requires a battery to hold its setpoint. */
   static final long MIN_HORIZON_MILLIS = 10_000;
 
   /** Below this, waking other threads costs more than it saves. */
-  private static final int MIN_PARALLEL_SETPOINT_COUNT = 500_000;
+  private static final int MIN_PARALLEL_SETPOINT_COUNT = 150_000;
 
-  private Splitter() {}
+  /**
+   * Batteries take about this long to respond, so a level that follows sooner need not be reached
+   * fast.
+   */
+  private static final long FREQUENT_INTERVAL_MILLIS = 10_000;
+
+  private final DispatchState state;
+  private final ParallelLoop parallelLoop;
+  private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
+
+  /** A region's latest split, which may not be applied yet, and when its last two levels began. */
+  private static final class RegionHistory {
+    private long splitMillis = Long.MIN_VALUE;
+    private Profile profile = new Profile(0, new int[2], new long[2]);
+    private int[][] setpointsByPoint = {};
+    private long levelMillis = -FREQUENT_INTERVAL_MILLIS;
+    private long previousLevelMillis = -FREQUENT_INTERVAL_MILLIS;
+  }
+
+  Splitter(DispatchState state, ParallelLoop parallelLoop) {
+    this.state = state;
+    this.parallelLoop = parallelLoop;
+  }
+
+  enum Cause {
+    NEW_LEVEL,
+    CORRECTION,
+    ROTATION
+  }
 
   sealed interface Result permits Feasible, Infeasible {}
 
@@ -29,9 +64,9 @@ final class Splitter {
   record Infeasible(long requestedWatts, long availableWatts, long durationMillis)
       implements Result {}
 
-  /** Splits a new instruction, which must be feasible for its whole duration. */
-  static Result splitInstruction(
-      Fleet fleet, int[] regionIndexes, Profile profile, ParallelLoop parallelLoop) {
+  /** Splits an instruction that starts now, and must be feasible for its whole duration. */
+  Result splitInstruction(int[] regionIndexes, Profile profile) {
+    Fleet fleet = state.getFleet();
     int regionCount = regionIndexes.length;
     int batteryCount =
         Arrays.stream(regionIndexes).map(index -> fleet.getRegion(index).getOffsetCount()).sum();
@@ -65,9 +100,19 @@ final class Splitter {
       }
     }
     RegionSplit[] splits = new RegionSplit[regionCount];
+    List<RegionHistory> histories =
+        Arrays.stream(regionIndexes).mapToObj(this::getHistory).toList();
     loop.runIterations(
         regionCount,
-        i -> splits[i] = encodeSplit(fleet, regionIndexes[i], levelWatts[i], capacities[i]));
+        i ->
+            splits[i] =
+                splitRegion(
+                    regionIndexes[i],
+                    histories.get(i),
+                    new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[i]),
+                    capacities[i],
+                    Cause.NEW_LEVEL,
+                    profile.startMillis()));
     return new Feasible(List.of(splits));
   }
 
@@ -76,9 +121,9 @@ final class Splitter {
    * the level to its end, they hold it for as long as they can: capacity may return before they are
    * empty.
    */
-  static RegionSplit splitLevel(
-      Fleet fleet, int regionIndex, long instructionIndex, Profile level, long timeMillis) {
-    Region region = fleet.getRegion(regionIndex);
+  RegionSplit splitLevel(
+      int regionIndex, long startIndex, Profile level, Cause cause, long timeMillis) {
+    Region region = state.getFleet().getRegion(regionIndex);
     Capacity[] capacities = new Capacity[Direction.values().length];
     long[] levelWatts = level.watts().clone();
     for (Direction direction : Direction.values()) {
@@ -89,10 +134,10 @@ final class Splitter {
       long peakWatts = level.watts()[peakIndex];
       long horizonMillis =
           Math.max(MIN_HORIZON_MILLIS, level.computeFullPowerMillis(direction, timeMillis));
-      Capacity capacity = region.computeResplitCapacity(direction, horizonMillis, instructionIndex);
+      Capacity capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
       while (capacity.totalWatts() < Math.abs(peakWatts) && horizonMillis > MIN_HORIZON_MILLIS) {
         horizonMillis = Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4);
-        capacity = region.computeResplitCapacity(direction, horizonMillis, instructionIndex);
+        capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
       }
       capacities[getCapacityIndex(peakWatts)] = capacity;
       for (int point = 0; point < levelWatts.length; point++) {
@@ -101,27 +146,104 @@ final class Splitter {
         }
       }
     }
-    return encodeSplit(fleet, regionIndex, levelWatts, capacities);
+    return splitRegion(
+        regionIndex,
+        getHistory(regionIndex),
+        new Profile(level.startMillis(), level.offsetsMillis(), levelWatts),
+        capacities,
+        cause,
+        timeMillis);
   }
 
   private static int getCapacityIndex(long watts) {
     return watts > 0 ? 0 : 1;
   }
 
-  private static RegionSplit encodeSplit(
-      Fleet fleet, int regionIndex, long[] levelWatts, Capacity[] capacities) {
+  private RegionHistory getHistory(int regionIndex) {
+    return historyByRegion.computeIfAbsent(regionIndex, _ -> new RegionHistory());
+  }
+
+  /**
+   * Chooses the batteries at the peak of each direction, and scales their setpoints to the other
+   * points. No battery then moves more energy than its capacity allows for.
+   */
+  private RegionSplit splitRegion(
+      int regionIndex,
+      RegionHistory history,
+      Profile level,
+      Capacity[] capacities,
+      Cause cause,
+      long timeMillis) {
+    if (cause == Cause.NEW_LEVEL) {
+      history.previousLevelMillis = history.levelMillis;
+      history.levelMillis = timeMillis;
+    }
+    var policy =
+        new SplitPolicy(
+            cause == Cause.NEW_LEVEL,
+            timeMillis - history.previousLevelMillis < FREQUENT_INTERVAL_MILLIS);
+    SetpointColumn[] peakColumns = new SetpointColumn[capacities.length];
+    for (Direction direction : Direction.values()) {
+      int peakIndex = level.findPeakIndex(direction);
+      if (peakIndex >= 0) {
+        long peakWatts = level.watts()[peakIndex];
+        Capacity capacity = capacities[getCapacityIndex(peakWatts)];
+        long basisMillis =
+            cause == Cause.NEW_LEVEL
+                ? timeMillis
+                : level.startMillis() + level.offsetsMillis()[peakIndex];
+        SetpointColumn column =
+            policy.keepSetpoints(capacity, getSetpoints(regionIndex, history, basisMillis));
+        if (cause == Cause.ROTATION) {
+          Rotation.exchangeBatteries(
+              column,
+              capacity,
+              state.getAvailability(regionIndex),
+              state.getWear().getWear(regionIndex),
+              timeMillis);
+        }
+        policy.reachLevel(column, capacity, Math.abs(peakWatts));
+        peakColumns[getCapacityIndex(peakWatts)] = column;
+      }
+    }
+    Map<Long, int[]> setpointsByLevel = new TreeMap<>();
+    history.setpointsByPoint = new int[level.watts().length][];
+    Arrays.setAll(
+        history.setpointsByPoint,
+        point ->
+            setpointsByLevel.computeIfAbsent(
+                level.watts()[point],
+                watts ->
+                    watts == 0
+                        ? new int[state.getBatteryCount(regionIndex)]
+                        : peakColumns[getCapacityIndex(watts)].scaleTo(Math.abs(watts))));
+    history.profile = level;
+    history.splitMillis = timeMillis;
     return createSplit(
         regionIndex,
-        levelWatts,
-        watts -> {
-          Capacity capacity =
-              watts == 0
-                  ? fleet
-                      .getRegion(regionIndex)
-                      .computeCapacity(Direction.EXPORT, MIN_HORIZON_MILLIS)
-                  : capacities[getCapacityIndex(watts)];
-          return capacity.encodeSetpoints(Math.abs(watts));
-        });
+        level.watts(),
+        watts ->
+            DictionaryEncoder.encodeValues(Objects.requireNonNull(setpointsByLevel.get(watts))));
+  }
+
+  /**
+   * Returns the region's latest setpoints at the point nearest to a time, or none after their end.
+   */
+  private int[] getSetpoints(int regionIndex, RegionHistory history, long timeMillis) {
+    Optional<Schedule.Assignment> newer =
+        state
+            .getSchedule()
+            .findAssignment(regionIndex)
+            .filter(assignment -> assignment.timeMillis() > history.splitMillis);
+    Profile profile = newer.map(Schedule.Assignment::profile).orElse(history.profile);
+    if (timeMillis > profile.getEndMillis()
+        || (newer.isEmpty() && history.setpointsByPoint.length == 0)) {
+      return new int[0];
+    }
+    int point = profile.findNearestPoint(timeMillis);
+    return newer.isPresent()
+        ? newer.get().split().decodeSetpoints(point)
+        : history.setpointsByPoint[point];
   }
 
   /**

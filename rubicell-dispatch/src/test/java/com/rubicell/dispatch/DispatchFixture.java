@@ -20,6 +20,7 @@ import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -248,7 +249,11 @@ final class DispatchFixture implements BatterySink {
                       200_000_000,
                       () ->
                           gateway.recordStatus(
-                              session, state.getBootId(), getUptimeMillis(), chargeWattHours)));
+                              session,
+                              state.getBootId(),
+                              getUptimeMillis(),
+                              chargeWattHours,
+                              StatusExtension.NONE)));
           batteries.add(battery);
           batteryById.put(batteryId, battery);
         });
@@ -291,7 +296,8 @@ final class DispatchFixture implements BatterySink {
   @Override
   public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
     if (!batteries.get(session.getHandle()).state().renewLease(renewal, getUptimeMillis())) {
-      gatewayEnvironment.execute(
+      gatewayEnvironment.schedule(
+          confirmationDelayMillis * 1_000_000L,
           () ->
               gateway.recordConfirmation(
                   session,

@@ -24,9 +24,9 @@ class EventStoreTest {
   @Test
   void isolatesSnapshotFromLaterChanges() {
     addEvents(1, 20_000, 0);
-    store.updateCounters(5, new DeliveryCounts(1, 2, 3, 4, 0), 9);
+    store.updateCounters(5, new DeliveryCounts(1, 2, 3, 4, 0, 0, 0), 9);
     EventStore.Snapshot snapshot = store.captureSnapshot();
-    store.updateCounters(5, new DeliveryCounts(1, 1, 1, 1, 0), 3);
+    store.updateCounters(5, new DeliveryCounts(1, 1, 1, 1, 0, 0, 0), 3);
     addEvents(20_001, 30_000, 0);
     var restored = new EventStore(CODEC.decode(CODEC.encode(snapshot)));
     for (long index = 1; index <= 30_000; index++) {
@@ -34,9 +34,10 @@ class EventStoreTest {
       assertEquals(index <= 20_000, restored.findDecision("i" + index).isPresent());
     }
     assertEquals(
-        new DeliveryCounts(1, 2, 3, 4, 0), restored.findDecision("i5").orElseThrow().delivery());
+        new DeliveryCounts(1, 2, 3, 4, 0, 0, 0),
+        restored.findDecision("i5").orElseThrow().delivery());
     assertEquals(
-        new DeliveryCounts(2, 3, 4, 5, 0), store.findDecision("i5").orElseThrow().delivery());
+        new DeliveryCounts(2, 3, 4, 5, 0, 0, 0), store.findDecision("i5").orElseThrow().delivery());
     assertEquals(9, store.findDecision("i5").orElseThrow().maxShortfallWatts());
   }
 
@@ -61,7 +62,7 @@ class EventStoreTest {
     assertTrue(store.findDecision("i" + CHUNK_SIZE).isEmpty());
     assertTrue(store.hasExpiredSince(1_000));
     assertFalse(store.hasExpiredSince(1_001));
-    store.updateCounters(1, new DeliveryCounts(1, 1, 1, 1, 0), 0);
+    store.updateCounters(1, new DeliveryCounts(1, 1, 1, 1, 0, 0, 0), 0);
     assertEquals(
         DeliveryCounts.ZERO, store.findDecision("i" + (CHUNK_SIZE + 1)).orElseThrow().delivery());
   }

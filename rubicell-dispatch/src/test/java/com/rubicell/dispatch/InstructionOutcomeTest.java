@@ -197,6 +197,8 @@ class InstructionOutcomeTest {
   void withholdsStatusUntilBarrierPasses() {
     fixture.confirmationDelayMillis = 150;
     // The gateway fits deadlines to the measured round trip, so it must first see the slower link.
+    IntStream.range(0, 10).forEach(i -> fixture.connectBattery("north-" + i, 8_000));
+    fixture.runForMillis(3_000);
     fixture.requireAccepted(fixture.createRequest("first", 500, "north"));
     fixture.runForMillis(3_000);
     fixture.requireAccepted(fixture.createRequest("older", 1_000, "north"));

@@ -108,8 +108,8 @@ class ResplitTest {
     fixture.disconnectBattery("north-0");
     assertPowerAfter(3_000, 18_000);
     assertEquals(0, fixture.sumPowerWatts("south-0"));
-    fixture.requireAccepted(fixture.createRequest("next", 10_000, "north"));
-    assertPowerAfter(1_000, 9_000);
+    fixture.requireAccepted(fixture.createRequest("next", 50_000, "north"));
+    assertPowerAfter(1_000, 45_000);
   }
 
   private InstructionRequest createProfile(

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;
@@ -23,7 +22,8 @@ class SplitterTest {
     for (int seed = 0; seed < 2_000; seed++) {
       var random = new SplittableRandom(seed);
       int maxRating = seed % 3 == 0 ? BatteryRating.MAX_VALUE : seed % 3 == 1 ? 10_000 : 5;
-      Fleet fleet = createFleet(random, maxRating);
+      DispatchState state = createFleet(random, maxRating);
+      Fleet fleet = state.getFleet();
       int[] offsetsMillis =
           IntStream.concat(
                   IntStream.of(0), random.ints(random.nextInt(1, 8), 1, 7_200_000).sorted())
@@ -33,7 +33,8 @@ class SplitterTest {
               0,
               offsetsMillis,
               random.longs(offsetsMillis.length, -20L * maxRating, 20L * maxRating).toArray());
-      if (Splitter.splitInstruction(fleet, new int[] {0, 1, 2}, profile, ParallelLoop.SEQUENTIAL)
+      if (new Splitter(state, ParallelLoop.SEQUENTIAL)
+              .splitInstruction(new int[] {0, 1, 2}, profile)
           instanceof Splitter.Feasible(List<RegionSplit> splits)) {
         feasibleCount++;
         assertValidSplit(fleet, profile, splits, "seed " + seed);
@@ -45,9 +46,10 @@ class SplitterTest {
   @Test
   void splitsSharedClassesAfterChangesAsRestoredReplicaDoes() {
     var random = new SplittableRandom(1);
-    Fleet fleet =
+    DispatchState state =
         enrolFleet(
             random, 600, () -> new BatteryRating(3_000, 1_000 * random.nextInt(3, 6), 8_000, ""));
+    Fleet fleet = state.getFleet();
     for (int round = 0; round < 100; round++) {
       assignRandomStates(fleet, random);
       fleet.applyExclusion(
@@ -57,9 +59,11 @@ class SplitterTest {
               0,
               new int[] {0, random.nextInt(1, 7_200_000)},
               random.longs(2, -300_000, 300_000).toArray());
-      List<RegionSplit> splits = splitFeasible(fleet, profile);
+      List<RegionSplit> splits = splitFeasible(state, profile);
       assertValidSplit(fleet, profile, splits, "round " + round);
-      List<RegionSplit> expected = splitFeasible(new Fleet(fleet.captureSnapshot()), profile);
+      var restored = new DispatchState(DispatchFixture.SETTINGS);
+      restored.restoreSnapshot(state.captureSnapshot());
+      List<RegionSplit> expected = splitFeasible(restored, profile);
       for (int region = 0; region < splits.size(); region++) {
         assertArrayEquals(
             expected.get(region).decodeSetpoints(0), splits.get(region).decodeSetpoints(0));
@@ -68,18 +72,34 @@ class SplitterTest {
   }
 
   @Test
-  void allocatesProRata() {
-    assertArrayEquals(
-        new int[] {-501, 0, -1_500, -3_000},
-        IntColumn.decode(
-            new Capacity(
-                    Direction.IMPORT,
-                    new int[] {0, 1_000, 3_000, 6_000},
-                    new int[] {1, 1, 1, 1},
-                    new int[] {1, 0, 2, 3},
-                    4,
-                    10_000)
-                .encodeSetpoints(5_001)));
+  void sumsExactlyFromAnyPresentSetpoints() {
+    var random = new SplittableRandom(2);
+    DispatchState state = createFleet(random, 10_000);
+    var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL);
+    long timeMillis = 0;
+    for (int round = 0; round < 500; round++) {
+      if (random.nextInt(4) == 0) {
+        assignRandomStates(state.getFleet(), random);
+      }
+      timeMillis += random.nextBoolean() ? 100 : 20_000;
+      Direction direction = random.nextInt(4) == 0 ? Direction.IMPORT : Direction.EXPORT;
+      int durationMillis = random.nextInt(1, 7_200_000);
+      long capacityWatts =
+          IntStream.range(0, 3)
+              .mapToLong(
+                  index ->
+                      state
+                          .getFleet()
+                          .getRegion(index)
+                          .computeCapacity(direction, durationMillis)
+                          .totalWatts())
+              .sum();
+      long watts = direction.getSign() * capacityWatts * random.nextInt(21) / 20;
+      var profile =
+          new Profile(timeMillis, new int[] {0, durationMillis}, new long[] {watts, watts});
+      var result = (Splitter.Feasible) splitter.splitInstruction(new int[] {0, 1, 2}, profile);
+      assertValidSplit(state.getFleet(), profile, result.regions(), "round " + round);
+    }
   }
 
   @Test
@@ -95,9 +115,9 @@ class SplitterTest {
     long[] totalWatts = new long[profile.watts().length];
     for (int index = 0; index < fleet.getBatteryCount(); index++) {
       Battery battery = fleet.getBattery(index);
+      byte state = fleet.getRegion(battery.regionIndex()).getStates()[battery.regionOffset()];
       int level =
-          fleet.getRegion(battery.regionIndex()).getStates()[battery.regionOffset()]
-              - RegionAvailability.AVAILABLE;
+          RegionAvailability.isAvailable(state) ? RegionAvailability.getChargeLevel(state) : -1;
       double exportWattHours = 0;
       double importWattHours = 0;
       int previousWatts = 0;
@@ -127,14 +147,15 @@ class SplitterTest {
     assertArrayEquals(profile.watts(), totalWatts, context);
   }
 
-  private static List<RegionSplit> splitFeasible(Fleet fleet, Profile profile) {
+  private static List<RegionSplit> splitFeasible(DispatchState state, Profile profile) {
     return ((Splitter.Feasible)
-            Splitter.splitInstruction(fleet, new int[] {0, 1, 2}, profile, ParallelLoop.SEQUENTIAL))
+            new Splitter(state, ParallelLoop.SEQUENTIAL)
+                .splitInstruction(new int[] {0, 1, 2}, profile))
         .regions();
   }
 
-  private static Fleet createFleet(SplittableRandom random, int maxRating) {
-    Fleet fleet =
+  private static DispatchState createFleet(SplittableRandom random, int maxRating) {
+    DispatchState state =
         enrolFleet(
             random,
             90,
@@ -144,23 +165,26 @@ class SplitterTest {
                     random.nextInt(maxRating),
                     1 + random.nextInt(maxRating),
                     ""));
-    assignRandomStates(fleet, random);
-    return fleet;
+    assignRandomStates(state.getFleet(), random);
+    return state;
   }
 
-  private static Fleet enrolFleet(
+  private static DispatchState enrolFleet(
       SplittableRandom random, int batteryCount, Supplier<BatteryRating> ratings) {
-    var fleet = new Fleet(Fleet.Snapshot.EMPTY);
-    fleet.applyEnrolment(
-        new Enrolment(
-            "",
-            0,
-            List.of("a", "b", "c"),
-            0,
-            IntStream.range(0, batteryCount)
-                .mapToObj(i -> new Enrolment.Battery("b" + i, random.nextInt(3), 0, ratings.get()))
-                .toList()));
-    return fleet;
+    var state = new DispatchState(DispatchFixture.SETTINGS);
+    state
+        .getFleet()
+        .applyEnrolment(
+            new Enrolment(
+                "",
+                0,
+                List.of("a", "b", "c"),
+                0,
+                IntStream.range(0, batteryCount)
+                    .mapToObj(
+                        i -> new Enrolment.Battery("b" + i, random.nextInt(3), 0, ratings.get()))
+                    .toList()));
+    return state;
   }
 
   private static void assignRandomStates(Fleet fleet, SplittableRandom random) {
@@ -170,7 +194,7 @@ class SplitterTest {
           (byte)
               (random.nextInt(5) == 0
                   ? random.nextInt(3)
-                  : RegionAvailability.AVAILABLE + random.nextInt(16));
+                  : random.nextInt(RegionAvailability.AVAILABLE, 256));
       fleet
           .getRegion(battery.regionIndex())
           .applyAvailability(

@@ -1,7 +1,6 @@
 package com.rubicell.gateway;
 
 import com.rubicell.dispatch.delivery.BatteryEnrolment;
-import com.rubicell.dispatch.delivery.BatterySession;
 import com.rubicell.model.battery.CommandWriter;
 import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
@@ -111,14 +110,6 @@ final class DeviceConnection extends MqttConnection {
     hasOutput = true;
     limiter.addAllowance(SOLICITED_BYTES);
     return commands;
-  }
-
-  /**
-   * Returns the session of a single battery whose commands the next {@link #flushOutput} could
-   * carry without a further write.
-   */
-  @Nullable BatterySession findSessionWithOutput() {
-    return hasOutput && isSubscriber() && !getDevice().isHub ? getDevice().findSession(0) : null;
   }
 
   void flushOutput() {

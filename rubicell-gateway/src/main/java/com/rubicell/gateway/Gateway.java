@@ -64,9 +64,7 @@ public final class Gateway {
     this.revocations = revocations;
     originNanos = environment.getMonotonicNanos();
     devices = new DeviceRegistry();
-    writes =
-        new WriteScheduler(
-            environment, devices, revocations, session -> getDelivery().offerWrite(session));
+    writes = new WriteScheduler(environment, devices, revocations);
     credits = new CreditScheduler();
     reports = new ReportProcessor(this);
     var leaderTracker = new LeaderTracker(environment, settings);

@@ -107,7 +107,8 @@ final class ReportProcessor implements ReportHandler, UploadListener {
     BatterySession session = device.findSession(slot);
     // A battery that cannot receive setpoints must not count as available.
     if (session != null && device.findSubscriber() != null) {
-      gateway.delivery.recordStatus(session, bootId, uptimeMillis, stateOfChargeWattHours);
+      gateway.delivery.recordStatus(
+          session, bootId, uptimeMillis, stateOfChargeWattHours, extension);
     }
   }
 
@@ -122,7 +123,7 @@ final class ReportProcessor implements ReportHandler, UploadListener {
         session.getEnrolment().batteryIndex(), second, energyJoules, instructionIndex);
     if (!isBacklog) {
       oldestSecond = Math.min(oldestSecond, second);
-      gateway.delivery.recordReading(session, second, energyJoules);
+      gateway.delivery.recordReading(session, second, energyJoules, instructionIndex);
     }
   }
 

@@ -2,6 +2,7 @@ package com.rubicell.gateway;
 
 import com.rubicell.dispatch.delivery.BatterySession;
 import com.rubicell.dispatch.delivery.BatterySink;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.protocol.Environment;
@@ -11,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ final class WriteScheduler implements BatterySink {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   /** Bounds the time for which one hub can extend a slice. */
-  private static final int MAX_COMPANION_COUNT = 1024;
+  private static final int MAX_HUB_BATCH_SIZE = 1024;
 
   /** A fan-out postpones deferred writes by up to this long, and carries many of them. */
   private static final int FAN_OUT_HOLD_MILLIS = 200;
@@ -38,9 +38,6 @@ final class WriteScheduler implements BatterySink {
   private final Environment environment;
   private final DeviceRegistry devices;
   private final Revocations revocations;
-
-  /** Runs before a write to a single battery that is not for a setpoint, and may add one. */
-  private final Consumer<BatterySession> writeListener;
 
   private final List<DeviceConnection> slice = new ArrayList<>();
   private final ArrayDeque<DeviceConnection> flushQueue = new ArrayDeque<>();
@@ -57,12 +54,8 @@ final class WriteScheduler implements BatterySink {
   /** Whether the last slice since the previous tick was full. */
   private boolean isFanOutActive;
 
-  WriteScheduler(
-      Environment environment,
-      DeviceRegistry devices,
-      Revocations revocations,
-      Consumer<BatterySession> writeListener) {
-    this.writeListener = writeListener;
+  WriteScheduler(Environment environment, DeviceRegistry devices, Revocations revocations) {
+
     this.environment = environment;
     this.devices = devices;
     this.revocations = revocations;
@@ -75,6 +68,18 @@ final class WriteScheduler implements BatterySink {
       connection
           .prepareCommand()
           .writeSetpoint(DeviceRegistry.getSlot(session.getHandle()), setpoint);
+      addToSlice(connection);
+    }
+    return slice.size() < SLICE_CONNECTION_COUNT;
+  }
+
+  @Override
+  public boolean sendContinuation(BatterySession session, Continuation continuation) {
+    DeviceConnection connection = devices.getDeviceByHandle(session.getHandle()).findSubscriber();
+    if (connection != null) {
+      connection
+          .prepareCommand()
+          .writeContinuation(DeviceRegistry.getSlot(session.getHandle()), continuation);
       addToSlice(connection);
     }
     return slice.size() < SLICE_CONNECTION_COUNT;
@@ -97,10 +102,10 @@ final class WriteScheduler implements BatterySink {
   }
 
   @Override
-  public List<@Nullable BatterySession> listCompanions(BatterySession session) {
+  public List<@Nullable BatterySession> listHubSessions(BatterySession session) {
     Device device = devices.getDeviceByHandle(session.getHandle());
     return device.isHub
-        ? device.listSlotBlock(DeviceRegistry.getSlot(session.getHandle()), MAX_COMPANION_COUNT)
+        ? device.listSlotBlock(DeviceRegistry.getSlot(session.getHandle()), MAX_HUB_BATCH_SIZE)
         : List.of();
   }
 
@@ -205,10 +210,7 @@ final class WriteScheduler implements BatterySink {
     for (int count = 0; count < SLICE_CONNECTION_COUNT && !flushQueue.isEmpty(); count++) {
       DeviceConnection connection = flushQueue.removeFirst();
       connection.isInFlushQueue = false;
-      BatterySession session = connection.findSessionWithOutput();
-      if (session != null) {
-        writeListener.accept(session);
-      }
+
       addToSlice(connection);
     }
     writeSlice();

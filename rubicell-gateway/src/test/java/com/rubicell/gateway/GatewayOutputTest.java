@@ -31,7 +31,7 @@ class GatewayOutputTest {
     fixture.simulation.runFor(Duration.ofSeconds(1));
     int previousCount = hubs.stream().mapToInt(JsonClient::getGatewayWriteCount).sum();
 
-    fixture.dispatchPower(60_000);
+    fixture.dispatchPower(600_000);
 
     for (JsonClient hub : hubs) {
       hub.awaitEvent("setpoint");

@@ -15,6 +15,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
@@ -163,7 +164,11 @@ final class DispatchWarmUp implements BatterySink {
               500_000_000,
               () ->
                   gateway.recordStatus(
-                      session, BOOT_ID, simulation.getElapsedNanos() / 1_000_000, chargeWattHours));
+                      session,
+                      BOOT_ID,
+                      simulation.getElapsedNanos() / 1_000_000,
+                      chargeWattHours,
+                      StatusExtension.NONE));
         });
   }
 

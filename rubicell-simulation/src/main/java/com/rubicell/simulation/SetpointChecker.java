@@ -1,13 +1,15 @@
 package com.rubicell.simulation;
 
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.SetpointView;
-import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RegionDelivery;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.model.dispatch.TrimmedResplit;
 import com.rubicell.simulation.FleetModel.Position;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,7 @@ final class SetpointChecker {
   private final FleetModel fleet;
   private final Map<SplitKey, CommittedSplit> splits = new LinkedHashMap<>();
   private final Map<Long, Instruction> unacknowledgedInstructions = new HashMap<>();
+  private final Map<Integer, Long> trimByRegion = new HashMap<>();
   private final Set<SplitKey> futureStarts = new HashSet<>();
   private final Map<Integer, List<Supersession>> supersessionsByRegion = new HashMap<>();
 
@@ -103,6 +107,39 @@ final class SetpointChecker {
     checkStartsAreRecorded(key, committed);
   }
 
+  /**
+   * Checks a continuation that the battery honoured, given its index and power before, and its
+   * power after.
+   */
+  void checkContinuation(
+      String batteryId,
+      long previousIndex,
+      int previousWatts,
+      Continuation continuation,
+      int watts) {
+    Position position = getPosition(batteryId, continuation.nextSetpointIndex());
+    CommittedSplit committed =
+        getSplit(new SplitKey(continuation.nextSetpointIndex(), position.regionIndex()));
+    Check.F1_SETPOINT.require(
+        watts != 0
+            && watts == previousWatts
+            && continuation.nextSetpointIndex() > previousIndex
+            && committed.instructionIndex == continuation.instructionIndex()
+            && Arrays.stream(committed.decodeWatts(position))
+                .allMatch(expectedWatts -> expectedWatts == watts),
+        () ->
+            batteryId
+                + " went from "
+                + previousWatts
+                + " W of entry "
+                + previousIndex
+                + " to "
+                + watts
+                + " W by "
+                + continuation);
+    context.statistics().incrementCount("continuations");
+  }
+
   /** Checks that a lease on a superseded instruction is not renewed. */
   void checkHeldSetpoint(String batteryId, long setpointIndex) {
     long holdNanos = TimeUnit.SECONDS.toNanos(context.settings().holdTimeoutSeconds());
@@ -120,6 +157,11 @@ final class SetpointChecker {
             .split
             .decodeSetpoints(0);
     return position.regionOffset() < column.length ? column[position.regionOffset()] : 0;
+  }
+
+  /** Returns by how much the newest splits exceed their levels, at their first points. */
+  long sumTrimWatts() {
+    return trimByRegion.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns the splits below {@code entryIndex} whose delivery has no final record. */
@@ -178,19 +220,53 @@ final class SetpointChecker {
           futureStarts.add(key);
         } else {
           unacknowledgedInstructions.put(index, instruction);
+          trimByRegion.remove(split.regionIndex());
         }
       }
-    } else if (payload instanceof Resplit resplit) {
+    } else if (payload.findResplit().isPresent()) {
+      Resplit resplit = payload.findResplit().get();
+      long[] trimWatts =
+          payload instanceof TrimmedResplit trimmed
+              ? trimmed.trimWatts()
+              : new long[resplit.shortfallWatts().length];
       int regionIndex = resplit.split().regionIndex();
       long[] acceptedWatts =
           getSplit(new SplitKey(resplit.instructionIndex(), regionIndex)).split.levelWatts();
       long[] totalWatts = resplit.split().sumSetpoints();
-      Arrays.setAll(totalWatts, point -> totalWatts[point] + resplit.shortfallWatts()[point]);
+      trimByRegion.put(regionIndex, trimWatts[0]);
+      Arrays.setAll(
+          totalWatts,
+          point -> totalWatts[point] + resplit.shortfallWatts()[point] - trimWatts[point]);
       Check.F1_SETPOINT.require(
-          Arrays.equals(
-              totalWatts,
-              Arrays.copyOfRange(
-                  acceptedWatts, acceptedWatts.length - totalWatts.length, acceptedWatts.length)),
+          IntStream.range(0, trimWatts.length)
+              .allMatch(
+                  point ->
+                      1000 * Math.abs(trimWatts[point])
+                          <= TrimmedResplit.MAX_TRIM_THOUSANDTHS * Math.abs(totalWatts[point])),
+          () ->
+              "re-split "
+                  + index
+                  + " trims "
+                  + Arrays.toString(totalWatts)
+                  + " by "
+                  + Arrays.toString(trimWatts));
+      // A stop ends setpoints whose span a newer instruction has cut.
+      boolean isStop =
+          Arrays.stream(totalWatts).allMatch(watts -> watts == 0)
+              && splits.keySet().stream()
+                  .anyMatch(
+                      key ->
+                          key.regionIndex() == regionIndex
+                              && key.entryIndex() > resplit.instructionIndex()
+                              && futureStarts.contains(key));
+      Check.F1_SETPOINT.require(
+          isStop
+              || Arrays.equals(
+                  totalWatts,
+                  Arrays.copyOfRange(
+                      acceptedWatts,
+                      acceptedWatts.length - totalWatts.length,
+                      acceptedWatts.length)),
           () ->
               "re-split "
                   + index
@@ -206,9 +282,29 @@ final class SetpointChecker {
           .add(
               new Supersession(
                   resplit.instructionIndex(), index, context.getNowNanos() + getBarrierNanos()));
-    } else if (payload instanceof DeliveryEntry delivery) {
-      delivery.regions().forEach(this::checkDeliveryRecord);
+    } else if (payload instanceof SparseDeliveryEntry delivery) {
+      delivery.regions().forEach(this::checkUnsentOutcomes);
+      delivery.regions().forEach(region -> checkDeliveryRecord(region.delivery()));
     }
+  }
+
+  private void checkUnsentOutcomes(SparseDeliveryEntry.Region region) {
+    var key = new SplitKey(region.delivery().setpointIndex(), region.delivery().regionIndex());
+    RegionSplit split = getSplit(key).split;
+    IntPredicate hasPower =
+        offset ->
+            IntStream.range(0, split.levelWatts().length)
+                .anyMatch(point -> split.decodeSetpoints(point)[offset] != 0);
+    BitSet idle = BitSet.valueOf(region.idle());
+    BitSet continued = BitSet.valueOf(region.continued());
+    Check.F1_ACCOUNTING.require(
+        idle.stream().noneMatch(hasPower) && continued.stream().allMatch(hasPower),
+        () ->
+            key
+                + " contradicts its idle offsets "
+                + idle
+                + " or its continued offsets "
+                + continued);
   }
 
   private void checkDeliveryRecord(RegionDelivery delivery) {

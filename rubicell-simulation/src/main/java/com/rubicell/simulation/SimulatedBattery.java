@@ -5,9 +5,11 @@ import com.rubicell.client.battery.ReadingQueue;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.simulator.field.Inverter;
 import java.util.ArrayList;
@@ -207,6 +209,24 @@ final class SimulatedBattery implements BatteryDevice {
   @Override
   public boolean renewLease(LeaseRenewal renewal) {
     return state.renewLease(renewal, getUptimeMillis());
+  }
+
+  /** Each boot runs either the released firmware or one with continuations. */
+  @Override
+  public StatusExtension getStatusExtension() {
+    return state.getBootId() % 4 == 0 ? StatusExtension.NONE : StatusExtension.CONTINUATIONS_ONLY;
+  }
+
+  @Override
+  public boolean continueSetpoint(Continuation continuation) {
+    long previousIndex = state.getSetpointIndex();
+    int previousWatts = getPowerWatts();
+    boolean isContinued = state.continueSetpoint(continuation, getUptimeMillis());
+    if (isContinued) {
+      cluster.setpointChecker.checkContinuation(
+          batteryId, previousIndex, previousWatts, continuation, getPowerWatts());
+    }
+    return isContinued;
   }
 
   @Override

@@ -8,6 +8,7 @@ import com.rubicell.dispatch.delivery.GatewayDelivery;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
@@ -132,7 +133,8 @@ final class InMemoryGateway implements BatterySink {
         int capacityWattHours = session.getEnrolment().capacityWattHours();
         chargeWattHours[handle] = random.nextInt(capacityWattHours / 4, capacityWattHours * 3 / 4);
       }
-      delivery.recordStatus(session, BOOT_ID, uptimeMillis, chargeWattHours[handle]);
+      delivery.recordStatus(
+          session, BOOT_ID, uptimeMillis, chargeWattHours[handle], StatusExtension.NONE);
     }
   }
 

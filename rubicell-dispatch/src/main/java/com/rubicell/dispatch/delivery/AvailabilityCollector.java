@@ -112,7 +112,7 @@ final class AvailabilityCollector {
           sharedOffsets.set(offset);
         }
         isListed[offset] = true;
-        states[offset] = (byte) Math.max(states[offset], roster.states()[i]);
+        states[offset] = RegionAvailability.selectBetter(states[offset], roster.states()[i]);
       }
     }
     return new MergedRosters(states, sharedOffsets);

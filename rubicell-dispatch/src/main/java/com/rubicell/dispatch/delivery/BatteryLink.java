@@ -1,7 +1,16 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.model.dispatch.RegionAvailability;
+
 /** What a gateway has measured of one battery's clock and round trip. */
 final class BatteryLink {
+  /** What the battery answered. A command without an answer counts as an expired setpoint. */
+  enum Answer {
+    APPLIED,
+    EXPIRED,
+    PROBE
+  }
+
   /** A round trip must leave this much of the delivery window for the age of the grant. */
   private static final int GRANT_AGE_ALLOWANCE_MILLIS = 50;
 
@@ -10,30 +19,21 @@ final class BatteryLink {
 
   private static final int SLOW_DURATION_MILLIS = 3000;
 
-  /** The part of a setpoint's window that covers scheduling delay in gateway and battery. */
-  private static final int WINDOW_MARGIN_MILLIS = 50;
-
-  private static final int MAX_BACKOFF_EXPONENT = 8;
-  private static final int ESTABLISHED_SAMPLE_COUNT = 5;
-
   /**
-   * The least round trip covers one to two times this many samples, so it follows a longer route.
+   * The longest window of each link class above the marginal one, in thousandths of the delivery
+   * window: a geometric series from 20 to 245 ms by default.
    */
-  private static final int MINIMUM_INTERVAL_SAMPLE_COUNT = 16;
+  private static final int[] CLASS_BOUNDS = {
+    980, 795, 645, 523, 425, 345, 280, 227, 184, 150, 121, 99, 80
+  };
 
-  /** Smoothed values are kept in units of 1/16 ms. */
-  private static final int SCALE = 16;
-
+  private final RoundTripEstimate roundTrip = new RoundTripEstimate();
   private long bootId;
   private long referenceUptimeMillis;
   private long referenceMillis = -1;
-  private int scaledRoundTrip = -1;
-  private int scaledDeviation;
-  private int minRoundTripMillis = Integer.MAX_VALUE;
-  private int sampleCount;
-  private int intervalMinMillis = Integer.MAX_VALUE;
-  private int intervalSampleCount;
+  private int linkClass = RegionAvailability.MARGINAL_LINK_CLASS;
   private int lastRoundTripMillis;
+  private long nextProbeMillis;
   private int failureCount;
   private int slowSampleCount;
   private long slowSinceMillis;
@@ -71,38 +71,44 @@ final class BatteryLink {
         - 1;
   }
 
-  void recordRoundTrip(long roundTripMillis, long nowMillis, int windowMillis) {
-    recordRoundTrip(roundTripMillis, 0, 0, nowMillis, windowMillis);
-  }
-
   /**
-   * Updates the estimate as TCP does (RFC 6298), and decides whether the link is slow apart from
-   * {@code receiveDelayMillis}, which all links share. A round trip that {@code inputLagMillis}
-   * could explain decides nothing.
+   * Records an answer. A round trip that {@code inputLagMillis} could explain makes no link slow.
    */
-  void recordRoundTrip(
-      long roundTripMillis,
-      long receiveDelayMillis,
-      long inputLagMillis,
-      long nowMillis,
-      int windowMillis) {
-    int sample = SCALE * (int) Math.min(roundTripMillis, windowMillis);
-    lastRoundTripMillis = sample / SCALE;
-    updateMinimum(lastRoundTripMillis);
-    sampleCount = Math.min(sampleCount + 1, ESTABLISHED_SAMPLE_COUNT);
-    if (scaledRoundTrip < 0) {
-      scaledRoundTrip = sample;
-      scaledDeviation = sample / 2;
+  void recordAnswer(
+      Answer answer, long roundTripMillis, long inputLagMillis, long nowMillis, int windowMillis) {
+    int sampleMillis = (int) Math.min(roundTripMillis, windowMillis);
+    failureCount =
+        switch (answer) {
+          case APPLIED -> 0;
+          case EXPIRED -> failureCount + 1;
+          case PROBE -> failureCount;
+        };
+    // One expiry indicates a late packet, and only a second one a longer route.
+    int repeatedMillis = Math.min(sampleMillis, lastRoundTripMillis);
+    if (answer == Answer.EXPIRED
+        && failureCount > 1
+        && repeatedMillis + RoundTripEstimate.MARGIN_MILLIS > roundTrip.getWindowMillis()) {
+      roundTrip.restartFrom(repeatedMillis);
     } else {
-      scaledDeviation += Math.floorDiv(Math.abs(sample - scaledRoundTrip) - scaledDeviation, 4);
-      scaledRoundTrip += (sample - scaledRoundTrip) / 8;
+      roundTrip.recordSample(sampleMillis);
     }
-    long linkMillis = Math.max(minRoundTripMillis, roundTripMillis - receiveDelayMillis);
+    lastRoundTripMillis = sampleMillis;
+    updateLinkClass(windowMillis);
+
     int limitMillis = Math.max(windowMillis - GRANT_AGE_ALLOWANCE_MILLIS, windowMillis / 2);
-    if (linkMillis <= limitMillis) {
+    if (answer == Answer.APPLIED || roundTripMillis <= limitMillis) {
       slowSampleCount = 0;
       isSlow = false;
-    } else if (roundTripMillis - inputLagMillis > limitMillis) {
+      // An idle battery is probed after 1, 2, 4, 8 and 16 s, and then every 32 s.
+      nextProbeMillis =
+          nowMillis + (1000L << Math.min(roundTrip.getSampleCount() - 1, 5)) - windowMillis;
+      return;
+    }
+    nextProbeMillis = nowMillis;
+    // Upstream jitter lengthens a probe's round trip, but expires no setpoint.
+    if (roundTripMillis - inputLagMillis > limitMillis
+        && (answer == Answer.EXPIRED
+            || roundTrip.getMinMillis() > computeMaxWindowMillis(windowMillis))) {
       if (slowSampleCount == 0) {
         slowSinceMillis = nowMillis;
       }
@@ -114,46 +120,34 @@ final class BatteryLink {
   }
 
   /**
-   * Returns how long a setpoint needs to stay valid. It is a whole round trip, because the uptime
-   * mapping lags by the upstream delay. The barrier waits at most this long for an unanswered
-   * setpoint, so it starts short and doubles with each setpoint that expires.
+   * Returns how long a setpoint stays valid. The barrier waits at most this long for its answer.
    */
   long computeWindowMillis(int windowMillis) {
-    // A link that needs more is a slow link. The rest of the window is left for the commit.
-    int maxMillis = windowMillis - Math.min(windowMillis / 4, GRANT_AGE_ALLOWANCE_MILLIS * 3 / 4);
-    if (scaledRoundTrip < 0) {
-      return maxMillis;
-    }
-    long baseMillis = WINDOW_MARGIN_MILLIS + (scaledRoundTrip + 2L * scaledDeviation) / SCALE;
-    return Math.min(maxMillis, baseMillis << failureCount);
+    int maxMillis = computeMaxWindowMillis(windowMillis);
+    return roundTrip.getSampleCount() == 0
+        ? maxMillis
+        : Math.min(maxMillis, roundTrip.getWindowMillis());
   }
 
-  int getRoundTripMillis() {
-    return Math.max(0, scaledRoundTrip) / SCALE;
-  }
-
-  int getLastRoundTripMillis() {
-    return lastRoundTripMillis;
+  int getLinkClass() {
+    return linkClass;
   }
 
   int getMinRoundTripMillis() {
-    return minRoundTripMillis;
-  }
-
-  /** Returns whether there are enough samples to trust {@link #getMinRoundTripMillis}. */
-  boolean isEstablished() {
-    return sampleCount == ESTABLISHED_SAMPLE_COUNT;
-  }
-
-  void recordOutcome(boolean isInTime) {
-    failureCount = isInTime ? 0 : Math.min(failureCount + 1, MAX_BACKOFF_EXPONENT);
+    return roundTrip.getMinMillis();
   }
 
   /**
-   * Returns the number of consecutive setpoints that expired or were not answered, up to a limit.
+   * Returns whether setpoints expire although they are answered within their window, as with a
+   * faulty clock, so that resending them at once would only repeat that.
    */
-  int getFailureCount() {
-    return failureCount;
+  boolean isRefusingSetpoints() {
+    return failureCount > SLOW_SAMPLE_COUNT && slowSampleCount == 0;
+  }
+
+  /** Returns whether the last answered setpoint expired. */
+  boolean hasFailed() {
+    return failureCount > 0;
   }
 
   boolean isSlow() {
@@ -168,17 +162,34 @@ final class BatteryLink {
     return isSlow || (failureCount > 0 && slowSampleCount > 0);
   }
 
-  boolean needsProbe() {
-    return scaledRoundTrip < 0 || slowSampleCount > 0;
+  boolean needsProbe(long nowMillis) {
+    return nowMillis >= nextProbeMillis;
   }
 
-  private void updateMinimum(int sampleMillis) {
-    minRoundTripMillis = Math.min(minRoundTripMillis, sampleMillis);
-    intervalMinMillis = Math.min(intervalMinMillis, sampleMillis);
-    if (++intervalSampleCount == MINIMUM_INTERVAL_SAMPLE_COUNT) {
-      minRoundTripMillis = intervalMinMillis;
-      intervalMinMillis = Integer.MAX_VALUE;
-      intervalSampleCount = 0;
+  /** The rest of the delivery window is left for the commit. */
+  private static int computeMaxWindowMillis(int windowMillis) {
+    return windowMillis - Math.min(windowMillis / 4, GRANT_AGE_ALLOWANCE_MILLIS * 3 / 4);
+  }
+
+  /**
+   * Each change is journaled, so the class changes only when the window is 1/8 beyond its bounds.
+   */
+  private void updateLinkClass(int windowMillis) {
+    int thousandths = roundTrip.getWindowMillis() * 1000 / windowMillis;
+    int tolerance = roundTrip.getSampleCount() <= SLOW_SAMPLE_COUNT ? 0 : thousandths / 8;
+    linkClass =
+        Math.clamp(
+            linkClass,
+            classifyWindow(thousandths + tolerance),
+            classifyWindow(thousandths - tolerance));
+  }
+
+  /** Returns the link class of a window, which is given in thousandths of the delivery window. */
+  static int classifyWindow(int thousandths) {
+    int index = 0;
+    while (index < CLASS_BOUNDS.length && thousandths <= CLASS_BOUNDS[index]) {
+      index++;
     }
+    return RegionAvailability.MARGINAL_LINK_CLASS + index;
   }
 }

@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import org.jspecify.annotations.Nullable;
 
@@ -19,26 +21,33 @@ public final class BatterySession {
   /** A battery that has sent no status for this long is offline. */
   private static final int SILENCE_TIMEOUT_MILLIS = 5000;
 
+  /** A battery sends a reading each second, at most a second after that second ends. */
+  private static final int READING_DELAY_MILLIS = 2000;
+
   final BatteryLink link = new BatteryLink();
-  final DeliveryMonitor monitor = new DeliveryMonitor();
+  final SentSetpoint sent = new SentSetpoint();
+  final ResponseMonitor monitor;
   final GatewayRegion region;
   final int offset;
   final int capacityWattHours;
   boolean isAttached = true;
   boolean isQueued;
 
-  /** When a fan-out first postponed this session after its last setpoint was sent. */
-  long postponedMillis = NO_TIME;
-
   long statusMillis = NO_TIME;
   int stateOfChargeWattHours;
   int meteredWatts;
+  boolean acceptsContinuations;
+
+  /** Whether the latest reading names an instruction. */
+  boolean isReadingInstructed;
 
   /** The battery's row in an earlier batch. It changes only with the gateway's roster. */
   int lastRow;
 
-  /** The last setpoint sent, or 0 if it must be sent again. */
-  long sentIndex;
+  /**
+   * The last entry for which the battery got all that it needs, or 0 if it must be served again.
+   */
+  long servedIndex;
 
   /** The last setpoint that the battery applied, or 0 if it is not known to follow one. */
   long appliedIndex;
@@ -53,12 +62,16 @@ public final class BatterySession {
   private final int handle;
   private final Attempt firstAttempt = new Attempt();
   private int attemptCount;
+  private byte declaredLimits;
+  private long firstStatusMillis = NO_TIME;
+  private long readingMillis = NO_TIME;
 
   BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region) {
     this.enrolment = enrolment;
     this.handle = handle;
     this.region = region;
     this.offset = enrolment.regionOffset();
+    this.monitor = enrolment.isRetired() ? new ResponseMonitor() : region.getMonitor(offset);
     this.capacityWattHours = enrolment.capacityWattHours();
   }
 
@@ -76,31 +89,112 @@ public final class BatterySession {
     return statusMillis != NO_TIME && inputMillis - statusMillis < SILENCE_TIMEOUT_MILLIS;
   }
 
-  byte computeAvailability(long inputMillis, long journalTimeMillis) {
+  void recordStatus(int chargeWattHours, StatusExtension extension, long nowMillis) {
+    firstStatusMillis = statusMillis == NO_TIME ? nowMillis : firstStatusMillis;
+    statusMillis = nowMillis;
+    stateOfChargeWattHours = chargeWattHours;
+    acceptsContinuations = extension.acceptsContinuations();
+    declaredLimits =
+        (extension.maxChargeWatts() & extension.maxDischargeWatts()) == Integer.MAX_VALUE
+            ? PowerLimits.NONE
+            : PowerLimits.combineLimits(
+                PowerLimits.createDeclared(
+                    1, extension.maxDischargeWatts(), enrolment.maxDischargeWatts()),
+                PowerLimits.createDeclared(
+                    -1, extension.maxChargeWatts(), enrolment.maxChargeWatts()));
+  }
+
+  /**
+   * Records a live reading. Another gateway may have held the battery or may hold it now, so only
+   * its readings show whether it is idle.
+   */
+  void recordReading(long second, int joules, long instructionIndex) {
+    isReadingInstructed = instructionIndex != 0;
+    if (readingMillis == NO_TIME && isReadingInstructed && joules == 0) {
+      monitor.recordEarlierFailure();
+    }
+    readingMillis = statusMillis;
+    meteredWatts = joules;
+    long startMillis = second * 1000;
+    if (!isReadingInstructed || sent.getTimes().setpointIndex() != 0) {
+      monitor.recordReading(
+          second,
+          joules,
+          isReadingInstructed ? sent.computeWatts(startMillis + 500) : 0,
+          sent.getSentMillis() / 1000);
+    }
+    if (appliedIndex != 0
+        || attemptCount > 0
+        || startMillis < sent.getSentMillis() + READING_DELAY_MILLIS) {
+      return;
+    }
+    if (!isReadingInstructed) {
+      setIdle(true);
+    } else if (isIdle()
+        && (sent.hasPower() || instructionIndex != sent.getTimes().instructionIndex())) {
+      setIdle(false);
+      servedIndex = 0;
+    }
+  }
+
+  /** Returns whether a reading is about to show if this new session's battery needs a stop. */
+  boolean isAwaitingFirstReading(long nowMillis) {
+    return readingMillis == NO_TIME
+        && sent.getTimes().setpointIndex() == 0
+        && nowMillis - firstStatusMillis < READING_DELAY_MILLIS;
+  }
+
+  boolean hasRecentReading() {
+    return readingMillis != NO_TIME && statusMillis - readingMillis < SILENCE_TIMEOUT_MILLIS;
+  }
+
+  boolean isIdle() {
+    return region.idleOffsets.get(offset);
+  }
+
+  void setIdle(boolean isIdle) {
+    region.idleOffsets.set(offset, isIdle);
+  }
+
+  void recordApplied(long setpointIndex) {
+    appliedIndex = Math.max(appliedIndex, setpointIndex);
+    // A battery that has confirmed 0 W needs no lease.
+    if (hasAppliedLastSent() && !sent.hasPower()) {
+      appliedIndex = 0;
+      setIdle(true);
+    }
+  }
+
+  boolean hasAppliedLastSent() {
+    return appliedIndex != 0 && appliedIndex == sent.getTimes().setpointIndex();
+  }
+
+  /** Returns whether the battery holds the power that the entry gives it, under any index. */
+  boolean isFollowing(long setpointIndex) {
+    return appliedIndex == setpointIndex || (servedIndex == setpointIndex && hasAppliedLastSent());
+  }
+
+  byte getPowerLimits() {
+    int failedSign = monitor.getFailedSign();
+    return failedSign == 0
+        ? declaredLimits
+        : PowerLimits.combineLimits(declaredLimits, PowerLimits.createFailed(failedSign));
+  }
+
+  byte computeAvailability(long inputMillis) {
     if (!isReporting(inputMillis)) {
       return RegionAvailability.OFFLINE;
     }
     if (link.isSlow()) {
       return RegionAvailability.SLOW_LINK;
     }
-    if (monitor.isExcluded(journalTimeMillis)) {
-      return RegionAvailability.NOT_DELIVERING;
-    }
+
     long level =
         (long) RegionAvailability.CHARGE_LEVEL_COUNT
             * stateOfChargeWattHours
             / Math.max(1, capacityWattHours);
-    return (byte)
-        (RegionAvailability.AVAILABLE
-            + Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
-  }
-
-  /** Reads a field of each object that sending a setpoint uses, to bring it into the cache. */
-  long readParts() {
-    return link.getBootId()
-        + link.getFailureCount()
-        + firstAttempt.setpointIndex
-        + (monitor.isObserving() ? 1 : 0);
+    return RegionAvailability.createState(
+        link.getLinkClass(), Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
   }
 
   int getAttemptCount() {
@@ -145,8 +239,8 @@ public final class BatterySession {
         attempt = attempt.next) {
       if (attempt.setpointIndex != 0 && attempt.sentMillis < timeMillis) {
         region.getBatch(attempt.setpointIndex).recordAbandoned(offset);
-        if (sentIndex == attempt.setpointIndex) {
-          sentIndex = 0;
+        if (servedIndex == attempt.setpointIndex) {
+          servedIndex = 0;
         }
         removeAttempt(attempt);
       }

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import java.util.List;
@@ -16,6 +17,16 @@ public interface BatterySink {
   boolean sendSetpoint(BatterySession session, SetpointView setpoint);
 
   /**
+   * Queues a continuation for the next {@link #flush}. Only a battery whose status declares that
+   * feature gets one.
+   *
+   * @return false if it filled the slice
+   */
+  default boolean sendContinuation(BatterySession session, Continuation continuation) {
+    throw new UnsupportedOperationException("the batteries of this sink declare no continuations");
+  }
+
+  /**
    * Queues a lease renewal.
    *
    * @param isUrgent true to send it on the next {@link #flush}; otherwise it may wait up to a
@@ -27,7 +38,7 @@ public interface BatterySink {
    * Returns the sessions whose setpoints should share the write that {@code session} has just been
    * given, even if it filled the slice. The list may contain nulls and {@code session} itself.
    */
-  default List<@Nullable BatterySession> listCompanions(BatterySession session) {
+  default List<@Nullable BatterySession> listHubSessions(BatterySession session) {
     return List.of();
   }
 

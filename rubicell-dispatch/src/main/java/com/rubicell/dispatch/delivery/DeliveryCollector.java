@@ -1,7 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
-import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.RegionDelivery;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,11 +25,15 @@ final class DeliveryCollector {
   private static final class Bitmaps {
     private final BitSet applied;
     private final BitSet unconfirmed;
+    private final BitSet idle;
+    private final BitSet continued;
     private long dueTick = Long.MAX_VALUE;
 
     private Bitmaps(OpenDelivery delivery) {
       applied = BitSet.valueOf(delivery.applied());
       unconfirmed = BitSet.valueOf(delivery.unconfirmed());
+      idle = BitSet.valueOf(delivery.idle());
+      continued = BitSet.valueOf(delivery.continued());
     }
   }
 
@@ -50,6 +54,9 @@ final class DeliveryCollector {
       PackedOffsets.addToBitmap(result.appliedOffsets(), delivery.batteryCount(), bitmaps.applied);
       PackedOffsets.addToBitmap(
           result.unconfirmedOffsets(), delivery.batteryCount(), bitmaps.unconfirmed);
+      PackedOffsets.addToBitmap(result.idleOffsets(), delivery.batteryCount(), bitmaps.idle);
+      PackedOffsets.addToBitmap(
+          result.continuedOffsets(), delivery.batteryCount(), bitmaps.continued);
       bitmaps.dueTick = Math.min(bitmaps.dueTick, tickCount + PROVISIONAL_DELAY_TICKS);
     }
   }
@@ -69,9 +76,9 @@ final class DeliveryCollector {
   }
 
   /** Returns the records that are due in this tick. The previous entry must have been applied. */
-  Optional<DeliveryEntry> createEntry(List<GatewayFeed> activeFeeds, long journalTimeMillis) {
+  Optional<SparseDeliveryEntry> createEntry(List<GatewayFeed> activeFeeds, long journalTimeMillis) {
     tickCount++;
-    List<RegionDelivery> records = new ArrayList<>();
+    List<SparseDeliveryEntry.Region> records = new ArrayList<>();
     for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
       long finishedMillis = journalTimeMillis - delivery.finishMillis();
       if (finishedMillis >= CLOSE_TIMEOUT_MILLIS
@@ -84,7 +91,7 @@ final class DeliveryCollector {
         records.add(createRecord(delivery, false));
       }
     }
-    return records.isEmpty() ? Optional.empty() : Optional.of(new DeliveryEntry(records));
+    return records.isEmpty() ? Optional.empty() : Optional.of(new SparseDeliveryEntry(records));
   }
 
   private void markUnconfirmed(OpenDelivery delivery, GatewayFeed feed) {
@@ -96,24 +103,34 @@ final class DeliveryCollector {
     bitmaps.dueTick = tickCount;
   }
 
-  private RegionDelivery createRecord(OpenDelivery delivery, boolean isClosed) {
+  private SparseDeliveryEntry.Region createRecord(OpenDelivery delivery, boolean isClosed) {
     Bitmaps bitmaps = getBitmaps(delivery);
     bitmaps.dueTick = Long.MAX_VALUE;
-    bitmaps.unconfirmed.andNot(bitmaps.applied);
+
     BitSet superseded = new BitSet();
     if (isClosed && delivery.isSuperseded()) {
       superseded =
           host.getReachableOffsets(delivery.key().regionIndex()).get(0, delivery.batteryCount());
-      superseded.andNot(bitmaps.applied);
-      superseded.andNot(bitmaps.unconfirmed);
     }
-    return new RegionDelivery(
-        delivery.key().setpointIndex(),
-        delivery.key().regionIndex(),
-        isClosed,
-        bitmaps.applied.toByteArray(),
-        bitmaps.unconfirmed.toByteArray(),
-        superseded.toByteArray());
+    // A battery with several outcomes, from two gateways or two attempts, has the first in this
+    // order.
+    BitSet decided = new BitSet();
+    for (BitSet outcome :
+        List.of(
+            bitmaps.applied, bitmaps.unconfirmed, bitmaps.continued, bitmaps.idle, superseded)) {
+      outcome.andNot(decided);
+      decided.or(outcome);
+    }
+    var record =
+        new RegionDelivery(
+            delivery.key().setpointIndex(),
+            delivery.key().regionIndex(),
+            isClosed,
+            bitmaps.applied.toByteArray(),
+            bitmaps.unconfirmed.toByteArray(),
+            superseded.toByteArray());
+    return new SparseDeliveryEntry.Region(
+        record, bitmaps.idle.toByteArray(), bitmaps.continued.toByteArray());
   }
 
   private Bitmaps getBitmaps(OpenDelivery delivery) {

@@ -2,8 +2,8 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.journal.EntryHeader;
-import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -100,7 +100,7 @@ public final class DeliveryCoordinator {
     }
   }
 
-  public void applyDelivery(DeliveryEntry entry) {
+  public void applyDelivery(SparseDeliveryEntry entry) {
     entry.regions().forEach(ledger::applyDelivery);
   }
 
@@ -157,6 +157,11 @@ public final class DeliveryCoordinator {
   /** Returns one element for each region, by region index, on the leader; otherwise none. */
   public List<RegionTelemetry> getRegionTelemetry() {
     return leader == null ? List.of() : leader.getRegionTelemetry();
+  }
+
+  /** Returns what the gateways report of a region, on the leader. */
+  public RegionOutput getRegionOutput(int regionIndex) {
+    return leader == null ? RegionOutput.ZERO : leader.getRegionOutput(regionIndex);
   }
 
   public DeliverySnapshot captureSnapshot() {

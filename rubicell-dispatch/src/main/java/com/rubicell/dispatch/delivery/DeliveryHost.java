@@ -23,6 +23,9 @@ public interface DeliveryHost {
    */
   byte[] getAvailability(int regionIndex);
 
+  /** Returns the journaled power limits by offset, in the same way. */
+  byte[] getPowerLimits(int regionIndex);
+
   /** Returns the offsets whose state is neither offline nor slow link, without copying. */
   BitSet getReachableOffsets(int regionIndex);
 

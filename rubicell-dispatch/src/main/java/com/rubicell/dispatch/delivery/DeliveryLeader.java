@@ -56,6 +56,7 @@ final class DeliveryLeader {
   private final DeliveryLedger ledger;
   private final DeliveryCollector deliveryCollector;
   private final AvailabilityCollector availabilityCollector;
+  private final PowerLimitCollector limitCollector;
   private final int silenceTimeoutTicks;
   private final Cancellable tickTimer;
   private final NavigableMap<GatewayKey, GatewayFeed> feeds = new TreeMap<>();
@@ -82,6 +83,7 @@ final class DeliveryLeader {
     this.ledger = ledger;
     this.deliveryCollector = new DeliveryCollector(host, ledger);
     this.availabilityCollector = new AvailabilityCollector(host);
+    this.limitCollector = new PowerLimitCollector(host);
     this.silenceTimeoutTicks =
         Math.max(MIN_SILENCE_TIMEOUT_MILLIS, 2 * settings.deliveryWindowMillis()) / TICK_MILLIS + 1;
     this.nextUpdateNanos = environment.getMonotonicNanos();
@@ -199,9 +201,19 @@ final class DeliveryLeader {
         meteredWatts += summary.meteredWatts();
         batteryCount += summary.reportingBatteryCount();
       }
-      telemetry.add(new RegionTelemetry(regionIndex, meteredWatts, batteryCount));
+      telemetry.add(
+          new RegionTelemetry(
+              regionIndex, meteredWatts, batteryCount, getRegionOutput(regionIndex)));
     }
     return telemetry;
+  }
+
+  RegionOutput getRegionOutput(int regionIndex) {
+    RegionOutput output = RegionOutput.ZERO;
+    for (GatewayFeed feed : feeds.values()) {
+      output = output.add(feed.getSummary(regionIndex).output());
+    }
+    return output;
   }
 
   private GatewayFeed getFeed(GatewayKey key) {
@@ -272,6 +284,9 @@ final class DeliveryLeader {
       appendEntry(new GatewayRegistration(feed.key.gatewayIndex(), feed.key.incarnation(), false));
     }
     availabilityCollector.createEntry(feeds.values()).ifPresent(this::appendEntry);
+    limitCollector
+        .createEntry(feeds.values(), journal.getNextEntryTimeMillis())
+        .ifPresent(this::appendEntry);
   }
 
   private boolean isRosterExpired(GatewayFeed feed) {

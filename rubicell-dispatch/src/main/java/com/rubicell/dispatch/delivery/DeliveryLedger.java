@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.model.dispatch.RegionDelivery;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -39,7 +40,9 @@ final class DeliveryLedger {
               timeMillis,
               true,
               previous.applied(),
-              previous.unconfirmed()));
+              previous.unconfirmed(),
+              previous.idle(),
+              previous.continued()));
     }
     putDelivery(
         new OpenDelivery(
@@ -49,10 +52,13 @@ final class DeliveryLedger {
             setpoints.getEndMillis(),
             false,
             EMPTY_BITMAP,
+            EMPTY_BITMAP,
+            EMPTY_BITMAP,
             EMPTY_BITMAP));
   }
 
-  void applyDelivery(RegionDelivery delivery) {
+  void applyDelivery(SparseDeliveryEntry.Region region) {
+    RegionDelivery delivery = region.delivery();
     OpenDelivery open =
         deliveries.remove(new DeliveryKey(delivery.regionIndex(), delivery.setpointIndex()));
     if (open == null) {
@@ -67,16 +73,20 @@ final class DeliveryLedger {
               open.finishMillis(),
               open.isSuperseded(),
               delivery.applied(),
-              delivery.unconfirmed()));
+              delivery.unconfirmed(),
+              region.idle(),
+              region.continued()));
       return;
     }
     int applied = countBits(delivery.applied());
     int superseded = countBits(delivery.superseded());
     int unconfirmed = countBits(delivery.unconfirmed());
-    int undelivered = open.batteryCount() - applied - superseded - unconfirmed;
+    int idle = countBits(region.idle());
+    int continued = countBits(region.continued());
+    int undelivered = open.batteryCount() - applied - superseded - unconfirmed - idle - continued;
     host.addClosedDelivery(
         open.instructionIndex(),
-        new DeliveryCounts(applied, superseded, undelivered, unconfirmed, 0));
+        new DeliveryCounts(applied, superseded, undelivered, unconfirmed, 0, idle, continued));
   }
 
   DeliveryCounts countOpenSetpoints(long instructionIndex) {
@@ -84,8 +94,10 @@ final class DeliveryLedger {
     for (OpenDelivery open : deliveries.values()) {
       if (open.instructionIndex() == instructionIndex) {
         int applied = countBits(open.applied());
-        counts =
-            counts.add(new DeliveryCounts(applied, 0, 0, 0, (long) open.batteryCount() - applied));
+        int idle = countBits(open.idle());
+        int continued = countBits(open.continued());
+        int pending = open.batteryCount() - applied - idle - continued;
+        counts = counts.add(new DeliveryCounts(applied, 0, 0, 0, pending, idle, continued));
       }
     }
     return counts;

@@ -16,6 +16,7 @@ final class FenceSender {
   private final AcknowledgementBarrier barrier;
   private final long term;
   private final BitSet unsentRegions = new BitSet();
+  private int unsentCount;
   private long sentIndex;
   private long appendedIndex;
   private long nextRoundNanos;
@@ -37,13 +38,17 @@ final class FenceSender {
           Math.max(0, nextRoundNanos - environment.getMonotonicNanos()), this::sendFence);
     }
     appendedIndex = entryIndex;
+    unsentCount++;
     Arrays.stream(regionIndexes).forEach(unsentRegions::set);
   }
 
   private void sendFence() {
-    var fence = new SetpointFence(term, sentIndex, appendedIndex, unsentRegions.stream().toArray());
+    var fence =
+        new SetpointFence(
+            term, sentIndex, appendedIndex, unsentCount, unsentRegions.stream().toArray());
     sentIndex = appendedIndex;
     unsentRegions.clear();
+    unsentCount = 0;
     List<GatewayKey> gateways = barrier.getRegisteredGateways();
     nextRoundNanos = environment.getMonotonicNanos() + INTERVAL_NANOS_PER_GATEWAY * gateways.size();
     for (GatewayKey gateway : gateways) {

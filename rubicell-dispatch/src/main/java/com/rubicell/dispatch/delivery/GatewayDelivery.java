@@ -5,6 +5,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -186,38 +187,33 @@ public final class GatewayDelivery implements EnrolmentView {
 
   /** Records a battery's status. {@code uptimeMillis} should be taken just before it was sent. */
   public void recordStatus(
-      BatterySession session, long bootId, long uptimeMillis, int stateOfChargeWattHours) {
+      BatterySession session,
+      long bootId,
+      long uptimeMillis,
+      int stateOfChargeWattHours,
+      StatusExtension extension) {
     if (!session.isAttached) {
       return;
     }
     long nowMillis = clock.getNowMillis();
     session.region.hasRosterChanged |= !session.isReporting(nowMillis - clock.getInputLagMillis());
-    session.statusMillis = nowMillis;
-    session.stateOfChargeWattHours = stateOfChargeWattHours;
+    session.recordStatus(stateOfChargeWattHours, extension, nowMillis);
     if (session.link.recordUptime(bootId, uptimeMillis, nowMillis)) {
       session.abandonAttempts(Long.MAX_VALUE);
-      session.sentIndex = 0;
+      session.servedIndex = 0;
       session.appliedIndex = 0;
-      session.monitor.includePower(0);
     }
-    sender.serveSession(session, nowMillis);
+    sender.handleStatus(session, nowMillis);
   }
 
   /** Records a live reading, for the region's metered power and the detection of non-delivery. */
-  public void recordReading(BatterySession session, long second, int joules) {
-    if (!session.isAttached) {
-      return;
-    }
-    session.meteredWatts = joules;
-    if (sender.mayLeaseHaveExpired(session)) {
-      session.monitor.includePower(0);
-      return;
-    }
-    long journalTimeMillis = clock.getJournalTimeMillis(session.statusMillis);
-    session.monitor.discardAtChargeLimit(session.stateOfChargeWattHours, session.capacityWattHours);
-    session.monitor.recordReading(second, joules, journalTimeMillis);
-    if (!session.monitor.isObserving()) {
-      sender.startObservation(session, journalTimeMillis);
+  public void recordReading(
+      BatterySession session, long second, int joules, long instructionIndex) {
+    if (session.isAttached) {
+      session.recordReading(second, joules, instructionIndex);
+      if (session.servedIndex == 0) {
+        sender.queueIfUnserved(session, session.statusMillis);
+      }
     }
   }
 
@@ -235,11 +231,6 @@ public final class GatewayDelivery implements EnrolmentView {
     }
   }
 
-  /** Lets a setpoint that waits for its turn share a write that the sink is about to make. */
-  public void offerWrite(BatterySession session) {
-    sender.sendAhead(session);
-  }
-
   private void requestGrant(NodeId leader) {
     environment.send(
         leader,
@@ -248,7 +239,7 @@ public final class GatewayDelivery implements EnrolmentView {
 
   private void handleFence(SetpointFence fence) {
     barrierReporter.handleFence(fence, this::getRegion);
-    sender.recordInstruction();
+    sender.recordInstructions(fence.instructionCount());
   }
 
   private void handleUpdate(NodeId source, GatewayUpdate update) {
@@ -270,8 +261,7 @@ public final class GatewayDelivery implements EnrolmentView {
     long dueMillis = clock.getNowMillis() + (long) DUE_MILLIS_PER_REGION * update.regions().size();
     for (RegionFeed feed : update.regions()) {
       getRegion(feed.key().regionIndex())
-          .applyFeed(feed, settings.deliveryWindowMillis(), dueMillis);
-      sender.recordInstruction();
+          .applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis(), dueMillis);
     }
     hasGap = false;
     updateSequence = update.sequence();
@@ -309,7 +299,7 @@ public final class GatewayDelivery implements EnrolmentView {
   private void endLease(int batteryIndex) {
     BatterySession session = findSession(batteryIndex);
     if (session != null) {
-      LongStream.of(session.appliedIndex, session.sentIndex)
+      LongStream.of(session.appliedIndex, session.sent.getTimes().setpointIndex())
           .filter(index -> index != 0)
           .distinct()
           .forEach(

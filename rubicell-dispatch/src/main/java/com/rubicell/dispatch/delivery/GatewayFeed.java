@@ -50,6 +50,7 @@ final class GatewayFeed {
   private final Environment environment;
   private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
+  private final Map<Integer, GatewayReport.Limits> limitsByRegion = new TreeMap<>();
   private long sentIndex;
   private long updateSequence;
   private long reportSequence;
@@ -79,6 +80,7 @@ final class GatewayFeed {
     for (GatewayReport.Roster roster : report.rosters()) {
       RegionRoster previous = getRoster(roster.regionIndex());
       replaceRoster(roster);
+      limitsByRegion.put(roster.regionIndex(), roster.limits());
       availability.handleRosterChange(
           roster.regionIndex(), previous, getRoster(roster.regionIndex()));
     }
@@ -113,10 +115,14 @@ final class GatewayFeed {
     return rosters.getOrDefault(regionIndex, EMPTY_ROSTER);
   }
 
+  GatewayReport.Limits getLimits(int regionIndex) {
+    return limitsByRegion.getOrDefault(regionIndex, GatewayReport.Limits.NONE);
+  }
+
   GatewayReport.RegionSummary getSummary(int regionIndex) {
     return regionIndex < summaries.size()
         ? summaries.get(regionIndex)
-        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0);
+        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0, RegionOutput.ZERO);
   }
 
   boolean hasFinalResult(DeliveryKey delivery) {
@@ -196,6 +202,7 @@ final class GatewayFeed {
         setpoints.instructionIndex(),
         setpoints.startMillis(),
         setpoints.pointOffsetsMillis(),
+        setpoints.isStop(),
         roster.packedOffsets(),
         columns,
         setpoints.columnIndexByPoint());

@@ -12,22 +12,10 @@ final class GatewayRegion {
   final int regionIndex;
   final RegionFence fence = new RegionFence();
 
-  /**
-   * The next row to send. It survives a change of setpoints, so that the last rows never starve.
-   */
-  int cursorRow;
+  final FanOutQueue queue = new FanOutQueue();
 
-  /** The rows of the current batch that the fan-out has not visited. */
-  int remainingRowCount;
-
-  /** Whether the fan-out continues no earlier one, and so may start at any row. */
-  boolean isStartingFromIdle;
-
-  /** Regions are fanned out in the order of this time. */
-  long dueMillis;
-
-  /** Never read. Storing it keeps the compiler from removing the loads of a prefetch. */
-  long prefetchSum;
+  /** The batteries that have confirmed 0 W, or whose readings show that they follow nothing. */
+  final BitSet idleOffsets = new BitSet();
 
   boolean hasRosterChanged;
   boolean hasNewBattery;
@@ -41,10 +29,10 @@ final class GatewayRegion {
   private final List<SetpointBatch> batches = new ArrayList<>();
 
   private @Nullable BatterySession[] sessionsByOffset = new BatterySession[0];
+  private @Nullable ResponseMonitor[] monitorsByOffset = new ResponseMonitor[0];
   private final BitSet attachedOffsets = new BitSet();
   private @Nullable SetpointBatch current;
   private long latestIndex;
-  private int sessionCount;
 
   GatewayRegion(int regionIndex) {
     this.regionIndex = regionIndex;
@@ -52,6 +40,22 @@ final class GatewayRegion {
 
   @Nullable BatterySession findSession(int offset) {
     return offset < sessionsByOffset.length ? sessionsByOffset[offset] : null;
+  }
+
+  /**
+   * Returns the battery's monitor, which outlasts its sessions so that reconnecting clears no
+   * evidence.
+   */
+  ResponseMonitor getMonitor(int offset) {
+    if (offset >= monitorsByOffset.length) {
+      monitorsByOffset = Arrays.copyOf(monitorsByOffset, offset + offset / 2 + 1);
+    }
+    ResponseMonitor monitor = monitorsByOffset[offset];
+    if (monitor == null) {
+      monitor = new ResponseMonitor();
+      monitorsByOffset[offset] = monitor;
+    }
+    return monitor;
   }
 
   void addSession(BatterySession session) {
@@ -62,20 +66,22 @@ final class GatewayRegion {
     stateByOffset[session.offset] = RegionAvailability.OFFLINE;
     sessionsByOffset[session.offset] = session;
     attachedOffsets.set(session.offset);
-    sessionCount++;
+    idleOffsets.clear(session.offset);
     hasRosterChanged = true;
     hasNewBattery = true;
+  }
+
+  int getLinkClass(int offset) {
+    return offset < stateByOffset.length
+        ? RegionAvailability.getLinkClass(stateByOffset[offset])
+        : 0;
   }
 
   void removeSession(BatterySession session) {
     sessionsByOffset[session.offset] = null;
     attachedOffsets.clear(session.offset);
-    sessionCount--;
+    idleOffsets.clear(session.offset);
     hasRosterChanged = true;
-  }
-
-  int getSessionCount() {
-    return sessionCount;
   }
 
   /** Returns the offsets that have a session, without copying. */
@@ -111,22 +117,23 @@ final class GatewayRegion {
    * Takes newer setpoints, or the current ones for another set of batteries, and queues their
    * fan-out.
    */
-  void applyFeed(RegionFeed feed, int windowMillis, long feedDueMillis) {
-    isStartingFromIdle |= remainingRowCount == 0;
-    // A region that has had a turn queues again; otherwise frequent instructions for it would
-    // starve the others.
-    boolean isStillWaiting =
-        current != null && remainingRowCount > 0 && remainingRowCount == current.getBatteryCount();
-    dueMillis = isStillWaiting ? Math.min(dueMillis, feedDueMillis) : feedDueMillis;
+  void applyFeed(RegionFeed feed, int windowMillis, long nowMillis, long dueMillis) {
     if (feed.key().setpointIndex() > latestIndex) {
-      finishCurrentBatch();
+      if (current != null) {
+        current.releaseColumns();
+      }
       latestIndex = feed.key().setpointIndex();
       current = new SetpointBatch(feed, windowMillis);
       batches.add(current);
     }
     if (current != null) {
       current.setColumns(feed);
-      remainingRowCount = current.getBatteryCount();
+      SetpointBatch batch = current;
+      queue.replaceRows(
+          batch.skipIdleRows(idleOffsets),
+          row -> getLinkClass(batch.getOffset(row)),
+          nowMillis,
+          dueMillis);
     }
   }
 
@@ -134,7 +141,7 @@ final class GatewayRegion {
     if (current != null) {
       current.releaseColumns();
       current = null;
-      remainingRowCount = 0;
+      queue.clear();
     }
   }
 

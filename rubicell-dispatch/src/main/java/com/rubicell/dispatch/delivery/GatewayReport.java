@@ -25,7 +25,8 @@ public record GatewayReport(
   /**
    * The gateway's results for the region's entries below {@code finalBelowIndex} will not change.
    */
-  public record RegionSummary(long finalBelowIndex, long meteredWatts, int reportingBatteryCount) {}
+  public record RegionSummary(
+      long finalBelowIndex, long meteredWatts, int reportingBatteryCount, RegionOutput output) {}
 
   /**
    * The batteries of one region that are attached to the gateway.
@@ -34,12 +35,24 @@ public record GatewayReport(
    * @param needsSetpoints whether a battery is new, so that the leader must resend the current
    *     setpoints
    */
-  public record Roster(int regionIndex, byte[] offsets, byte[] states, boolean needsSetpoints) {}
+  public record Roster(
+      int regionIndex, byte[] offsets, byte[] states, Limits limits, boolean needsSetpoints) {}
 
   /**
-   * The packed offsets of the batteries that applied a setpoint, and of those that did not answer.
+   * The {@link com.rubicell.model.dispatch.PowerLimits} of the batteries that have any, by
+   * ascending offset.
    */
-  public record Result(DeliveryKey key, byte[] appliedOffsets, byte[] unconfirmedOffsets) {}
+  public record Limits(int[] offsets, byte[] limits) {
+    static final Limits NONE = new Limits(new int[0], new byte[0]);
+  }
+
+  /** The packed offsets of the batteries with each outcome; see {@link DeliveryCounts}. */
+  public record Result(
+      DeliveryKey key,
+      byte[] appliedOffsets,
+      byte[] unconfirmedOffsets,
+      byte[] idleOffsets,
+      byte[] continuedOffsets) {}
 
   @Override
   public Lane getLane() {

@@ -101,7 +101,7 @@ final class GatewayReporter {
       SetpointBatch current = region.findCurrentBatch();
       if (current != null
           && clock.canSend(nowMillis)
-          && clock.getJournalTimeMillis(nowMillis) >= current.endMillis) {
+          && clock.getJournalTimeMillis(nowMillis) >= current.times.getEndMillis()) {
         region.finishCurrentBatch();
       }
       if (isScanDue(region)) {
@@ -159,6 +159,7 @@ final class GatewayReporter {
                 region.regionIndex,
                 scan.offsets,
                 scan.states,
+                scan.totals.getLimits(),
                 scan.newBatterySequence > acknowledgedSequence));
       }
       long finalBelowIndex = appliedIndex + 1;
@@ -178,7 +179,10 @@ final class GatewayReporter {
       }
       summaries.add(
           new GatewayReport.RegionSummary(
-              finalBelowIndex, scan.meteredWatts, scan.reportingBatteryCount));
+              finalBelowIndex,
+              scan.totals.meteredWatts,
+              scan.totals.reportingBatteryCount,
+              scan.totals.getOutput()));
     }
     sentMillis = clock.getNowMillis();
     environment.send(

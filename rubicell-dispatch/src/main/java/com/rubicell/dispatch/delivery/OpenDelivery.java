@@ -1,12 +1,13 @@
 package com.rubicell.dispatch.delivery;
 
+import com.rubicell.protocol.Since;
+
 /**
  * One region's setpoints of one entry, whose outcomes are not yet final.
  *
  * @param finishMillis the journal time at which the setpoints end or were superseded
  * @param isSuperseded whether newer setpoints replaced these before their end
- * @param applied the last journaled bitmap of applied setpoints
- * @param unconfirmed the last journaled bitmap of unconfirmed setpoints
+ * @param applied the last journaled bitmap of applied setpoints, and likewise the others
  */
 public record OpenDelivery(
     DeliveryKey key,
@@ -15,4 +16,6 @@ public record OpenDelivery(
     long finishMillis,
     boolean isSuperseded,
     byte[] applied,
-    byte[] unconfirmed) {}
+    byte[] unconfirmed,
+    @Since(2) byte[] idle,
+    @Since(2) byte[] continued) {}

@@ -15,6 +15,7 @@ public record RegionFeed(
     long instructionIndex,
     long startMillis,
     int[] pointOffsetsMillis,
+    boolean isStop,
     byte[] offsets,
     List<byte[]> columns,
     byte[] columnIndexByPoint) {}

@@ -14,8 +14,7 @@ final class RegionScan {
 
   byte[] offsets = PackedOffsets.encode(new BitSet());
   byte[] states = {};
-  long meteredWatts;
-  int reportingBatteryCount;
+  ScanTotals totals = new ScanTotals();
 
   /** The first reports that hold the latest roster and the latest new battery. */
   long rosterSequence;
@@ -27,8 +26,7 @@ final class RegionScan {
 
   // The full scan in progress.
   private int nextOffset;
-  private long partialWatts;
-  private int partialBatteryCount;
+  private ScanTotals partialTotals = new ScanTotals();
 
   RegionScan(GatewayRegion region, GatewayClock clock, int windowMillis) {
     this.region = region;
@@ -46,16 +44,14 @@ final class RegionScan {
       int offset = region.getAttachedOffsets().nextSetBit(nextOffset);
       nextOffset = offset + 1;
       if (offset < 0) {
-        meteredWatts = partialWatts;
-        reportingBatteryCount = partialBatteryCount;
-        partialWatts = 0;
-        partialBatteryCount = 0;
+        region.hasRosterChanged |= !totals.hasSameLimits(partialTotals);
+        totals = partialTotals;
+        partialTotals = new ScanTotals();
         return count;
       }
       BatterySession session = examineSession(offset, nowMillis);
       if (session.isReporting(nowMillis - clock.getInputLagMillis())) {
-        partialWatts += session.meteredWatts;
-        partialBatteryCount++;
+        partialTotals.addSession(session, clock.getJournalTimeMillis(nowMillis));
       }
     }
     return maxCount;
@@ -104,10 +100,10 @@ final class RegionScan {
       session.probeSentMillis = BatterySession.NO_TIME;
     }
     if (isProbeUnanswered || session.getAttemptCount() < attemptCount) {
-      session.link.recordRoundTrip(nowMillis - limitMillis, nowMillis, windowMillis);
+      session.link.recordAnswer(
+          BatteryLink.Answer.EXPIRED, nowMillis - limitMillis, 0, nowMillis, windowMillis);
     }
-    region.stateByOffset[offset] =
-        session.computeAvailability(inputMillis, clock.getJournalTimeMillis(nowMillis));
+    region.stateByOffset[offset] = session.computeAvailability(inputMillis);
     return session;
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
  * @param setpointIndex the entry that holds them: the instruction itself or a re-split
  * @param startMillis the journal time of the first point
  * @param pointOffsetsMillis each point's time after the start; the last is the end
+ * @param isStop whether every setpoint is 0 W
  * @param columnIndexByPoint the column that holds each point's watts by battery offset
  * @param columns gives the columns, which only a leader needs to unpack. Any thread may call it.
  */
@@ -19,6 +20,7 @@ public record RegionSetpoints(
     long instructionIndex,
     long startMillis,
     int[] pointOffsetsMillis,
+    boolean isStop,
     int batteryCount,
     byte[] columnIndexByPoint,
     Supplier<List<ColumnSelector>> columns) {

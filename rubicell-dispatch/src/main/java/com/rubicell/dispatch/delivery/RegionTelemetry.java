@@ -5,4 +5,5 @@ package com.rubicell.dispatch.delivery;
  *
  * @param meteredWatts the sum of the latest reading of each reporting battery
  */
-public record RegionTelemetry(int regionIndex, long meteredWatts, int reportingBatteryCount) {}
+public record RegionTelemetry(
+    int regionIndex, long meteredWatts, int reportingBatteryCount, RegionOutput output) {}

@@ -4,37 +4,39 @@ import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.model.column.IntColumn;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /** One entry's setpoints for a gateway's batteries in one region, and what became of them. */
 final class SetpointBatch {
   final DeliveryKey key;
-  final long instructionIndex;
-  final long startMillis;
-  final long endMillis;
+  final SetpointTimes times;
+
+  /** Whether the entry stops the whole region, as a cease does. */
+  final boolean isStop;
 
   /** The first report that holds the latest results; 0 if there are none. */
   long reportSequence;
 
-  /** The rows that the fan-out can skip without reading their sessions. */
-  final BitSet sentRows = new BitSet();
-
-  private final int[] pointOffsetsMillis;
   private final DeadlineCounter deadlines;
   private final BitSet applied = new BitSet();
   private final BitSet unconfirmed = new BitSet();
+  private final BitSet idle = new BitSet();
+  private final BitSet continued = new BitSet();
   private int[] offsets = {};
   private int[][] wattsByPoint = {};
+  private int[][] columns = {};
   private int batteryCount;
   private int attemptCount;
   private boolean hasNewResults;
 
   SetpointBatch(RegionFeed feed, int windowMillis) {
     key = feed.key();
-    instructionIndex = feed.instructionIndex();
-    startMillis = feed.startMillis();
-    pointOffsetsMillis = feed.pointOffsetsMillis();
-    endMillis = startMillis + pointOffsetsMillis[pointOffsetsMillis.length - 1];
+    times =
+        new SetpointTimes(
+            key.setpointIndex(),
+            feed.instructionIndex(),
+            feed.startMillis(),
+            feed.pointOffsetsMillis());
+    isStop = feed.isStop();
     deadlines = new DeadlineCounter(windowMillis);
   }
 
@@ -43,18 +45,19 @@ final class SetpointBatch {
     if (feed.columns().isEmpty()) {
       return;
     }
-    List<int[]> columns = feed.columns().stream().map(IntColumn::decode).toList();
+    columns = feed.columns().stream().map(IntColumn::decode).toArray(int[][]::new);
     offsets = PackedOffsets.decode(feed.offsets());
-    sentRows.clear();
-    batteryCount = columns.getFirst().length;
-    wattsByPoint = new int[pointOffsetsMillis.length][];
-    Arrays.setAll(wattsByPoint, point -> columns.get(feed.columnIndexByPoint()[point]));
+
+    batteryCount = columns[0].length;
+    wattsByPoint = new int[times.getPointCount()][];
+    Arrays.setAll(wattsByPoint, point -> columns[feed.columnIndexByPoint()[point]]);
   }
 
   /** Frees the setpoints of a batch that will not be sent again. */
   void releaseColumns() {
     offsets = new int[0];
-    wattsByPoint = new int[0][];
+    columns = new int[0][];
+    wattsByPoint = columns;
     batteryCount = 0;
   }
 
@@ -76,10 +79,53 @@ final class SetpointBatch {
     return row;
   }
 
-  void copyProfile(int row, MutableSetpoint setpoint) {
-    for (int point = 0; point < pointOffsetsMillis.length; point++) {
-      setpoint.setPoint(point, pointOffsetsMillis[point], wattsByPoint[point][row]);
+  int getWatts(int row, int point) {
+    return wattsByPoint[point][row];
+  }
+
+  boolean isConstant(int row) {
+    for (int column = 1; column < columns.length; column++) {
+      if (columns[column][row] != columns[0][row]) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  boolean hasPower(int row) {
+    return columns[0][row] != 0 || !isConstant(row);
+  }
+
+  void copyProfile(int row, MutableSetpoint setpoint) {
+    for (int point = 0; point < times.getPointCount(); point++) {
+      setpoint.setPoint(point, times.pointOffsetsMillis()[point], getWatts(row, point));
+    }
+  }
+
+  /**
+   * Records those of {@code idleOffsets} that stay at 0 W, and returns the rows of all other
+   * batteries.
+   */
+  BitSet skipIdleRows(BitSet idleOffsets) {
+    var rows = new BitSet(batteryCount);
+    for (int row = 0; row < batteryCount; row++) {
+      if (hasPower(row) || !idleOffsets.get(offsets[row])) {
+        rows.set(row);
+      } else {
+        recordIdle(offsets[row]);
+      }
+    }
+    return rows;
+  }
+
+  void recordIdle(int offset) {
+    hasNewResults |= !idle.get(offset);
+    idle.set(offset);
+  }
+
+  void recordContinued(int offset) {
+    continued.set(offset);
+    hasNewResults = true;
   }
 
   void recordSent(long deadlineMillis) {
@@ -122,6 +168,10 @@ final class SetpointBatch {
 
   GatewayReport.Result createResult() {
     return new GatewayReport.Result(
-        key, PackedOffsets.encode(applied), PackedOffsets.encode(unconfirmed));
+        key,
+        PackedOffsets.encode(applied),
+        PackedOffsets.encode(unconfirmed),
+        PackedOffsets.encode(idle),
+        PackedOffsets.encode(continued));
   }
 }

@@ -23,9 +23,9 @@ final class DeliveryAccountingTest {
     cluster.runForMillis(3700);
 
     for (TestReplica replica : cluster.replicas) {
-      assertEquals(new DeliveryCounts(8, 0, 1, 1, 0), replica.getDelivery(firstIndex));
-      assertEquals(new DeliveryCounts(0, 9, 1, 0, 0), replica.getDelivery(secondIndex));
-      assertEquals(new DeliveryCounts(8, 0, 0, 0, 2), replica.getDelivery(thirdIndex));
+      assertEquals(new DeliveryCounts(8, 0, 1, 1, 0, 0, 0), replica.getDelivery(firstIndex));
+      assertEquals(new DeliveryCounts(0, 9, 1, 0, 0, 0, 0), replica.getDelivery(secondIndex));
+      assertEquals(new DeliveryCounts(8, 0, 0, 0, 2, 0, 0), replica.getDelivery(thirdIndex));
     }
   }
 
@@ -37,7 +37,8 @@ final class DeliveryAccountingTest {
     cluster.runForMillis(2000);
 
     assertEquals(2, cluster.batteries.get(0).receivedSetpointCount);
-    assertEquals(new DeliveryCounts(10, 0, 0, 0, 0), cluster.awaitLeader().getDelivery(index));
+    assertEquals(
+        new DeliveryCounts(10, 0, 0, 0, 0, 0, 0), cluster.awaitLeader().getDelivery(index));
   }
 
   @Test
@@ -49,7 +50,7 @@ final class DeliveryAccountingTest {
     cluster.awaitLeader().environment.pause();
     cluster.runForMillis(2000);
 
-    assertEquals(new DeliveryCounts(5, 0, 0, 5, 0), cluster.awaitLeader().getDelivery(index));
+    assertEquals(new DeliveryCounts(5, 0, 0, 5, 0, 0, 0), cluster.awaitLeader().getDelivery(index));
   }
 
   @Test
@@ -62,7 +63,7 @@ final class DeliveryAccountingTest {
     cluster.awaitLeader().environment.pause();
     cluster.runForMillis(3000);
 
-    assertEquals(new DeliveryCounts(9, 0, 0, 1, 0), cluster.awaitLeader().getDelivery(index));
+    assertEquals(new DeliveryCounts(9, 0, 0, 1, 0, 0, 0), cluster.awaitLeader().getDelivery(index));
   }
 
   @Test
@@ -72,6 +73,7 @@ final class DeliveryAccountingTest {
     cluster.awaitLeader().environment.pause();
     cluster.runForMillis(2000);
 
-    assertEquals(new DeliveryCounts(10, 0, 0, 0, 0), cluster.awaitLeader().getDelivery(index));
+    assertEquals(
+        new DeliveryCounts(10, 0, 0, 0, 0, 0, 0), cluster.awaitLeader().getDelivery(index));
   }
 }

@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.testkit.Simulation;
 import java.time.Duration;
@@ -86,8 +87,14 @@ final class DeliveryCluster {
     return waitMicrosByIndex.get(index) / 1000;
   }
 
+  /** Returns the journaled state without its link class. */
   byte getAvailability(int batteryIndex) {
-    return awaitLeader().getAvailability(batteryIndex / regionSize)[batteryIndex % regionSize];
+    return RegionAvailability.markAvoided(
+        awaitLeader().getAvailability(batteryIndex / regionSize)[batteryIndex % regionSize]);
+  }
+
+  byte getPowerLimits(int batteryIndex) {
+    return awaitLeader().getPowerLimits(batteryIndex / regionSize)[batteryIndex % regionSize];
   }
 
   void assertRegionFollows(int regionIndex, int baseWatts) {

@@ -3,11 +3,11 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 final class GatewayDeliveryTest {
@@ -26,20 +26,6 @@ final class GatewayDeliveryTest {
 
     cluster.assertRegionFollows(0, 1020);
     assertTrue(battery.receivedSetpointCount <= 4, "received " + battery.receivedSetpointCount);
-  }
-
-  @Test
-  void fanOutWaitsForNearbyBatteriesThatFallBehindButStillCompletes() {
-    DeliveryCluster nearby = new DeliveryCluster(1, 100, 1);
-    nearby.batteries.forEach(each -> each.delayMillis = 30);
-    nearby.awaitAcknowledgement(nearby.submitInstruction(0, 1000));
-    nearby.runForMillis(5);
-    nearby.submitInstruction(1, 2000);
-
-    nearby.runForMillis(10);
-    assertEquals(50, nearby.gateways.get(0).delivery.getStatistics().sentCount());
-    nearby.runForMillis(50);
-    nearby.assertRegionFollows(1, 2000);
   }
 
   @Test
@@ -69,25 +55,19 @@ final class GatewayDeliveryTest {
   }
 
   @Test
-  void longLinkGetsItsSetpointAfterTheOthersDuringBurst() {
-    DeliveryCluster mixed = new DeliveryCluster(1, 100, 10);
-    TestGateway gateway = mixed.gateways.getFirst();
-    TestBattery distant = mixed.batteries.getFirst();
-    distant.delayMillis = 60;
-    distant.connectTo(gateway);
-    mixed.runForMillis(2000);
-    gateway.bottleneckNanos = 500_000;
-
-    mixed.submitInstruction(0, 1000);
-    mixed.runForMillis(80);
-
-    assertEquals(
-        List.of(distant),
-        mixed.batteries.subList(0, 100).stream()
-            .filter(each -> each.getPowerWatts() == 0)
-            .toList());
-    mixed.runForMillis(15);
-    mixed.assertRegionFollows(0, 1000);
+  void holdsSetpointsDuringBurstSoThatNoAcknowledgementWaits() {
+    DeliveryCluster distant = new DeliveryCluster(1, 10, 40);
+    for (int watts = 1; watts <= 10; watts++) {
+      distant.submitInstruction(1, watts);
+      distant.runForMillis(2);
+    }
+    for (int watts = 1000; watts <= 1020; watts++) {
+      assertTrue(distant.awaitAcknowledgement(distant.submitInstruction(0, watts)) <= 1);
+      distant.runForMillis(1);
+    }
+    distant.runForMillis(80);
+    distant.assertRegionFollows(0, 1020);
+    assertEquals(1, distant.batteries.getFirst().receivedSetpointCount);
   }
 
   @Test
@@ -133,25 +113,14 @@ final class GatewayDeliveryTest {
 
   @Test
   void regionKeepsItsDueTimeOnlyUntilItsFanOutStarts() {
-    GatewayRegion region = new GatewayRegion(0);
-    byte[] column = IntColumn.encode(new int[] {0, 1});
-    IntFunction<RegionFeed> createFeed =
-        index ->
-            new RegionFeed(
-                new DeliveryKey(0, index),
-                index,
-                0,
-                new int[] {0, 1000},
-                column,
-                List.of(column),
-                new byte[2]);
-    region.applyFeed(createFeed.apply(1), DeliveryCluster.WINDOW_MILLIS, 100);
-    region.applyFeed(createFeed.apply(2), DeliveryCluster.WINDOW_MILLIS, 200);
-    assertEquals(100, region.dueMillis);
-
-    region.remainingRowCount--;
-    region.applyFeed(createFeed.apply(3), DeliveryCluster.WINDOW_MILLIS, 300);
-    assertEquals(300, region.dueMillis);
+    var queue = new FanOutQueue();
+    BitSet rows = BitSet.valueOf(new long[] {0b11});
+    queue.replaceRows(rows, _ -> 0, 0, 100);
+    queue.replaceRows(rows, _ -> 0, 0, 200);
+    assertEquals(100, queue.getDueMillis());
+    queue.recordTurn();
+    queue.replaceRows(rows, _ -> 0, 0, 300);
+    assertEquals(300, queue.getDueMillis());
   }
 
   @Test
@@ -206,7 +175,11 @@ final class GatewayDeliveryTest {
     cluster.runForMillis(600);
 
     assertEquals(1000, battery.getPowerWatts());
-    assertEquals(1, cluster.gateways.get(0).delivery.getStatistics().expiredCount());
+    assertEquals(2, cluster.gateways.get(0).delivery.getStatistics().expiredCount());
+
+    cluster.submitInstruction(0, 2000);
+    cluster.runForMillis(100);
+    assertEquals(2000, battery.getPowerWatts());
   }
 
   @Test
@@ -297,28 +270,27 @@ final class GatewayDeliveryTest {
 
   @Test
   void detectsNonDeliveryWhileSetpointsChange() {
-    battery.deliveredPercent = 20;
+    battery.deliveredPercent = 5;
     cluster.batteries.get(1).deliveredPercent = -100;
-    cluster.batteries.get(2).deliveredPercent = 90;
-    for (int i = 0; i < 30; i++) {
+    cluster.batteries.get(2).deliveredPercent = 20;
+    for (int i = 0; i < 100; i++) {
       cluster.submitInstruction(0, 1000 + 500 * (i % 3));
       cluster.runForMillis(500);
     }
 
-    assertEquals(RegionAvailability.NOT_DELIVERING, cluster.getAvailability(0));
-    assertEquals(RegionAvailability.NOT_DELIVERING, cluster.getAvailability(1));
-    assertEquals(HALF_CHARGED, cluster.getAvailability(2));
+    assertEquals(PowerLimits.createFailed(1), cluster.getPowerLimits(0));
+    assertEquals(PowerLimits.createFailed(1), cluster.getPowerLimits(1));
+    assertEquals(PowerLimits.NONE, cluster.getPowerLimits(2));
   }
 
   @Test
   void alternatingDirectionIsNoEvidenceOfNonDelivery() {
     battery.deliveredPercent = 0;
-    for (int i = 0; i < 40; i++) {
+    for (int i = 0; i < 200; i++) {
       cluster.submitInstruction(0, i % 2 == 0 ? 2000 : -2000);
       cluster.runForMillis(500);
     }
-
-    assertEquals(HALF_CHARGED, cluster.getAvailability(0));
+    assertEquals(PowerLimits.NONE, cluster.getPowerLimits(0));
   }
 
   @Test
@@ -353,7 +325,9 @@ final class GatewayDeliveryTest {
     cluster.runForMillis(2500);
 
     assertEquals(
-        List.of(new RegionTelemetry(0, 0, 10), new RegionTelemetry(1, 10_045, 10)),
+        List.of(
+            new RegionTelemetry(0, 0, 10, RegionOutput.ZERO),
+            new RegionTelemetry(1, 10_045, 10, new RegionOutput(10_045, 10_045, 0, 0))),
         cluster.awaitLeader().coordinator.getRegionTelemetry());
   }
 

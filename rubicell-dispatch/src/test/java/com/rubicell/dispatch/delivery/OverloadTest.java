@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.RegionAvailability;
-import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +19,7 @@ final class OverloadTest {
     for (int watts = 1; watts <= 40; watts++) {
       cluster.submitInstruction(0, watts);
       cluster.runForMillis(500);
-      assertTrue(cluster.getAvailability(0) >= RegionAvailability.AVAILABLE, "watts=" + watts);
+      assertTrue(RegionAvailability.isAvailable(cluster.getAvailability(0)), "watts=" + watts);
     }
     cluster.runForMillis(lagMillis);
     cluster.assertRegionFollows(0, 40);
@@ -35,27 +34,5 @@ final class OverloadTest {
     cluster.runForMillis(7000);
     assertEquals(RegionAvailability.SLOW_LINK, cluster.getAvailability(0));
     assertEquals(RegionAvailability.OFFLINE, cluster.getAvailability(2));
-  }
-
-  @Test
-  void offeredWriteCarriesTheSetpointOnceAndAheadOfItsTurn() {
-    gateway.offeredSessions.add(cluster.batteries.get(98).session);
-    cluster.submitInstruction(0, 1000);
-    cluster.runForMillis(100);
-    assertEquals(98, gateway.recipientIndexes.getLast(), "a burst keeps its order");
-
-    gateway.recipientIndexes.clear();
-    gateway.offeredSessions.clear();
-    gateway.pausesAfterSlice = true;
-    cluster.submitInstruction(0, 2000);
-    cluster.runForMillis(50);
-    gateway.pausesAfterSlice = false;
-    gateway.offeredSessions.add(cluster.batteries.get(98).session);
-    gateway.environment.resume();
-    cluster.runForMillis(50);
-
-    assertEquals(2 * TestGateway.SLICE_SIZE, gateway.recipientIndexes.indexOf(98));
-    assertEquals(1, Collections.frequency(gateway.recipientIndexes, 98));
-    cluster.assertRegionFollows(0, 2000);
   }
 }

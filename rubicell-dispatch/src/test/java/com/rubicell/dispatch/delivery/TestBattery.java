@@ -1,9 +1,13 @@
 package com.rubicell.dispatch.delivery;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
 
 /**
  * A battery that checks P2 whenever it starts a setpoint. Commands in flight survive a
@@ -14,6 +18,7 @@ final class TestBattery {
   int driftPpm;
   int stateOfChargeWattHours = 8000;
   int deliveredPercent = 100;
+  StatusExtension extension = StatusExtension.NONE;
   boolean isReachable = true;
   int receivedSetpointCount;
   private final DeliveryCluster cluster;
@@ -68,6 +73,10 @@ final class TestBattery {
     return state.getPowerWatts(getUptimeMillis());
   }
 
+  long getInstructionIndex() {
+    return state.getInstructionIndex(getUptimeMillis());
+  }
+
   void transmitSetpoint(TestGateway source, BatterySession sourceSession, SetpointView setpoint) {
     transmit(
         () -> {
@@ -92,17 +101,35 @@ final class TestBattery {
     transmit(
         () -> {
           if (!state.renewLease(renewal, getUptimeMillis())) {
-            transmitTo(
-                source,
-                () ->
-                    source.delivery.recordConfirmation(
-                        sourceSession,
-                        renewal.bootId(),
-                        renewal.setpointIndex(),
-                        renewal.holdUntilUptimeMillis(),
-                        ConfirmationResult.EXPIRED));
+            transmitRefusal(source, sourceSession, renewal, renewal.setpointIndex());
           }
         });
+  }
+
+  void transmitContinuation(
+      TestGateway source, BatterySession sourceSession, Continuation continuation) {
+    transmit(
+        () -> {
+          int expectedWatts = getPowerWatts();
+          if (!state.continueSetpoint(continuation, getUptimeMillis())) {
+            transmitRefusal(
+                source, sourceSession, continuation.renewal(), continuation.nextSetpointIndex());
+          }
+          assertEquals(expectedWatts, getPowerWatts());
+        });
+  }
+
+  private void transmitRefusal(
+      TestGateway target, BatterySession targetSession, LeaseRenewal renewal, long setpointIndex) {
+    transmitTo(
+        target,
+        () ->
+            target.delivery.recordConfirmation(
+                targetSession,
+                renewal.bootId(),
+                setpointIndex,
+                renewal.holdUntilUptimeMillis(),
+                ConfirmationResult.EXPIRED));
   }
 
   private void sendReadings() {
@@ -112,8 +139,11 @@ final class TestBattery {
       TestGateway target = gateway;
       BatterySession targetSession = session;
       long second = cluster.simulation.getTimeMillis() / 1000 - 1;
+      long instructionIndex = getInstructionIndex();
       int joules = getPowerWatts() * deliveredPercent / 100;
-      transmitTo(target, () -> target.delivery.recordReading(targetSession, second, joules));
+      transmitTo(
+          target,
+          () -> target.delivery.recordReading(targetSession, second, joules, instructionIndex));
     }
   }
 
@@ -126,7 +156,7 @@ final class TestBattery {
         target,
         () ->
             target.delivery.recordStatus(
-                targetSession, bootId, uptimeMillis, stateOfChargeWattHours));
+                targetSession, bootId, uptimeMillis, stateOfChargeWattHours, extension));
   }
 
   private void transmitTo(TestGateway target, Runnable handler) {

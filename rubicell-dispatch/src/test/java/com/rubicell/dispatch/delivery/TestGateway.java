@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.model.battery.SetpointView;
@@ -25,11 +26,6 @@ final class TestGateway implements BatterySink {
 
   /** The time for which each message from a battery waits to be read. */
   int inputLagMillis;
-
-  boolean pausesAfterSlice;
-
-  /** The sessions for which a write is offered after each slice. */
-  final List<BatterySession> offeredSessions = new ArrayList<>();
 
   final List<Integer> recipientIndexes = new ArrayList<>();
 
@@ -68,6 +64,12 @@ final class TestGateway implements BatterySink {
   }
 
   @Override
+  public boolean sendContinuation(BatterySession session, Continuation continuation) {
+    cluster.batteries.get(session.getHandle()).transmitContinuation(this, session, continuation);
+    return ++unflushedCount < SLICE_SIZE;
+  }
+
+  @Override
   public long getInputLagMillis() {
     return inputLagMillis;
   }
@@ -75,13 +77,6 @@ final class TestGateway implements BatterySink {
   @Override
   public void flush() {
     unflushedCount = 0;
-    if (pausesAfterSlice) {
-      environment.pause();
-    }
-    for (BatterySession session : offeredSessions) {
-      delivery.offerWrite(session);
-      unflushedCount = 0;
-    }
   }
 
   @Override

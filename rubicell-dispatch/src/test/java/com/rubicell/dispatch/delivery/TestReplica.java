@@ -8,10 +8,11 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
-import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
+import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
@@ -49,6 +50,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
   final DeliveryCoordinator coordinator;
   private final DeliveryCluster cluster;
   private final byte[][] availability;
+  private final byte[][] powerLimits;
   private final Map<Long, DeliveryCounts> closedCounts = new TreeMap<>();
   private final List<String> revokedSerialNumbers = new ArrayList<>();
   private int movedBatteryIndex = -1;
@@ -56,6 +58,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
   TestReplica(DeliveryCluster cluster, NodeId nodeId) {
     this.cluster = cluster;
     availability = new byte[REGION_COUNT][cluster.regionSize + 1];
+    powerLimits = new byte[REGION_COUNT][cluster.regionSize + 1];
     environment = cluster.simulation.startNode(nodeId);
     disk = new SimulatedDisk(cluster.simulation);
     JournalReplica.format(disk, DeliveryCluster.SETTINGS, nodeId);
@@ -97,17 +100,20 @@ final class TestReplica implements StateMachine, DeliveryHost {
     } else if (entry.payload().length > 0) {
       switch (DispatchEntry.decode(entry).orElseThrow()) {
         case GatewayRegistration registration -> coordinator.applyRegistration(registration);
-        case DeliveryEntry delivery -> coordinator.applyDelivery(delivery);
-        case AvailabilityEntry changes -> changes.regions().forEach(this::applyAvailability);
+        case PowerLimitEntry changes ->
+            changes.regions().forEach(region -> applyChanges(region, powerLimits));
+        case SparseDeliveryEntry delivery -> coordinator.applyDelivery(delivery);
+        case AvailabilityEntry changes ->
+            changes.regions().forEach(region -> applyChanges(region, availability));
         default -> throw new AssertionError("unexpected entry type " + header.type());
       }
     }
     coordinator.endEntry();
   }
 
-  private void applyAvailability(RegionAvailability region) {
+  private static void applyChanges(RegionAvailability region, byte[][] states) {
     for (int i = 0; i < region.offsets().length; i++) {
-      availability[region.regionIndex()][region.offsets()[i]] = region.states()[i];
+      states[region.regionIndex()][region.offsets()[i]] = region.states()[i];
     }
   }
 
@@ -124,6 +130,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
                 index,
                 header.timeMillis(),
                 new int[] {0, durationMillis},
+                /* isStop= */ false,
                 watts.length,
                 new byte[2],
                 () -> List.of(IntColumn.createSelector(IntColumn.encode(watts)))));
@@ -200,11 +207,17 @@ final class TestReplica implements StateMachine, DeliveryHost {
   }
 
   @Override
+  public byte[] getPowerLimits(int regionIndex) {
+    return powerLimits[regionIndex];
+  }
+
+  @Override
   public BitSet getReachableOffsets(int regionIndex) {
     byte[] states = getAvailability(regionIndex);
     BitSet offsets = new BitSet();
     for (int offset = 0; offset < states.length; offset++) {
-      offsets.set(offset, states[offset] > RegionAvailability.SLOW_LINK);
+      offsets.set(
+          offset, RegionAvailability.getCategory(states[offset]) > RegionAvailability.SLOW_LINK);
     }
     return offsets;
   }

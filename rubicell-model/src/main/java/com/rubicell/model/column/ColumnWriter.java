@@ -41,6 +41,18 @@ public final class ColumnWriter {
     }
   }
 
+  void addValues(int[] values) {
+    for (int position = 0; position < values.length; ) {
+      int count = Math.min(values.length - position, block.length - blockLength);
+      System.arraycopy(values, position, block, blockLength, count);
+      position += count;
+      blockLength += count;
+      if (blockLength == block.length) {
+        writeBlock();
+      }
+    }
+  }
+
   /** Adds {@code table[indexes[i]]} for each {@code i} in {@code [start, end)}. */
   public void addLookups(int[] table, int[] indexes, int start, int end) {
     int position = start;

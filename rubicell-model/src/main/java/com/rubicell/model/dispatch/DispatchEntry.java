@@ -44,6 +44,9 @@ public sealed interface DispatchEntry
         SpanInstruction,
         Cancellation,
         Overtake,
+        PowerLimitEntry,
+        SparseDeliveryEntry,
+        TrimmedResplit,
         RulesetWithdrawal,
         RatingRestatement,
         SystemPriceVersion {
@@ -60,6 +63,11 @@ public sealed interface DispatchEntry
 
   /** Returns the instruction that this entry accepts, under either rule. */
   default Optional<Instruction> findInstruction() {
+    return Optional.empty();
+  }
+
+  /** Returns the re-split that this entry holds, with or without a trim. */
+  default Optional<Resplit> findResplit() {
     return Optional.empty();
   }
 

@@ -41,7 +41,10 @@ public enum DispatchEntryType {
   OVERTAKE(45, Overtake.class),
   RULESET_WITHDRAWAL(50, RulesetWithdrawal.class),
   RATING_RESTATEMENT(51, RatingRestatement.class),
-  SYSTEM_PRICE_VERSION(52, SystemPriceVersion.class);
+  SYSTEM_PRICE_VERSION(52, SystemPriceVersion.class),
+  POWER_LIMITS(57, PowerLimitEntry.class),
+  SPARSE_DELIVERY(58, SparseDeliveryEntry.class),
+  TRIMMED_RESPLIT(59, TrimmedResplit.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

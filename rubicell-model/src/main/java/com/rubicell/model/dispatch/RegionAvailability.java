@@ -1,5 +1,8 @@
 package com.rubicell.model.dispatch;
 
+import java.util.Map;
+import java.util.SortedMap;
+
 /**
  * Gives region offset {@code offsets[i]} the unsigned state {@code states[i]}. A state below 16
  * names the reason why the battery is unavailable, and the initial one is offline. Any other is 16
@@ -26,6 +29,18 @@ public record RegionAvailability(int regionIndex, int[] offsets, byte[] states) 
 
   public RegionAvailability {
     Fields.requireEqual("states.length", states.length, offsets.length);
+  }
+
+  public static RegionAvailability createFromMap(
+      int regionIndex, SortedMap<Integer, Byte> stateByOffset) {
+    int[] offsets = new int[stateByOffset.size()];
+    byte[] states = new byte[offsets.length];
+    int index = 0;
+    for (Map.Entry<Integer, Byte> entry : stateByOffset.entrySet()) {
+      offsets[index] = entry.getKey();
+      states[index++] = entry.getValue();
+    }
+    return new RegionAvailability(regionIndex, offsets, states);
   }
 
   public static byte createState(int linkClass, int chargeLevel) {

@@ -1,5 +1,7 @@
 package com.rubicell.model.dispatch;
 
+import java.util.Optional;
+
 /**
  * Divides an instruction's level in one region anew, when the instruction starts or the region's
  * availability changes. Settlement ignores it and uses the accepted level.
@@ -19,5 +21,10 @@ public record Resplit(
     Instruction.requireValidOffsets(pointOffsetsMillis);
     Fields.requireEqual("shortfallWatts.length", shortfallWatts.length, pointOffsetsMillis.length);
     Fields.requireEqual("levelWatts.length", split.levelWatts().length, pointOffsetsMillis.length);
+  }
+
+  @Override
+  public Optional<Resplit> findResplit() {
+    return Optional.of(this);
   }
 }

@@ -16,6 +16,8 @@ import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RegionDelivery;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.model.dispatch.TrimmedResplit;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement;
@@ -174,6 +176,9 @@ public final class BundleReader {
           availability
               .regions()
               .forEach(region -> slowLinks.applyAvailability(header.timeMillis(), region));
+      case TrimmedResplit trimmed -> addEntry(header, trimmed.resplit());
+      case SparseDeliveryEntry delivery ->
+          delivery.regions().forEach(region -> addDelivery(region.delivery()));
       case DeliveryEntry delivery -> delivery.regions().forEach(this::addDelivery);
       default -> {}
     }

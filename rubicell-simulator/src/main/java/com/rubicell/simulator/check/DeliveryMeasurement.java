@@ -201,6 +201,12 @@ final class DeliveryMeasurement {
     }
 
     @Override
+    public void recordContinuation(
+        int row, long timeNanos, long entryIndex, int previousWatts, int powerWatts) {
+      recordSetpoint(row, timeNanos, entryIndex, powerWatts, /* isApplied= */ true);
+    }
+
+    @Override
     public void recordIdle(int row, long timeNanos) {
       BatteryProgress battery = batteries[row];
       if (battery.followedColumn == null || timeNanos >= endNanos) {

@@ -28,6 +28,7 @@ final class RegionTimeline {
     final SetpointColumn column;
     final @Nullable InstructionRecord record;
     final boolean[] applied;
+    final boolean[] continued;
     final LongAccumulator firstReceiptNanos = new LongAccumulator(Math::min, Long.MAX_VALUE / 2);
 
     /** The time after which no battery may start this column. */
@@ -37,6 +38,7 @@ final class RegionTimeline {
       this.column = column;
       this.record = record;
       applied = new boolean[column.initialWatts().length];
+      continued = new boolean[applied.length];
     }
 
     boolean isResplit() {
@@ -122,7 +124,7 @@ final class RegionTimeline {
       boolean isAnyApplied = false;
       for (int offset = 0; offset < state.applied.length; offset++) {
         boolean isApplied = state.applied[offset];
-        isAnyApplied |= isApplied;
+        isAnyApplied |= isApplied || state.continued[offset];
         if ((isApplied ? column.notApplied() : column.applied()).get(offset)) {
           violations.add(
               Kind.P1_WRONG_DELIVERY_RECORD,

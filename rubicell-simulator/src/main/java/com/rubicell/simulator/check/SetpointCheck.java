@@ -72,7 +72,8 @@ final class SetpointCheck {
     report
         .putObject("setpoints")
         .put("received", scans.stream().mapToLong(scan -> scan.receivedCount).sum())
-        .put("applied", scans.stream().mapToLong(scan -> scan.appliedCount).sum());
+        .put("applied", scans.stream().mapToLong(scan -> scan.appliedCount).sum())
+        .put("continued", scans.stream().mapToLong(scan -> scan.continuedCount).sum());
     report.put(
         "hold_overrun_ms",
         scans.stream().mapToLong(scan -> scan.maxOverrunNanos).max().orElse(0) / 1_000_000);
@@ -87,6 +88,12 @@ final class SetpointCheck {
         state.firstReceiptNanos.accumulate(timeNanos);
       }
     }
+
+    @Override
+    public void recordContinuation(
+        int row, long timeNanos, long entryIndex, int previousWatts, int powerWatts) {
+      recordSetpoint(row, timeNanos, entryIndex, powerWatts, /* isApplied= */ true);
+    }
   }
 
   /** Scans one history. Histories have disjoint rows, so scans share the per-row arrays. */
@@ -94,6 +101,7 @@ final class SetpointCheck {
     private final long endNanos;
     private long receivedCount;
     private long appliedCount;
+    private long continuedCount;
     private long maxOverrunNanos;
 
     HistoryScan(long endNanos) {
@@ -154,6 +162,41 @@ final class SetpointCheck {
         state.applied[offset] = true;
         appliedCount++;
       }
+    }
+
+    /**
+     * A continuation starts nothing, so it may be late. Each entry's lease stays bounded as before.
+     */
+    @Override
+    public void recordContinuation(
+        int row, long timeNanos, long entryIndex, int previousWatts, int powerWatts) {
+      ColumnState state = timelinesByRow[row].findColumn(entryIndex);
+      int offset = offsetsByRow[row];
+      if (state == null
+          || offset >= state.applied.length
+          || activeColumns[row] == null
+          || entryIndex <= lastAppliedIndexes[row]
+          || powerWatts != previousWatts
+          || powerWatts != state.column.initialWatts()[offset]
+          || powerWatts != state.column.lastSegmentWatts()[offset]) {
+        addViolation(
+            Kind.P2_WRONG_CONTINUATION,
+            row,
+            "continued "
+                + previousWatts
+                + " W of entry "
+                + lastAppliedIndexes[row]
+                + " with "
+                + powerWatts
+                + " W as entry "
+                + entryIndex);
+        return;
+      }
+      recordIdle(row, timeNanos);
+      activeColumns[row] = state;
+      lastAppliedIndexes[row] = entryIndex;
+      state.continued[offset] = true;
+      continuedCount++;
     }
 
     @Override

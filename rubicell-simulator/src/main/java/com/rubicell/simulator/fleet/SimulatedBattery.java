@@ -4,9 +4,12 @@ import com.rubicell.client.battery.BatteryDevice;
 import com.rubicell.client.battery.ReadingQueue;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.simulator.field.Firmware;
 import com.rubicell.simulator.field.Inverter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -108,6 +111,30 @@ final class SimulatedBattery implements BatteryDevice {
   @Override
   public boolean renewLease(LeaseRenewal renewal) {
     return state.renewLease(renewal, getUptimeMillis());
+  }
+
+  @Override
+  public StatusExtension getStatusExtension() {
+    return thread.conditions.firmware() == Firmware.CURRENT
+        ? StatusExtension.CONTINUATIONS_ONLY
+        : StatusExtension.NONE;
+  }
+
+  @Override
+  public boolean continueSetpoint(Continuation continuation) {
+    long nowNanos = System.nanoTime();
+    advanceMeter(nowNanos);
+    int previousWatts = state.getPowerWatts(meteredUptimeMillis);
+    boolean isContinued = state.continueSetpoint(continuation, meteredUptimeMillis);
+    if (isContinued) {
+      thread.recorder.recordContinuation(
+          row,
+          nowNanos,
+          continuation.nextSetpointIndex(),
+          previousWatts,
+          state.getPowerWatts(meteredUptimeMillis));
+    }
+    return isContinued;
   }
 
   @Override

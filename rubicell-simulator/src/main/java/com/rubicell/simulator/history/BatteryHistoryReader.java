@@ -68,7 +68,7 @@ public final class BatteryHistoryReader {
     for (int type = readInt(); type != END; type = readInt()) {
       row += readInt();
       time += readLong() * 1_000;
-      if (type >= READING_CREATED) {
+      if (type >= READING_CREATED && type <= READING_REFUSED) {
         second += readLong();
       }
       switch (type) {
@@ -77,6 +77,10 @@ public final class BatteryHistoryReader {
         case SETPOINT_APPLIED, SETPOINT_DISCARDED -> {
           entryIndex += readLong();
           recorder.recordSetpoint(row, time, entryIndex, readInt(), type == SETPOINT_APPLIED);
+        }
+        case BatteryHistoryWriter.CONTINUATION -> {
+          entryIndex += readLong();
+          recorder.recordContinuation(row, time, entryIndex, readInt(), readInt());
         }
         case IDLE -> recorder.recordIdle(row, time);
         case READING_CREATED -> recorder.recordReadingCreated(row, time, second, readInt());

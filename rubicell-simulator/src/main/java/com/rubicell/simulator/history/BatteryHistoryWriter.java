@@ -28,6 +28,7 @@ public final class BatteryHistoryWriter implements BatteryRecorder, Closeable {
   static final int READING_ACKNOWLEDGED = 7;
   static final int READING_REFUSED = 8;
   static final int END = 9;
+  static final int CONTINUATION = 10;
 
   private static final int MAX_EVENT_BYTES = 64;
 
@@ -59,6 +60,16 @@ public final class BatteryHistoryWriter implements BatteryRecorder, Closeable {
       int row, long timeNanos, long entryIndex, int powerWatts, boolean isApplied) {
     writeHeader(isApplied ? SETPOINT_APPLIED : SETPOINT_DISCARDED, row, timeNanos);
     writeVarint(entryIndex - previousEntryIndex);
+    writeVarint(powerWatts);
+    previousEntryIndex = entryIndex;
+  }
+
+  @Override
+  public void recordContinuation(
+      int row, long timeNanos, long entryIndex, int previousWatts, int powerWatts) {
+    writeHeader(CONTINUATION, row, timeNanos);
+    writeVarint(entryIndex - previousEntryIndex);
+    writeVarint(previousWatts);
     writeVarint(powerWatts);
     previousEntryIndex = entryIndex;
   }

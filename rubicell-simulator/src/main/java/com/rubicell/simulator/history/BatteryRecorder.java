@@ -25,6 +25,13 @@ public interface BatteryRecorder {
   default void recordSetpoint(
       int row, long timeNanos, long entryIndex, int powerWatts, boolean isApplied) {}
 
+  /**
+   * The battery honoured a continuation to {@code entryIndex}, with these powers before and after
+   * it.
+   */
+  default void recordContinuation(
+      int row, long timeNanos, long entryIndex, int previousWatts, int powerWatts) {}
+
   /** The battery stopped following its setpoint: the setpoint ended or its lease expired. */
   default void recordIdle(int row, long timeNanos) {}
 

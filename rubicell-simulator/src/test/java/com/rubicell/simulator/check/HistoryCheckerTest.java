@@ -150,6 +150,25 @@ final class HistoryCheckerTest {
               run.applySetpoint(21_000, 20);
             }),
         new Defect(
+            "continuation that changes power",
+            Kind.P2_WRONG_CONTINUATION,
+            run -> run.continueSetpoint(1_010, 20, 400, 500)),
+        new Defect(
+            "continuation of a power that the journal lacks",
+            Kind.P2_WRONG_CONTINUATION,
+            run -> run.continueSetpoint(1_010, 20, 400, 400)),
+        new Defect(
+            "continuation to an older entry",
+            Kind.P2_WRONG_CONTINUATION,
+            run -> run.continueSetpoint(1_500, 10, 500, 500)),
+        new Defect(
+            "continuation after the lease of a superseded setpoint",
+            Kind.P2_LEASE_OVERRUN,
+            run -> {
+              run.events.remove(1_020);
+              run.continueSetpoint(21_000, 20, 500, 500);
+            }),
+        new Defect(
             "reading not counted", Kind.P3_READING_LOST, run -> run.latestTotals = "b,1,100"),
         new Defect(
             "period without a statement",
@@ -309,6 +328,12 @@ final class HistoryCheckerTest {
     private void applySetpoint(int offsetMillis, long index) {
       events.put(
           offsetMillis, (recorder, time) -> recorder.recordSetpoint(0, time, index, 500, true));
+    }
+
+    private void continueSetpoint(int offsetMillis, long index, int previousWatts, int watts) {
+      events.put(
+          offsetMillis,
+          (recorder, time) -> recorder.recordContinuation(0, time, index, previousWatts, watts));
     }
 
     private void delayFirstSetpoints(int offsetMillis) {

@@ -10,25 +10,21 @@ import java.util.Arrays;
  * because each connection carries only one packet. There is no limit until many setpoints expire.
  * See journal/congestion.md.
  */
-final class CongestionControl {
+final class SendLimiter {
   private static final int INTERVAL_MILLIS = 100;
   private static final int HISTORY_INTERVAL_COUNT = 20;
   private static final int MIN_ANSWER_COUNT = 64;
 
-  /** An interval is congested if one in this many answers is an expiry, and likewise for delay. */
+  /**
+   * An interval is congested if one in this many answers is an expiry, and delayed if no more are
+   * prompt.
+   */
   private static final int THRESHOLD_DIVISOR = 4;
 
-  /**
-   * One expiry in this many answers of an interval indicates a bottleneck for the next 10 minutes.
-   */
-  private static final int BOTTLENECK_DIVISOR = 16;
-
-  private static final int BOTTLENECK_DURATION_MILLIS = 600_000;
-
   /** An answer is delayed if it takes this much longer than its battery's shortest round trip. */
-  private static final int DELAY_MILLIS = 25;
+  private static final int DELAY_MILLIS = RoundTripEstimate.MARGIN_MILLIS;
 
-  private static final int MAX_CREDIT_MICROS = 5_000;
+  private static final int MAX_CREDIT_MILLIS = 5;
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
   private final int[] answerCountHistory = new int[HISTORY_INTERVAL_COUNT];
@@ -37,10 +33,12 @@ final class CongestionControl {
   private int answerCount;
   private int delayedCount;
   private int expiredCount;
+  private long minQueueingMillis;
   private boolean hasWaited;
+  private boolean isQueueing;
   private long setpointsPerInterval = UNLIMITED;
-  private long nextSendMicros;
-  private long bottleneckUntilMillis;
+  private long bottleneckCount;
+  private long nextSendNanos;
 
   void recordStatus(long nowMillis) {
     advanceInterval(nowMillis);
@@ -49,23 +47,20 @@ final class CongestionControl {
 
   void recordAnswer(boolean isExpired, long queueingMillis, long nowMillis) {
     advanceInterval(nowMillis);
-    answerCount++;
+    minQueueingMillis =
+        answerCount++ == 0 ? queueingMillis : Math.min(minQueueingMillis, queueingMillis);
     delayedCount += queueingMillis >= DELAY_MILLIS ? 1 : 0;
     expiredCount += isExpired ? 1 : 0;
   }
 
-  void recordSent(long setpointCount, long nowMillis) {
-    nextSendMicros =
-        Math.max(nextSendMicros, nowMillis * 1000 - MAX_CREDIT_MICROS)
-            + setpointCount * INTERVAL_MILLIS * 1000 / setpointsPerInterval;
-  }
-
-  boolean suspectsBottleneck(long nowMillis) {
-    return nowMillis < bottleneckUntilMillis;
+  void recordSent(long nowMillis) {
+    nextSendNanos =
+        Math.max(nextSendNanos, (nowMillis - MAX_CREDIT_MILLIS) * 1_000_000)
+            + INTERVAL_MILLIS * 1_000_000L / setpointsPerInterval;
   }
 
   boolean mustWait(long nowMillis) {
-    boolean isAhead = nextSendMicros > nowMillis * 1000;
+    boolean isAhead = nextSendNanos > nowMillis * 1_000_000;
     hasWaited |= isAhead;
     return isAhead;
   }
@@ -79,16 +74,26 @@ final class CongestionControl {
     // so that one slow hub does not limit the others.
     long capacity = Arrays.stream(answerCountHistory).max().orElseThrow();
     boolean hasSample = answerCount >= MIN_ANSWER_COUNT;
-    if (hasSample && expiredCount * BOTTLENECK_DIVISOR >= answerCount) {
-      bottleneckUntilMillis = nowMillis + BOTTLENECK_DURATION_MILLIS;
-    }
-    if (hasSample && expiredCount * THRESHOLD_DIVISOR >= answerCount) {
-      setpointsPerInterval = capacity * 7 / 8;
+    // The last answers of a fan-out are the late ones, so their interval alone always looks
+    // congested.
+    boolean isExpiring = hasSample && expiredCount * (long) THRESHOLD_DIVISOR >= capacity;
+    // Jitter delays some answers, and a standing queue all of them.
+    boolean wasQueueing = isQueueing;
+    isQueueing = hasSample && minQueueingMillis >= 2 * DELAY_MILLIS && 2L * answerCount >= capacity;
+    if (isExpiring || (isQueueing && wasQueueing)) {
+      bottleneckCount = capacity;
+      setpointsPerInterval = Math.min(setpointsPerInterval, capacity) * 7 / 8;
     } else if (hasWaited) {
       // Delay may be mere jitter, so it only slows the growth.
-      boolean isDelayed = hasSample && delayedCount * THRESHOLD_DIVISOR >= answerCount;
+      boolean isDelayed =
+          hasSample && (answerCount - delayedCount) * THRESHOLD_DIVISOR <= answerCount;
+      // As in TCP CUBIC, the limit grows most slowly near the rate of the last congestion.
+      long growth =
+          Math.min(setpointsPerInterval / 8, Math.abs(setpointsPerInterval - bottleneckCount) / 4)
+              + 1
+              + bottleneckCount / 128;
       setpointsPerInterval =
-          Math.min(isDelayed ? capacity * 33 / 32 : UNLIMITED, setpointsPerInterval * 9 / 8);
+          Math.min(isDelayed ? capacity * 33 / 32 : UNLIMITED, setpointsPerInterval + growth);
     }
     // The path carries a status from every battery each second, so no fan-out needs to take longer.
     setpointsPerInterval = Math.max(setpointsPerInterval, statusCount);

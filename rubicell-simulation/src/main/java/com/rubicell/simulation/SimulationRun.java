@@ -130,7 +130,7 @@ final class SimulationRun {
         "fleet power other than " + FINAL_WATTS + " W",
         () ->
             IntStream.of(cluster.batteries.stream().mapToInt(SimulatedBattery::getPowerWatts).sum())
-                .filter(watts -> watts != FINAL_WATTS)
+                .filter(watts -> watts != FINAL_WATTS + cluster.setpointChecker.sumTrimWatts())
                 .boxed()
                 .toList());
     waitUntilEmpty(

@@ -192,7 +192,7 @@ public final class BatteryClient {
 
   /** Delay only ever makes a time record too early, so a large step back is never applied. */
   void setJournalTime(long unixMillis) {
-    long stepMillis = unixMillis - toJournalTimeMillis(getTimerNanos());
+    long stepMillis = unixMillis - getJournalTimeMillis();
     journalOffsetMillis +=
         hasJournalTime ? Math.max(stepMillis, -MAX_BACKWARD_STEP_MILLIS) : stepMillis;
     if (!hasJournalTime) {
@@ -218,6 +218,11 @@ public final class BatteryClient {
 
   long getTimerNanos() {
     return eventLoop.ticker().nanoTime();
+  }
+
+  /** A ticker counts from its creation, and {@link System#nanoTime()} does not. */
+  private long getJournalTimeMillis() {
+    return toJournalTimeMillis(eventLoop.ticker().initialNanoTime() + getTimerNanos());
   }
 
   /** Returns how long after the end of each second the report is due. */
@@ -356,8 +361,7 @@ public final class BatteryClient {
   }
 
   private void scheduleTick() {
-    long delayMillis =
-        computeTickDelayMillis(toJournalTimeMillis(getTimerNanos()), computePhaseMillis());
+    long delayMillis = computeTickDelayMillis(getJournalTimeMillis(), computePhaseMillis());
     TimerWheel.getWheel(eventLoop)
         .scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::handleTick);
   }
@@ -383,7 +387,7 @@ public final class BatteryClient {
 
   /** Returns whether a report was due. */
   private boolean sendReportIfDue() {
-    long second = toJournalTimeMillis(getTimerNanos()) / 1000;
+    long second = getJournalTimeMillis() / 1000;
     if (second <= reportedSecond) {
       return false;
     }

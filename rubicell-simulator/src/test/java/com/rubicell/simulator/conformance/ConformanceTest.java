@@ -16,10 +16,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,17 +85,22 @@ final class ConformanceTest {
             1,
             1);
     var maxJoules = new AtomicInteger();
+    var lastSecond = new AtomicLong();
     var recorder =
         new BatteryRecorder() {
           @Override
           public void recordReadingCreated(int row, long timeNanos, long second, int energyJoules) {
             maxJoules.accumulateAndGet(energyJoules, Math::max);
+            lastSecond.set(second);
           }
         };
     try (FleetSimulator _ = FleetSimulator.start(options, () -> recorder)) {
       assertTrue(new ConformanceSuite(gateway, 1_000).runChecks(false, lines::add), lines::getLast);
     }
     assertEquals(1_000, maxJoules.get(), 100, "the largest reading must cover one second");
+    assertTrue(
+        lastSecond.get() <= Instant.now().getEpochSecond(),
+        "a reading names the future second " + lastSecond);
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
@@ -16,6 +17,7 @@ import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RegionDelivery;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.model.dispatch.TrimmedResplit;
 import com.rubicell.protocol.Digest;
@@ -167,6 +169,12 @@ public final class BundleReader {
         decisions.add(
             new Decision(instruction.instructionId(), index, header.computeHash().toHex(), true));
         instruction.regions().forEach(split -> addColumn(header, index, split));
+      }
+      case SpanInstruction spanInstruction -> addEntry(header, spanInstruction.instruction());
+      case Cancellation cancellation -> {
+        decisions.add(
+            new Decision(cancellation.instructionId(), index, header.computeHash().toHex(), true));
+        cancellation.stops().forEach(stop -> addColumn(header, cancellation.targetIndex(), stop));
       }
       case Refusal refusal ->
           decisions.add(

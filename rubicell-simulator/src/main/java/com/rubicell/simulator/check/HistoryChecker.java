@@ -101,8 +101,11 @@ public final class HistoryChecker {
       throws IOException {
     new InstructionCheck(journal, workload.listRegionIds(), violations)
         .checkAnswers(operator.instructions(), finalAnswers);
+    var spans = new AcknowledgedSpans(operator.instructions(), journal);
+    spans.checkSpans(journal, finalAnswers, violations);
     long endNanos = operator.startNanos() + workload.computeEndMillis() * 1_000_000;
-    new SetpointCheck(workload.fleet(), operator.instructions(), journal, options, violations)
+    new SetpointCheck(
+            workload.fleet(), operator.instructions(), journal, spans, options, violations)
         .checkHistories(historyDirectory, endNanos, report);
     new DeliveryMeasurement(
             workload, operator.instructions(), journal, options.hasLinkDelay(), endNanos)

@@ -4,7 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.rubicell.client.operator.InstructionResult.Status;
-import com.rubicell.client.operator.OperatorInstruction.Point;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.simulator.check.PublishedJournal.Decision;
 import com.rubicell.simulator.check.PublishedJournal.SetpointColumn;
 import com.rubicell.simulator.check.Violations.Kind;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Checks the operator's answers against the published journal (P1) and later answers (P5). */
@@ -63,7 +65,9 @@ final class InstructionCheck {
       } else if (!new Decision(id, answer.index(), answer.entryHash(), true).equals(decision)) {
         violations.add(Kind.P1_LOST, description);
       } else if (acceptedIds.add(id)) {
-        checkSplit(record);
+        if (!record.instruction().isCancellation()) {
+          checkSplit(record);
+        }
         accepted.add(record);
       }
       checkFinalAnswer(id, answer, finalAnswers.getOrDefault(id, Answer.UNRESOLVED));
@@ -85,8 +89,7 @@ final class InstructionCheck {
 
   private void checkSplit(InstructionRecord record) {
     List<SetpointColumn> columns = columnsByIndex.getOrDefault(record.answer().index(), List.of());
-    long[] missingWatts =
-        record.instruction().listPoints().stream().mapToLong(Point::powerWatts).toArray();
+    long[] missingWatts = computeExpectedWatts(record);
     for (SetpointColumn column : columns) {
       long[] totalWatts = Arrays.copyOf(column.totalWatts(), missingWatts.length);
       Arrays.setAll(missingWatts, point -> missingWatts[point] - totalWatts[point]);
@@ -126,7 +129,22 @@ final class InstructionCheck {
     }
   }
 
+  /** Returns the requested power, from the acceptance on if the stated start had passed by then. */
+  private static long[] computeExpectedWatts(InstructionRecord record) {
+    InstructionRequest request =
+        record.instruction().createRequest(record.scheduledNanos() / 1_000_000);
+    Span span = record.answer().ownSpan();
+    boolean keepsStatedEnd =
+        request.startAtMillis().equals(Optional.of(span.endMillis() - request.getDurationMillis()));
+    long elapsedMillis =
+        keepsStatedEnd ? span.startMillis() - request.startAtMillis().orElseThrow() : 0;
+    return request.getPoints().dropBefore((int) elapsedMillis).watts();
+  }
+
   private List<String> listRegionIds(InstructionRecord record) {
+    if (record.instruction().isCancellation()) {
+      return List.of();
+    }
     return record.instruction().regionIds().isEmpty()
         ? fleetRegionIds
         : record.instruction().regionIds();

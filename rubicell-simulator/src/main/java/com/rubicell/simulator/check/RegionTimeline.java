@@ -3,6 +3,7 @@ package com.rubicell.simulator.check;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.simulator.check.PublishedJournal.SetpointColumn;
 import com.rubicell.simulator.check.Violations.Kind;
 import com.rubicell.simulator.history.InstructionRecord;
@@ -31,6 +32,21 @@ final class RegionTimeline {
     final boolean[] continued;
     final LongAccumulator firstReceiptNanos = new LongAccumulator(Math::min, Long.MAX_VALUE / 2);
 
+    /** The span that the operator was told the instruction has in this region. */
+    Span span = new Span(0, 0);
+
+    /** The entry that started the column's instruction in the region, or that stopped it. */
+    long startIndex;
+
+    /**
+     * When the operator received the acknowledgement of the entry {@link #startIndex}, if it has
+     * one.
+     */
+    long acknowledgedNanos = Long.MAX_VALUE;
+
+    /** When the operator received the acknowledgement of the instruction's cancellation, if any. */
+    long cancelledNanos = Long.MAX_VALUE;
+
     /** The time after which no battery may start this column. */
     long supersededNanos = Long.MAX_VALUE;
 
@@ -45,24 +61,55 @@ final class RegionTimeline {
       return column.entryIndex() != column.instructionIndex();
     }
 
+    /** Returns whether this column is in a booking's own entry, and so is never sent. */
+    boolean isProvisional() {
+      return !isResplit()
+          && record != null
+          && record.answer().ownSpan().startMillis() > column.timeMillis();
+    }
+
     boolean hasFutureStart() {
       return record != null && record.instruction().startDelayMillis() > 0;
     }
   }
 
   private final Long2ObjectMap<ColumnState> columns = new Long2ObjectOpenHashMap<>();
+  private final Map<Long, Long> startIndexByInstruction = new HashMap<>();
   private boolean isReachable;
 
   static Map<String, RegionTimeline> createTimelines(
-      PublishedJournal journal, List<InstructionRecord> records) {
+      PublishedJournal journal, List<InstructionRecord> records, AcknowledgedSpans spans) {
     Map<Long, InstructionRecord> recordsByIndex = indexAcceptedRecords(records);
+    Map<String, Long> cancelledNanosById = new HashMap<>();
+    recordsByIndex.values().stream()
+        .filter(record -> record.instruction().isCancellation())
+        .forEach(
+            record ->
+                cancelledNanosById.merge(
+                    record.instruction().cancelledId(), record.answeredNanos(), Math::min));
     Map<String, RegionTimeline> timelines = new HashMap<>();
     for (SetpointColumn column : journal.columns()) {
       RegionTimeline timeline =
           timelines.computeIfAbsent(column.regionId(), _ -> new RegionTimeline());
-      timeline.columns.put(
-          column.entryIndex(),
-          new ColumnState(column, recordsByIndex.get(column.instructionIndex())));
+      InstructionRecord record = recordsByIndex.get(column.instructionIndex());
+      var state = new ColumnState(column, record);
+      timeline.columns.put(column.entryIndex(), state);
+      state.span = spans.getSpan(column);
+      boolean isStop =
+          state.isResplit() && !column.hasPower() && column.timeMillis() >= state.span.endMillis();
+      state.startIndex =
+          isStop || state.isProvisional()
+              ? column.entryIndex()
+              : timeline.startIndexByInstruction.computeIfAbsent(
+                  column.instructionIndex(), _ -> column.entryIndex());
+      InstructionRecord entryRecord = recordsByIndex.get(state.startIndex);
+      if (entryRecord != null) {
+        state.acknowledgedNanos = entryRecord.answeredNanos();
+      }
+      if (record != null && column.hasPower()) {
+        state.cancelledNanos =
+            cancelledNanosById.getOrDefault(record.instruction().instructionId(), Long.MAX_VALUE);
+      }
     }
     return timelines;
   }
@@ -89,30 +136,34 @@ final class RegionTimeline {
   }
 
   /**
-   * An instruction supersedes older ones when it is acknowledged. One with a future start does so
-   * when its starting re-split passes the barrier. No client observes that, but it is at most one
-   * delivery window after the re-split's commit, which precedes its first receipt by a battery.
+   * Instructions are ordered by the entries that start them. An instruction or cancellation
+   * supersedes older ones when it is acknowledged. One with a future start does so when its
+   * starting re-split passes the barrier. No client observes that, but it is at most one delivery
+   * window after the re-split's commit, which precedes its first receipt by a battery.
    */
   void computeSupersessionTimes(CheckOptions options) {
     long windowNanos = MILLISECONDS.toNanos(options.settings().deliveryWindowMillis());
-    NavigableMap<Long, Long> nanosByInstruction = new TreeMap<>();
+    long clockErrorNanos = MILLISECONDS.toNanos(options.clockErrorMillis());
+    NavigableMap<Long, Long> nanosByStartIndex = new TreeMap<>();
     for (ColumnState state : columns.values()) {
-      if (state.record != null) {
+      if (state.record != null && !state.isProvisional()) {
         long nanos =
-            state.hasFutureStart()
+            state.acknowledgedNanos == Long.MAX_VALUE
                 ? state.firstReceiptNanos.get() + windowNanos
-                : state.record.answeredNanos();
-        nanosByInstruction.merge(state.column.instructionIndex(), nanos, Math::min);
+                : state.acknowledgedNanos;
+        nanosByStartIndex.merge(state.startIndex, nanos, Math::min);
       }
     }
     long earliestNanos = Long.MAX_VALUE;
-    for (Map.Entry<Long, Long> entry : nanosByInstruction.descendingMap().entrySet()) {
+    for (Map.Entry<Long, Long> entry : nanosByStartIndex.descendingMap().entrySet()) {
       earliestNanos = Math.min(earliestNanos, entry.getValue());
-      entry.setValue(earliestNanos + MILLISECONDS.toNanos(options.clockErrorMillis()));
+      entry.setValue(earliestNanos);
     }
     for (ColumnState state : columns.values()) {
-      Map.Entry<Long, Long> newer = nanosByInstruction.higherEntry(state.column.instructionIndex());
-      state.supersededNanos = newer == null ? Long.MAX_VALUE : newer.getValue();
+      Map.Entry<Long, Long> newer = nanosByStartIndex.higherEntry(state.startIndex);
+      long nanos =
+          Math.min(state.cancelledNanos, newer == null ? Long.MAX_VALUE : newer.getValue());
+      state.supersededNanos = nanos == Long.MAX_VALUE ? nanos : nanos + clockErrorNanos;
     }
   }
 
@@ -160,8 +211,14 @@ final class RegionTimeline {
       return false;
     }
     long startNanos = record.computeStartNanos();
-    long expiryNanos = record.computeEndNanos();
-    long currentUntilNanos = Math.min(Math.min(endNanos, expiryNanos), state.supersededNanos);
+    long replacedNanos = state.supersededNanos;
+    Span ownSpan = record.answer().ownSpan();
+    if (state.isProvisional()) {
+      replacedNanos =
+          startNanos + MILLISECONDS.toNanos(state.span.endMillis() - ownSpan.startMillis());
+      startNanos += MILLISECONDS.toNanos(state.span.startMillis() - ownSpan.startMillis());
+    }
+    long currentUntilNanos = Math.min(Math.min(endNanos, record.computeEndNanos()), replacedNanos);
     return currentUntilNanos - Math.max(startNanos, record.answeredNanos()) > SEND_TIMEOUT_NANOS;
   }
 }

@@ -36,13 +36,14 @@ final class SetpointCheck {
       List<FleetRow> fleet,
       List<InstructionRecord> records,
       PublishedJournal journal,
+      AcknowledgedSpans spans,
       CheckOptions options,
       Violations violations) {
     this.fleet = fleet;
     this.options = options;
     this.violations = violations;
     offsetsByRow = journal.offsetsByRow();
-    timelines = RegionTimeline.createTimelines(journal, records);
+    timelines = RegionTimeline.createTimelines(journal, records, spans);
     timelinesByRow =
         fleet.stream()
             .map(row -> timelines.computeIfAbsent(row.regionId(), _ -> new RegionTimeline()))
@@ -138,7 +139,12 @@ final class SetpointCheck {
       if (!isApplied) {
         return;
       }
-      if (timeNanos > state.supersededNanos) {
+      if (state.isProvisional()) {
+        addViolation(
+            Kind.P2_DISPLACED_START,
+            row,
+            "started the provisional setpoint of booking " + entryIndex);
+      } else if (timeNanos > state.supersededNanos) {
         addViolation(
             Kind.P2_STALE_START,
             row,

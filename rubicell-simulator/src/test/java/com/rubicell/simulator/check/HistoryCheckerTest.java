@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.InstructionResult.Status;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.simulator.check.PublishedJournal.Decision;
 import com.rubicell.simulator.check.PublishedJournal.SetpointColumn;
@@ -17,6 +18,7 @@ import com.rubicell.simulator.history.BatteryRecorder;
 import com.rubicell.simulator.history.HistoryClock;
 import com.rubicell.simulator.history.InstructionRecord;
 import com.rubicell.simulator.history.InstructionRecord.Answer;
+import com.rubicell.simulator.history.InstructionRecord.SpanPart;
 import com.rubicell.simulator.history.OperatorHistory;
 import com.rubicell.simulator.history.OperatorHistory.ObservedStatement;
 import com.rubicell.simulator.workload.ScheduledInstruction;
@@ -35,8 +37,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +92,7 @@ final class HistoryCheckerTest {
         new Defect(
             "later instruction at a lower index",
             Kind.P1_REORDERED,
-            run -> run.addInstruction("d", 25, 30_010, 0)),
+            run -> run.addInstruction("d", 25, 30_010, 200_000)),
         new Defect(
             "setpoints that do not sum",
             Kind.P1_WRONG_SPLIT,
@@ -106,6 +110,56 @@ final class HistoryCheckerTest {
                         BitSet.valueOf(new byte[] {1}),
                         new BitSet(),
                         new BitSet()))),
+        new Defect(
+            "booking erased without a word",
+            Kind.P1_WRONG_SPAN,
+            run -> run.spansByIndex.remove(31L)),
+        new Defect(
+            "answer that omits what it displaced",
+            Kind.P1_WRONG_SPAN,
+            run -> run.finalAnswers.get("b").displaced().clear()),
+        new Defect(
+            "stop of an older instruction during a newer one",
+            Kind.P1_WRONG_SPAN,
+            run -> run.addColumn(40, 20, 31_000, 0)),
+        new Defect("surviving booking never started", Kind.P1_UNSENT, Run::shortenBooking),
+        new Defect(
+            "booking started in its displaced part",
+            Kind.P2_DISPLACED_START,
+            run -> {
+              run.shortenBooking();
+              run.addColumn(50, 31, 90_001, 500);
+              run.applySetpoint(90_020, 50);
+            }),
+        new Defect(
+            "cancelled booking started",
+            Kind.P2_DISPLACED_START,
+            run -> {
+              run.addCancellation("future", 40, 40_000);
+              run.addColumn(50, 31, 90_010, 500);
+            }),
+        new Defect(
+            "provisional setpoint of a booking",
+            Kind.P2_DISPLACED_START,
+            run -> run.applySetpoint(30_200, 31)),
+        new Defect(
+            "start 1 ms after the acknowledgement of its cancellation",
+            Kind.P2_STALE_START,
+            run -> {
+              run.addCancellation("c", 40, 31_000);
+              run.applySetpoint(31_051, 30);
+            }),
+        new Defect(
+            "newer instruction started after an older booking replaced it",
+            Kind.P2_STALE_START,
+            run -> {
+              run.shortenBooking();
+              run.addColumn(50, 31, 91_000, 500);
+              run.events.put(
+                  91_020, (recorder, time) -> recorder.recordSetpoint(0, time, 50, 500, false));
+              run.applySetpoint(91_271, 40);
+              run.applySetpoint(91_300, 50);
+            }),
         new Defect(
             "uncommitted setpoint",
             Kind.P1_SETPOINT_NOT_JOURNALED,
@@ -248,6 +302,16 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void allowsABookingToStartAfterANewerInstruction() throws IOException {
+    Run run = new Run();
+    run.shortenBooking();
+    run.addColumn(50, 31, 91_000, 500);
+    run.applySetpoint(91_020, 50);
+    JsonNode report = run.checkRun(directory);
+    assertEquals(0, report.path("violations").asInt(-1), report.toPrettyString());
+  }
+
+  @Test
   void rejectsATruncatedHistory() throws IOException {
     new Run().checkRun(directory);
     byte[] content = Files.readAllBytes(directory.resolve(HISTORY_FILE));
@@ -266,6 +330,7 @@ final class HistoryCheckerTest {
     private final List<SetpointColumn> columns = new ArrayList<>();
     private final Map<String, Answer> finalAnswers = new HashMap<>();
     private final Map<Integer, ObjLongConsumer<BatteryRecorder>> events = new TreeMap<>();
+    private final Map<Long, Span> spansByIndex = new TreeMap<>();
     private int maxDischargeWatts = 500;
     private String latestTotals = "b,2,300";
     private String observedDigest = "digest-0";
@@ -288,25 +353,91 @@ final class HistoryCheckerTest {
       addReading(3_000, 61, 200);
     }
 
+    /** Adds an instruction of 60 s, whose answer names what it displaces. */
     private void addInstruction(String id, long index, int offsetMillis, int startDelayMillis) {
+      long startMillis = (long) offsetMillis + startDelayMillis;
+      var span = new Span(startMillis, startMillis + 60_000);
+      List<SpanPart> displaced =
+          cutSpans((_, older) -> older.cut(startMillis, span.endMillis(), offsetMillis));
+      spansByIndex.put(index, span);
       addRecord(
           id,
           offsetMillis,
           startDelayMillis,
-          new Answer(Status.ACCEPTED, "", index, "hash", 40_000));
+          new Answer(Status.ACCEPTED, "", index, "hash", 40_000, span, displaced, List.of()));
       decisions.add(new Decision(id, index, "hash", true));
+      addColumn(index, index, offsetMillis, 500);
+    }
+
+    private void addCancellation(String targetId, long index, int offsetMillis) {
+      long targetIndex = finalAnswers.get(targetId).index();
+      List<SpanPart> displaced =
+          cutSpans(
+              (olderIndex, older) -> olderIndex == targetIndex ? older.endAt(offsetMillis) : older);
+      var answer =
+          new Answer(Status.ACCEPTED, "", index, "hash", 0, new Span(0, 0), displaced, List.of());
+      long nanos = startEpochNanos + offsetMillis * 1_000_000L;
+      records.add(
+          new InstructionRecord(
+              ScheduledInstruction.createCancellation(offsetMillis, "cancellation", targetId),
+              nanos,
+              nanos,
+              nanos + 50_000_000,
+              answer));
+      finalAnswers.put("cancellation", answer);
+      decisions.add(new Decision("cancellation", index, "hash", true));
+    }
+
+    /** Lets a newer instruction displace the first second of "future", and continues the run. */
+    private void shortenBooking() {
+      addInstruction("newer", 40, 31_000, 0);
+      applySetpoint(31_020, 40);
+      addRecord("last", 100_000, 0, new Answer(Status.REFUSED, "no_quorum", 0, "", 0));
+    }
+
+    private List<SpanPart> cutSpans(BiFunction<Long, Span, Span> cut) {
+      List<SpanPart> displaced = new ArrayList<>();
+      spansByIndex.replaceAll(
+          (index, span) -> {
+            Span remainder = cut.apply(index, span);
+            if (!remainder.equals(span)) {
+              displaced.add(new SpanPart(index, "north", span.subtract(remainder)));
+            }
+            return remainder;
+          });
+      return displaced;
+    }
+
+    private void addColumn(long index, long instructionIndex, int timeMillis, int watts) {
       columns.add(
           new SetpointColumn(
               index,
-              index,
-              0,
+              instructionIndex,
+              timeMillis,
               "north",
-              new int[] {500},
-              new int[] {500},
-              new long[] {500, 500},
-              BitSet.valueOf(new byte[] {1}),
+              new int[] {watts},
+              new int[] {watts},
+              new long[] {watts, watts},
+              BitSet.valueOf(new long[] {Integer.signum(watts)}),
               new BitSet(),
               new BitSet()));
+    }
+
+    private Answer createFinalAnswer(Answer first) {
+      List<SpanPart> inForce =
+          Stream.ofNullable(spansByIndex.get(first.index()))
+              .filter(span -> !span.isEmpty())
+              .map(span -> new SpanPart(first.index(), "north", span))
+              .toList();
+      return new Answer(
+          first.status(),
+          first.reason(),
+          first.index(),
+          first.entryHash(),
+          0,
+          first.ownSpan(),
+          first.displaced(),
+          inForce);
     }
 
     private void addRecord(String id, int offsetMillis, int startDelayMillis, Answer answer) {
@@ -352,6 +483,7 @@ final class HistoryCheckerTest {
     }
 
     private JsonNode checkRun(Path directory) throws IOException {
+      finalAnswers.replaceAll((_, answer) -> createFinalAnswer(answer));
       try (var writer = new BatteryHistoryWriter(directory.resolve(HISTORY_FILE))) {
         events.forEach(
             (offsetMillis, event) ->

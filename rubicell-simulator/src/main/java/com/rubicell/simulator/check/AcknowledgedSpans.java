@@ -1,0 +1,142 @@
+package com.rubicell.simulator.check;
+
+import com.rubicell.model.dispatch.Span;
+import com.rubicell.simulator.check.PublishedJournal.SetpointColumn;
+import com.rubicell.simulator.check.Violations.Kind;
+import com.rubicell.simulator.history.InstructionRecord;
+import com.rubicell.simulator.history.InstructionRecord.Answer;
+import com.rubicell.simulator.history.InstructionRecord.SpanPart;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * When the operator was told that each instruction is in force: its own span, less each part that a
+ * later acknowledgement named as displaced.
+ */
+final class AcknowledgedSpans {
+  private static final Span EMPTY = new Span(0, 0);
+
+  private record Key(long instructionIndex, String regionId) {}
+
+  private final Map<Long, InstructionRecord> recordsByIndex;
+  private final Map<Key, Span> spans = new HashMap<>();
+  private final List<String> errors = new ArrayList<>();
+
+  AcknowledgedSpans(List<InstructionRecord> records, PublishedJournal journal) {
+    recordsByIndex = new TreeMap<>(RegionTimeline.indexAcceptedRecords(records));
+    for (SetpointColumn column : journal.columns()) {
+      InstructionRecord record = recordsByIndex.get(column.instructionIndex());
+      if (record != null && column.entryIndex() == column.instructionIndex()) {
+        spans.put(new Key(column.instructionIndex(), column.regionId()), record.answer().ownSpan());
+      }
+    }
+    recordsByIndex
+        .values()
+        .forEach(record -> record.answer().displaced().forEach(this::subtractPart));
+  }
+
+  Span getSpan(SetpointColumn column) {
+    return spans.getOrDefault(new Key(column.instructionIndex(), column.regionId()), EMPTY);
+  }
+
+  /** Checks the spans against each other, the journal's setpoints and the lookups after the run. */
+  void checkSpans(
+      PublishedJournal journal, Map<String, Answer> finalAnswers, Violations violations) {
+    // What an entry displaced is unknown if its answer is not in this history.
+    if (journal.decisions().stream()
+        .anyMatch(
+            decision -> decision.isAccepted() && !recordsByIndex.containsKey(decision.index()))) {
+      return;
+    }
+    Map<String, NavigableMap<Long, SpanPart>> partsByRegion = new HashMap<>();
+    Map<Long, Set<SpanPart>> partsByInstruction = new HashMap<>();
+    spans.forEach(
+        (key, span) -> {
+          if (!span.isEmpty()) {
+            var part = new SpanPart(key.instructionIndex(), key.regionId(), span);
+            partsByInstruction
+                .computeIfAbsent(key.instructionIndex(), _ -> new HashSet<>())
+                .add(part);
+            addDisjointPart(
+                partsByRegion.computeIfAbsent(key.regionId(), _ -> new TreeMap<>()), part);
+          }
+        });
+    recordsByIndex.forEach(
+        (index, record) -> {
+          Answer last = finalAnswers.get(record.instruction().instructionId());
+          Set<SpanPart> expected = partsByInstruction.getOrDefault(index, Set.of());
+          if (last != null && !expected.equals(Set.copyOf(last.inForce()))) {
+            errors.add(
+                "the acknowledgements leave "
+                    + expected
+                    + ", but the status has "
+                    + last.inForce());
+          }
+        });
+    for (SetpointColumn column : journal.columns()) {
+      if (column.entryIndex() != column.instructionIndex()) {
+        checkResplit(
+            column, partsByRegion.getOrDefault(column.regionId(), new TreeMap<>()), violations);
+      }
+    }
+    errors.forEach(error -> violations.add(Kind.P1_WRONG_SPAN, error));
+  }
+
+  private void subtractPart(SpanPart part) {
+    var key = new Key(part.instructionIndex(), part.regionId());
+    Span span = spans.getOrDefault(key, EMPTY);
+    Span displaced = part.span();
+    if (displaced.endMillis() == span.endMillis()
+        && displaced.startMillis() >= span.startMillis()) {
+      spans.put(key, new Span(span.startMillis(), displaced.startMillis()));
+    } else if (displaced.startMillis() == span.startMillis()
+        && displaced.endMillis() < span.endMillis()) {
+      spans.put(key, new Span(displaced.endMillis(), span.endMillis()));
+    } else {
+      errors.add(part + " was displaced, but is neither end of " + span);
+    }
+  }
+
+  private void addDisjointPart(NavigableMap<Long, SpanPart> partsByStart, SpanPart part) {
+    Map.Entry<Long, SpanPart> previous = partsByStart.lowerEntry(part.span().endMillis());
+    if (previous != null && previous.getValue().span().endMillis() > part.span().startMillis()) {
+      errors.add(
+          "no acknowledgement resolved the overlap of " + previous.getValue() + " and " + part);
+    }
+    partsByStart.put(part.span().startMillis(), part);
+  }
+
+  /**
+   * A span's end is allowed, because the entry that cut it there may follow in the same
+   * millisecond.
+   */
+  private void checkResplit(
+      SetpointColumn column, NavigableMap<Long, SpanPart> partsByStart, Violations violations) {
+    Span span = getSpan(column);
+    long timeMillis = column.timeMillis();
+    String description =
+        "entry "
+            + column.entryIndex()
+            + " has setpoints for instruction "
+            + column.instructionIndex()
+            + " at "
+            + timeMillis;
+    Map.Entry<Long, SpanPart> current = partsByStart.lowerEntry(timeMillis);
+    if (column.hasPower() && (timeMillis < span.startMillis() || timeMillis > span.endMillis())) {
+      violations.add(
+          Kind.P2_DISPLACED_START,
+          description + ", outside its " + span + " in " + column.regionId());
+    } else if (current != null
+        && current.getValue().span().contains(timeMillis)
+        && current.getValue().instructionIndex() != column.instructionIndex()
+        && !recordsByIndex.containsKey(column.entryIndex())) {
+      errors.add(description + ", during " + current.getValue());
+    }
+  }
+}

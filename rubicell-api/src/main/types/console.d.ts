@@ -46,9 +46,13 @@ interface Outcome {
   detail?: string;
 }
 
-/** A node that did not answer has only its name. */
+/** A node that did not answer has only its name and host. */
 interface NodeReport {
   node: string;
+  host: string;
+  unreachable_replicas: string[];
+  /** 0 unless the node is slow. */
+  slow_round_trip_ms?: number;
   ready?: boolean;
   role?: string;
   term?: number;

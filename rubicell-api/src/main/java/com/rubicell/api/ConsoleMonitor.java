@@ -13,6 +13,7 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.StatusMessages.StatusProbe;
 import com.rubicell.transport.StatusMessages.StatusReport;
+import com.rubicell.transport.Topology;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import java.util.ArrayDeque;
@@ -64,12 +65,14 @@ public final class ConsoleMonitor {
       boolean hasQuorum,
       Optional<FleetStatus> fleet,
       Optional<Events> events,
+      Topology topology,
       Map<NodeId, Optional<StatusReport>> nodes,
       Map<NodeId, LatencyReport> latencies) {
 
     /** Drops the parts that are shown only for the latest sample. */
     Sample removeDetails() {
-      return new Sample(timeMillis, hasQuorum, fleet, Optional.empty(), Map.of(), latencies);
+      return new Sample(
+          timeMillis, hasQuorum, fleet, Optional.empty(), topology, Map.of(), latencies);
     }
   }
 
@@ -148,7 +151,7 @@ public final class ConsoleMonitor {
         reply -> events = reply);
     for (NodeId peer : node.getConfiguration().getTopology().getNodes()) {
       if (peer.equals(node.getNodeId())) {
-        addReport(peer, new StatusReport(client.hasQuorum(), "", 0));
+        addReport(peer, StatusReport.fromStatus(node.getStatus()));
         latencies.put(peer, createLatencyReport());
         continue;
       }
@@ -184,6 +187,7 @@ public final class ConsoleMonitor {
             hasQuorum,
             fleet.filter(_ -> hasQuorum),
             events.filter(_ -> hasQuorum),
+            node.getConfiguration().getTopology(),
             nodes,
             Map.copyOf(latencies)));
     publishedSamples = List.copyOf(history);

@@ -45,12 +45,20 @@ final class ConsoleOverview {
         .nodes()
         .forEach(
             (nodeId, optionalReport) -> {
-              ObjectNode node = nodes.addObject().put("node", nodeId.toString());
+              ObjectNode node =
+                  nodes
+                      .addObject()
+                      .put("node", nodeId.toString())
+                      .put("host", latest.topology().getHost(nodeId));
               optionalReport.ifPresent(
                   report ->
                       node.put("ready", report.ready())
                           .put("role", report.replicaRole())
-                          .put("term", report.term()));
+                          .put("term", report.term())
+                          .put("slow_round_trip_ms", report.slowRoundTripMillis()));
+              ArrayNode unreachableReplicas = node.putArray("unreachable_replicas");
+              optionalReport.ifPresent(
+                  report -> report.unreachableReplicas().forEach(unreachableReplicas::add));
             });
     status.set("history", formatHistory(samples, regionId));
     ArrayNode latency = status.putArray("latency");

@@ -11,6 +11,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Topology;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -90,13 +91,26 @@ final class ClusterStatusCommand implements Callable<Integer> {
           ROW_FORMAT,
           node,
           topology.getHost(node),
-          report.isMissingNode() ? "no answer" : status.isReady(node) ? "ready" : "not ready",
+          describeState(status, node),
           report.path("role").asText(),
           report.path("term").asText(),
           report.path("commit_index").asText(),
           status.findStopRisk(node).map(risk -> "no: " + risk).orElse("yes"));
     }
     for (NodeId node : topology.getNodes()) {
+      String name = node + " on " + topology.getHost(node);
+      if (status.isSlow(node)) {
+        System.out.println(
+            name
+                + " is slow: its round trip to a majority of the dispatch replicas takes "
+                + status.getReport(node).path("round_trip_ms")
+                + " ms");
+      }
+      List<String> cutOffNodes =
+          status.listCutOffNodes(node).stream().map(NodeId::toString).toList();
+      if (!cutOffNodes.isEmpty()) {
+        System.out.println(name + " is cut off from " + String.join(", ", cutOffNodes));
+      }
       status
           .getReport(node)
           .propertyStream()
@@ -106,5 +120,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
                   System.out.println(
                       node + " " + field.getKey() + ": " + field.getValue().asText()));
     }
+  }
+
+  private static String describeState(ClusterStatus status, NodeId node) {
+    if (!status.isReady(node)) {
+      return status.getReport(node).isMissingNode() ? "no answer" : "not ready";
+    }
+    return status.isSlow(node) ? "slow" : "ready";
   }
 }

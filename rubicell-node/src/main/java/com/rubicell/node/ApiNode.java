@@ -43,11 +43,9 @@ public final class ApiNode {
   public static List<ApiRouter.Endpoint> start(NodeContext context)
       throws IOException, InterruptedException {
     Environment environment = context.getEnvironment();
-    var client =
-        new DispatchClient(
-            environment,
-            context.getSettings(),
-            new LeaderTracker(environment, context.getSettings()));
+    var leaderTracker = new LeaderTracker(environment, context.getSettings());
+    var client = new DispatchClient(environment, context.getSettings(), leaderTracker);
+    LinkHealthReporter.registerSource(context, leaderTracker::listLinkHealth);
     client.setRevocationListener(context.getRevocations()::revoke);
     var access = new DispatchAccess(environment, client);
     var instructionRoutes = new InstructionRoutes(context, client, access);

@@ -11,6 +11,7 @@ import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -38,6 +39,7 @@ public final class DispatchNode {
             PARALLEL_LOOP,
             context.getRevocations()::revoke);
     journal.start(replica);
+    LinkHealthReporter.registerSource(context, () -> List.of(journal.getStatus().peerLinks()));
     CompletableFuture<Void> warmUp = startWarmUp(context);
     context.setStatusSource(
         () -> {

@@ -7,6 +7,7 @@ import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -23,6 +24,9 @@ public final class MeteringNode {
     var leaderTracker = new LeaderTracker(context.getEnvironment(), context.getSettings());
     new DispatchClient(context.getEnvironment(), context.getSettings(), leaderTracker)
         .setRevocationListener(context.getRevocations()::revoke);
+    LinkHealthReporter.registerSource(
+        context,
+        () -> List.of(leaderTracker.listLinkHealth().getFirst(), replica.getStatus().peerLinks()));
   }
 
   private static NodeStatus describeStatus(

@@ -16,8 +16,9 @@ public final class SettlerNode {
   public static void start(NodeContext context) throws IOException {
     Environment environment = context.getEnvironment();
     ClusterSettings settings = context.getSettings();
-    var dispatchClient =
-        new DispatchClient(environment, settings, new LeaderTracker(environment, settings));
+    var leaderTracker = new LeaderTracker(environment, settings);
+    var dispatchClient = new DispatchClient(environment, settings, leaderTracker);
+    LinkHealthReporter.registerSource(context, leaderTracker::listLinkHealth);
     dispatchClient.setRevocationListener(context.getRevocations()::revoke);
     Settler.startSettler(context, new JournalSubscriber(environment, settings), dispatchClient);
   }

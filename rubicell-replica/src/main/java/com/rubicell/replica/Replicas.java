@@ -92,6 +92,7 @@ public final class Replicas {
     details.put("role", status.role().name().toLowerCase(Locale.ROOT));
     status.leader().ifPresent(leader -> details.put("leader", leader.toString()));
     STATUS_FIELDS.forEach((name, field) -> details.put(name, field.applyAsLong(status)));
+    details.put("lagging", status.isLagging());
     details.put("disk_exhausted", status.isDiskExhausted());
     return new NodeStatus(status.isReady(), details);
   }
@@ -116,6 +117,7 @@ public final class Replicas {
     Map<String, ToLongFunction<ReplicaStatus>> fields = new TreeMap<>(STATUS_FIELDS);
     fields.put("is_leader", status -> status.role() == ReplicaRole.LEADER ? 1 : 0);
     fields.put("is_recovering", status -> status.role() == ReplicaRole.RECOVERING ? 1 : 0);
+    fields.put("is_lagging", status -> status.isLagging() ? 1 : 0);
     fields.put("has_leader", status -> status.leader().isPresent() ? 1 : 0);
     Map<String, Long> values = new ConcurrentHashMap<>();
     fields

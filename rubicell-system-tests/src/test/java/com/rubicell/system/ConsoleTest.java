@@ -203,6 +203,14 @@ final class ConsoleTest {
   void warnsWithoutAMajorityAndRetriesACease() throws Exception {
     logIn("operator");
     browser.waitForText("#nodes", "dispatch[^/]*leader[^/]*5/5");
+    NodeId slowNode = NodeId.parse("settler-1");
+    fixture.cluster.delayNode(slowNode, 70);
+    try {
+      browser.waitForText("#link-warnings", "settler-1 on 127.0.0.1 is slow");
+      browser.saveScreenshot("slow-host");
+    } finally {
+      fixture.cluster.healNode(slowNode);
+    }
     List<NodeId> majority = fixture.cluster.getSettings().getDispatchReplicas().subList(0, 3);
     try {
       for (NodeId node : majority) {

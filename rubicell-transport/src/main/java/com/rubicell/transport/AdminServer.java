@@ -28,6 +28,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a node's metrics, health, readiness and status, on a thread other than the node thread.
@@ -40,12 +42,20 @@ final class AdminServer {
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
   private static final int STATUS_TIMEOUT_SECONDS = 5;
 
+  /**
+   * Callers without a certificate share one answer for this long, so they cannot load the node
+   * thread.
+   */
+  private static final long READINESS_LIFETIME_NANOS = 100_000_000;
+
   private final NettyEnvironment environment;
   private final Optional<TlsProvider> tlsProvider;
   private final Revocations revocations;
   private final PrometheusMeterRegistry meterRegistry;
   private final Supplier<NodeStatus> statusSource;
   private final boolean allowsFaultInjection;
+  private @Nullable CompletableFuture<Boolean> readiness;
+  private long readinessNanos;
 
   AdminServer(
       NettyEnvironment environment,
@@ -64,7 +74,7 @@ final class AdminServer {
 
   void acceptChannel(Channel channel) {
     tlsProvider.ifPresent(
-        tls -> channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc())));
+        tls -> channel.pipeline().addLast(tls.getAdminContext().newHandler(channel.alloc())));
     channel
         .pipeline()
         .addLast(
@@ -89,7 +99,13 @@ final class AdminServer {
     var target = new QueryStringDecoder(request.uri());
     Set<AccessRole> allowedRoles =
         request.method().equals(HttpMethod.GET) ? READERS : Set.of(AccessRole.ADMINISTRATOR);
-    if (!isAllowed(channel, allowedRoles)) {
+    String route = request.method() + " " + target.path();
+    boolean isAnonymous = isAnonymous(channel);
+    if (isAnonymous && route.equals("GET /readyz")) {
+      sendReadinessCode(channel);
+      return;
+    }
+    if (isAnonymous || !isAllowed(channel, allowedRoles)) {
       sendResponse(
           channel,
           HttpResponseStatus.FORBIDDEN,
@@ -97,7 +113,6 @@ final class AdminServer {
           "this endpoint needs a valid certificate with a role in " + allowedRoles + "\n");
       return;
     }
-    String route = request.method() + " " + target.path();
     switch (route) {
       case "GET /metrics" ->
           sendResponse(channel, HttpResponseStatus.OK, TEXT, meterRegistry.scrape());
@@ -117,9 +132,30 @@ final class AdminServer {
   }
 
   /** Asks the node thread, so that a node whose thread is blocked is reported as unhealthy. */
+  private CompletableFuture<NodeStatus> fetchStatus() {
+    return CompletableFuture.supplyAsync(statusSource, environment::execute)
+        .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Answers a load balancer, with no body. */
+  private void sendReadinessCode(Channel channel) {
+    if (readiness == null
+        || (readiness.isDone() && System.nanoTime() - readinessNanos > READINESS_LIFETIME_NANOS)) {
+      readinessNanos = System.nanoTime();
+      readiness = fetchStatus().thenApply(NodeStatus::ready).exceptionally(_ -> false);
+    }
+    readiness.thenAcceptAsync(
+        isReady ->
+            sendResponse(
+                channel,
+                isReady ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                TEXT,
+                ""),
+        channel.eventLoop());
+  }
+
   private void sendStatus(Channel channel, boolean requiresReadiness) {
-    CompletableFuture.supplyAsync(statusSource, environment::execute)
-        .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+    fetchStatus()
         .thenAcceptAsync(
             status -> {
               ObjectNode body =
@@ -146,6 +182,22 @@ final class AdminServer {
                   "the node thread gave no status: " + failure + "\n");
               return null;
             });
+  }
+
+  private boolean isAnonymous(Channel channel) {
+    try {
+      return tlsProvider.isPresent()
+          && channel
+                  .pipeline()
+                  .get(SslHandler.class)
+                  .engine()
+                  .getSession()
+                  .getPeerCertificates()
+                  .length
+              == 0;
+    } catch (SSLPeerUnverifiedException e) {
+      return true;
+    }
   }
 
   private boolean isAllowed(Channel channel, Set<AccessRole> allowedRoles) {

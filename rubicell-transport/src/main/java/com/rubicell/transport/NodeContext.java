@@ -27,6 +27,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -85,6 +86,7 @@ public final class NodeContext implements AutoCloseable {
   private volatile ClusterConfiguration configuration;
   private FileTime configurationTime;
   private volatile Supplier<NodeStatus> statusSource = () -> new NodeStatus(false, Map.of());
+  private volatile Supplier<Map<String, ?>> linkDetailsSource = Map::of;
 
   /**
    * {@code failureHandler} receives the first exception on the node thread, after which no task
@@ -157,7 +159,7 @@ public final class NodeContext implements AutoCloseable {
     getEventLoop()
         .submit(
             () -> {
-              StatusMessages.registerResponder(environment, () -> statusSource.get());
+              StatusMessages.registerResponder(environment, this::getStatus);
               starter.start(this);
               return this;
             })
@@ -183,7 +185,7 @@ public final class NodeContext implements AutoCloseable {
             tlsProvider,
             revocations,
             meterRegistry,
-            () -> statusSource.get(),
+            this::getStatus,
             configuration.allowsFaultInjection());
     NettyTransport.listen(
         adminGroup, getListenAddress(topology.getAdminAddress(nodeId)), adminServer::acceptChannel);
@@ -258,6 +260,19 @@ public final class NodeContext implements AutoCloseable {
   /** Sets the source of readiness and status, which is called on the node thread. */
   public void setStatusSource(Supplier<NodeStatus> statusSource) {
     this.statusSource = statusSource;
+  }
+
+  /** Sets the source of the status details that describe this node's links to the replicas. */
+  public void setLinkDetailsSource(Supplier<Map<String, ?>> linkDetailsSource) {
+    this.linkDetailsSource = linkDetailsSource;
+  }
+
+  /** Must be called on the node thread. */
+  public NodeStatus getStatus() {
+    NodeStatus status = statusSource.get();
+    Map<String, Object> details = new TreeMap<>(status.details());
+    details.putAll(linkDetailsSource.get());
+    return new NodeStatus(status.ready(), details);
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.rubicell.transport;
 
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class TlsProvider {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsProvider.class);
 
-  private record Contexts(Credentials credentials, SslContext server, SslContext client) {}
+  private record Contexts(
+      Credentials credentials, SslContext server, SslContext client, SslContext admin) {}
 
   private final Path directory;
   private final List<Consumer<Credentials>> renewalListeners = new CopyOnWriteArrayList<>();
@@ -39,6 +41,11 @@ public final class TlsProvider {
   /** Returns the context for the next accepted connection. It requires a client certificate. */
   public SslContext getServerContext() {
     return contexts.server();
+  }
+
+  /** Returns a server context that validates a client certificate, but does not require one. */
+  SslContext getAdminContext() {
+    return contexts.admin();
   }
 
   public SslContext getClientContext() {
@@ -87,7 +94,10 @@ public final class TlsProvider {
     Credentials credentials = Credentials.load(directory);
     checkKeyMatchesCertificate(credentials, directory);
     return new Contexts(
-        credentials, credentials.createServerContext(), credentials.createClientContext());
+        credentials,
+        credentials.createServerContext(),
+        credentials.createClientContext(),
+        credentials.createServerBuilder().clientAuth(ClientAuth.OPTIONAL).build());
   }
 
   private static void checkKeyMatchesCertificate(Credentials credentials, Path directory)

@@ -30,17 +30,21 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
+import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -298,6 +302,27 @@ class NodeContextTest {
   }
 
   @Test
+  void tellsACallerWithoutACertificateOnlyWhetherItIsReady() throws Exception {
+    KeyStore trustStore = KeyStore.getInstance("JKS");
+    trustStore.load(null, null);
+    trustStore.setCertificateEntry(
+        "authority", issueCredentials(AccessRole.VIEWER, "caller").authorityCertificate());
+    var trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers.init(trustStore);
+    SSLContext anonymousContext = SSLContext.getInstance("TLSv1.3");
+    anonymousContext.init(null, trustManagers.getTrustManagers(), null);
+    server.setStatusSource(() -> new NodeStatus(true, Map.of("term", 7L)));
+
+    HttpResponse<String> response = sendRequest(anonymousContext, "GET", "/readyz");
+    assertEquals(200, response.statusCode());
+    assertEquals("", response.body());
+    for (String path : List.of("/metrics", "/healthz", "/status", "/")) {
+      assertEquals(403, sendRequest(anonymousContext, "GET", path).statusCode(), path);
+    }
+    assertEquals(403, sendRequest(anonymousContext, "PUT", "/faults?partitioned").statusCode());
+  }
+
+  @Test
   void usesARenewedCertificateAndIgnoresAMismatchedOne() throws Exception {
     Credentials renewed = issueCredentials(AccessRole.NODE, SERVER.toString());
     renewed.save(directory.resolve("renewed"));
@@ -393,13 +418,17 @@ class NodeContextTest {
 
   private HttpResponse<String> sendRequest(Credentials credentials, String method, String path)
       throws Exception {
+    return sendRequest(credentials.createJdkContext(), method, path);
+  }
+
+  private HttpResponse<String> sendRequest(SSLContext tlsContext, String method, String path)
+      throws Exception {
     URI uri =
         URI.create(
             "https://127.0.0.1:"
                 + server.getConfiguration().getTopology().getAdminAddress(SERVER).getPort()
                 + path);
-    try (HttpClient client =
-        HttpClient.newBuilder().sslContext(credentials.createJdkContext()).build()) {
+    try (HttpClient client = HttpClient.newBuilder().sslContext(tlsContext).build()) {
       return client.send(
           HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.noBody()).build(),
           HttpResponse.BodyHandlers.ofString());

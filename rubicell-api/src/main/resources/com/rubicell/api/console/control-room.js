@@ -317,14 +317,42 @@ function renderNodes(status) {
       createSpan("muted", `${reports.filter((report) => report.ready).length}/${reports.length}`),
     ]),
   );
+  updateChildren(
+    getElement("link-warnings"),
+    listLinkWarnings(status.nodes).map((text) =>
+      createElement("p", { className: "warning" }, text),
+    ),
+  );
+}
+
+/** @param {NodeReport[]} reports */
+function listLinkWarnings(reports) {
+  const answeringNodes = new Set(
+    reports.filter((report) => "ready" in report).map(({ node }) => node),
+  );
+  return reports.flatMap(({ node, host, slow_round_trip_ms: roundTripMs }) => {
+    const cutOffNodes = reports
+      .filter((report) => answeringNodes.has(node) && report.unreachable_replicas.includes(node))
+      .map((report) => report.node);
+    return [
+      ...(roundTripMs
+        ? [`${node} on ${host} is slow: its round trip takes ${roundTripMs} ms`]
+        : []),
+      ...(cutOffNodes.length > 0
+        ? [`${node} on ${host} is cut off from ${cutOffNodes.join(", ")}`]
+        : []),
+    ];
+  });
 }
 
 /** @param {NodeReport} report */
-function renderNode({ node, ready, role }) {
+function renderNode({ node, ready, role, slow_round_trip_ms: roundTripMs }) {
   const index = node.slice(node.lastIndexOf("-") + 1);
   let [className, state] = ["success", ""];
   if (!ready) {
     [className, state] = ready === undefined ? ["error", "unreachable"] : ["warning", "not ready"];
+  } else if (roundTripMs) {
+    [className, state] = ["warning", role === "leader" ? "slow leader" : "slow"];
   } else if (role === "leader") {
     [className, state] = ["leader", "leader"];
   }

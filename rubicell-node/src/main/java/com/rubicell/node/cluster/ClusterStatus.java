@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -68,6 +69,24 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
     return getReport(node).path("ready").asBoolean();
   }
 
+  /** Returns whether the node's round trip to the dispatch replicas has been long for a second. */
+  public boolean isSlow(NodeId node) {
+    return getReport(node).path("slow").asBoolean();
+  }
+
+  /** Returns the nodes that cannot reach {@code replica}, although it is running. */
+  public List<NodeId> listCutOffNodes(NodeId replica) {
+    return reports.keySet().stream()
+        .filter(
+            node ->
+                !getReport(replica).isMissingNode()
+                    && getReport(node)
+                        .path("unreachable_replicas")
+                        .valueStream()
+                        .anyMatch(name -> name.asText().equals(replica.toString())))
+        .toList();
+  }
+
   /** Returns the replica that leads in the highest term that any of {@code replicas} reports. */
   public Optional<NodeId> findLeader(List<NodeId> replicas) {
     long highestTerm = replicas.stream().mapToLong(this::getTerm).max().orElse(0);
@@ -91,11 +110,13 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
         reports.keySet().stream()
             .filter(other -> other.role() == node.role() && other.shard() == node.shard())
             .toList();
-    List<JsonNode> readyPeers =
+    // A slow peer cannot take over the work of a node that is not slow.
+    List<NodeId> peers =
         group.stream()
-            .filter(other -> !other.equals(node) && isReady(other))
-            .map(this::getReport)
+            .filter(
+                other -> !other.equals(node) && isReady(other) && (isSlow(node) || !isSlow(other)))
             .toList();
+    List<JsonNode> readyPeers = peers.stream().map(this::getReport).toList();
     int requiredCount =
         switch (node.role()) {
           case API, GATEWAY -> 1;
@@ -103,13 +124,33 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
         };
     if (readyPeers.size() < requiredCount) {
       return Optional.of(
-          readyPeers.size() + " of the " + requiredCount + " required peers are ready");
+          readyPeers.size()
+              + " of the "
+              + requiredCount
+              + " required peers are ready"
+              + (group.stream().anyMatch(this::isSlow) ? " and not slow" : ""));
     }
     return switch (node.role()) {
       case API -> findOperatorRisk(getReport(node), readyPeers);
       case GATEWAY -> findCapacityRisk(getReport(node), readyPeers);
-      case DISPATCH, METERING, SETTLER -> Optional.empty();
+      case DISPATCH, METERING -> findLeadershipRisk(node, peers, requiredCount);
+      case SETTLER -> Optional.empty();
     };
+  }
+
+  /** Requires a peer that a majority reaches, and every client that reaches {@code node}. */
+  private Optional<String> findLeadershipRisk(NodeId node, List<NodeId> peers, int majorityCount) {
+    List<NodeId> alreadyCutOffNodes = listCutOffNodes(node);
+    for (NodeId peer : peers) {
+      List<NodeId> cutOffNodes = listCutOffNodes(peer);
+      if (peers.size() - peers.stream().filter(cutOffNodes::contains).count() >= majorityCount
+          && cutOffNodes.stream()
+              .filter(other -> other.role() == NodeRole.API || other.role() == NodeRole.GATEWAY)
+              .allMatch(alreadyCutOffNodes::contains)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of("each of its peers is cut off from a majority, an api node or a gateway");
   }
 
   private static Optional<String> findOperatorRisk(JsonNode report, List<JsonNode> readyPeers) {

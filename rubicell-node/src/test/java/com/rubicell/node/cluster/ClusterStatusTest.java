@@ -74,4 +74,40 @@ class ClusterStatusTest {
             .findStopRisk(NodeId.parse("gateway-0"))
             .isPresent());
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "slow":false | "slow":false | "slow":false | true
+          "slow":false | "slow":true  | "slow":false | false
+          "slow":true  | "slow":true  | "slow":true  | true
+          "slow":false | "unreachable_replicas":["dispatch-1","dispatch-2"] | "slow":false | false
+          "slow":false | "slow":false | "unreachable_replicas":["dispatch-1"] | true
+          "slow":false | "slow":false | "unreachable_replicas":["dispatch-1","dispatch-2"] | false
+          "slow":false | "slow":false | "unreachable_replicas":["dispatch-0","dispatch-1","dispatch-2"] | true
+          """)
+  void aReplicaIsSafeToStopOnlyIfAPeerCanLeadAsWell(
+      String details, String peerDetails, String gatewayDetails, boolean isSafe)
+      throws IOException {
+    Map<NodeId, JsonNode> reports = new TreeMap<>();
+    for (var entry :
+        Map.of(
+                "dispatch-0",
+                details,
+                "dispatch-1",
+                peerDetails,
+                "dispatch-2",
+                peerDetails,
+                "gateway-0",
+                gatewayDetails)
+            .entrySet()) {
+      reports.put(
+          NodeId.parse(entry.getKey()),
+          new ObjectMapper().readTree("{\"ready\":true," + entry.getValue() + "}"));
+    }
+    assertEquals(
+        isSafe, new ClusterStatus(reports).findStopRisk(NodeId.parse("dispatch-0")).isEmpty());
+  }
 }

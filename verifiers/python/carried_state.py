@@ -95,10 +95,19 @@ class CarriedState:
     def has_span_rule(self, time_ms: int) -> bool:
         return bool(self.span_rulesets) and self._compute_period(time_ms) >= min(self.span_rulesets)
 
-    def _is_billed(self, displaced: Span) -> bool:
-        first, last = self._compute_period(displaced.start_ms), self._compute_period(displaced.end_ms - 1)
-        first = max((period for period in self.span_rulesets if period <= first), default=first)
-        return any(is_billing for period, is_billing in self.span_rulesets.items() if first <= period <= last)
+    def _list_billed_parts(self, displaced: list[Span]) -> list[Span]:
+        periods, period_ms = sorted(self.span_rulesets), 1000 * self.period_seconds
+        intervals = [
+            (first * period_ms, end * period_ms)
+            for first, end in pairwise([*periods, INFINITE_MS])
+            if self.span_rulesets[first]
+        ]
+        return [
+            replace(span, start_ms=max(span.start_ms, start_ms), end_ms=min(span.end_ms, end_ms))
+            for span in displaced
+            for start_ms, end_ms in intervals
+            if span.overlaps(start_ms, end_ms)
+        ]
 
     def apply_cut(self, entry_index: int, cut: SpanCut) -> None:
         self.last_cut_ms = cut.time_ms
@@ -106,7 +115,7 @@ class CarriedState:
         ended, displaced = self.open_spans.apply_cut(cut)
         for span in ended:
             changes[self._compute_last_period(span.end_ms)].ended.append(span)
-        for span in filter(self._is_billed, displaced):
+        for span in self._list_billed_parts(displaced):
             changes[self._compute_last_period(span.end_ms)].displaced.append(span)
         if self.last_instruction_period >= self._compute_period(cut.time_ms):
             changes[self.last_instruction_period].cuts.append(cut)

@@ -128,10 +128,10 @@ final class SpanTracker {
     openSpans.applyCut(
         cut,
         displaced -> {
-          if (isBilled(displaced.span())) {
-            findOrAddChanges(inputs, entryIndex, computeLastPeriod(displaced))
+          for (CarriedSpan part : listBilledParts(displaced)) {
+            findOrAddChanges(inputs, entryIndex, computeLastPeriod(part))
                 .displacedSpans()
-                .add(displaced);
+                .add(part);
           }
         },
         ended ->
@@ -156,16 +156,24 @@ final class SpanTracker {
     return (SpanChanges) inputs.get(index).content();
   }
 
-  private boolean isBilled(Span displaced) {
-    long firstPeriod = toPeriod(displaced.startMillis());
-    for (var entry = rulesetByPeriod.floorEntry(toPeriod(displaced.endMillis() - 1));
-        entry != null;
-        entry = rulesetByPeriod.lowerEntry(entry.getKey())) {
-      if (entry.getValue().billsDisplacedSpans() || entry.getKey() <= firstPeriod) {
-        return entry.getValue().billsDisplacedSpans();
+  /** Returns the part of {@code displaced} under each ruleset that bills it. */
+  private List<CarriedSpan> listBilledParts(CarriedSpan displaced) {
+    long periodMillis = (long) periodSeconds * PeriodInterval.MILLIS_PER_SECOND;
+    long startMillis = displaced.span().startMillis();
+    long endMillis = displaced.span().endMillis();
+    var parts = new ArrayList<CarriedSpan>();
+    while (startMillis < endMillis) {
+      var entry = rulesetByPeriod.floorEntry(toPeriod(endMillis - 1));
+      long partStartMillis =
+          entry == null || entry.getKey() <= toPeriod(startMillis)
+              ? startMillis
+              : entry.getKey() * periodMillis;
+      if (entry != null && entry.getValue().billsDisplacedSpans()) {
+        parts.add(displaced.withSpan(new Span(partStartMillis, endMillis)));
       }
+      endMillis = partStartMillis;
     }
-    return false;
+    return parts.reversed();
   }
 
   private long computeLastPeriod(CarriedSpan span) {

@@ -36,7 +36,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -411,16 +410,11 @@ final class ReferenceModel {
             Math.max(startMillis, cutStartMillis),
             keepsStart ? endMillis : Math.min(endMillis, cutEndMillis),
             header.index());
-    long periodMillis = periodSeconds * 1000L;
+    var ruleset = rulesets.floorEntry(startSecond / periodSeconds);
     if (displaced.startMillis() < displaced.endMillis()
         && hasSpanRule(header.timeMillis())
         && (!hasSpanRule(level.instruction().issuedAtMillis())
-            || LongStream.rangeClosed(
-                    displaced.startMillis() / periodMillis,
-                    (displaced.endMillis() - 1) / periodMillis)
-                .anyMatch(
-                    period ->
-                        rulesets.floorEntry(period).getValue() instanceof Ruleset.GbBalancing))) {
+            || (ruleset != null && ruleset.getValue() instanceof Ruleset.GbBalancing))) {
       billedParts.add(displaced);
     }
   }

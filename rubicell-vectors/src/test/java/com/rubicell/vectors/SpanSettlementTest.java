@@ -5,6 +5,7 @@ import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
@@ -113,6 +114,24 @@ class SpanSettlementTest {
     GbBalancingResult ceased = statements.getLast().regions().getFirst().gbBalancing();
     assertEquals(-60_000_000L, ceased.bidJ());
     assertEquals(7, ceased.offerPrice(), "without prices, the instruction's own price applies");
+  }
+
+  @Test
+  void aSpanDisplacedUnderAnotherAlgorithmIsNeverBilled() throws IOException {
+    List<Statement> statements =
+        settleJournals(
+            new Ruleset.GbBalancing(2, 0, 30),
+            journals -> {
+              journals.appendRuleset(PERIOD + 1, Ruleset.createDefault(2, 60));
+              journals.appendCancellation(
+                  "long", journals.appendBooking("long", START_MILLIS, 1, 5400, 0));
+              journals.appendEntry(new RulesetWithdrawal(CALLER, PERIOD + 1));
+            });
+    assertEquals(
+        List.of(1800L, 0L, 0L),
+        statements.stream()
+            .map(statement -> statement.regions().getFirst().gbBalancing().offerJ())
+            .toList());
   }
 
   @Test

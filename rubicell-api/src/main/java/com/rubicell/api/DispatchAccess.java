@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.protocol.Environment;
 import java.util.Iterator;
@@ -105,6 +106,8 @@ public final class DispatchAccess {
                     json.put("index", committed.index())
                         .put("effective_period", committed.effectivePeriod().orElse(null))
                         .removeNulls());
+            case MarketImport _ ->
+                throw new IllegalStateException("market values need fetchResult");
             case DispatchReply.Imported imported ->
                 request.sendJson(
                     200,
@@ -114,6 +117,14 @@ public final class DispatchAccess {
                         .put("moved_count", imported.movedCount()));
           }
         };
+    fetchResult(request, command, resultHandler);
+  }
+
+  /** Passes the result of {@code command} to {@code resultHandler}, as {@link #fetchReply} does. */
+  void fetchResult(
+      ApiRequest request,
+      DispatchRequest.Command command,
+      Consumer<DispatchReply.CommandResult> resultHandler) {
     environment.execute(
         () ->
             client.sendCommand(

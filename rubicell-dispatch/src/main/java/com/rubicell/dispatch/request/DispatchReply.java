@@ -18,7 +18,8 @@ public sealed interface DispatchReply
         DispatchReply.FleetStatus,
         DispatchReply.RegionSchedule,
         DispatchReply.Batteries,
-        DispatchReply.Rulesets {
+        DispatchReply.Rulesets,
+        MarketValues {
 
   /** The answer to a submitted instruction. */
   sealed interface Outcome extends DispatchReply
@@ -50,7 +51,8 @@ public sealed interface DispatchReply
   record OutcomeUnknown() implements Outcome {}
 
   /** The answer to a command. */
-  sealed interface CommandResult extends DispatchReply permits Committed, Imported, Rejected {}
+  sealed interface CommandResult extends DispatchReply
+      permits Committed, Imported, Rejected, MarketImport {}
 
   /** The command is in force as of entry {@code index}, or will be from {@code effectivePeriod}. */
   record Committed(long index, Optional<Long> effectivePeriod) implements CommandResult {}
@@ -153,6 +155,6 @@ public sealed interface DispatchReply
       boolean excluded,
       boolean retired) {}
 
-  /** Every journaled ruleset, in journal order. */
+  /** Every ruleset that was not withdrawn, in journal order. */
   record Rulesets(List<RulesetEntry> rulesets, long currentPeriod) implements DispatchReply {}
 }

@@ -1,0 +1,29 @@
+package com.rubicell.dispatch.request;
+
+import java.util.List;
+
+/** What became of each value of a proposed market entry, as of entry {@code index}. */
+public record MarketImport(long index, long period, List<Value> values)
+    implements DispatchReply.CommandResult {
+  public static final int NO_REGION = -1;
+
+  /** Whether the period now has the proposed value and, if not, why. */
+  public enum Result {
+    ADDED,
+    CHANGED,
+    UNCHANGED,
+    FIXED_BY_INSTRUCTION,
+    PERIOD_HAS_BEGUN,
+    NEWER_REVISION_EXISTS,
+    UNUSED_BY_RULESET
+  }
+
+  /**
+   * One region's prices or baseline, or the system price.
+   *
+   * @param previousPrices like {@code proposedPrices}, or empty if there were none
+   * @param proposedPrices the offer and bid price, or the system price; empty for a baseline
+   */
+  public record Value(
+      int regionIndex, Result result, List<Long> previousPrices, List<Long> proposedPrices) {}
+}

@@ -10,6 +10,7 @@ import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.StatementDigest;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Arrays;
 
 /** Writes outcomes and feed events as JSON. */
 final class OutcomeFormatter {
@@ -122,6 +123,13 @@ final class OutcomeFormatter {
       case DispatchEvent.InstructionRefused refused ->
           putRefusal(
               json.put("detail", refused.detail()), refused.reason(), refused.availableWatts());
+      case DispatchEvent.SealIncomplete seal -> {
+        json.put("event", "seal_incomplete")
+            .put("seal", seal.sealNumber())
+            .put("first_period", seal.firstPeriod())
+            .put("last_period", seal.lastPeriod());
+        Arrays.stream(seal.missingShards()).forEach(json.putArray("missing_shards")::add);
+      }
       case DispatchEvent.StatementPublished(StatementDigest statement) ->
           json.put("event", "statement")
               .put("period", statement.period())

@@ -91,7 +91,7 @@ paths:
                   events:
                     type: array
                     items:
-                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}]
+                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}, {$ref: "#/components/schemas/SealIncompleteEvent"}]
         "410": {$ref: "#/components/responses/Problem", description: Some events after that index are no longer retained.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/regions:
@@ -644,6 +644,18 @@ components:
         instruction_index: {type: integer, format: int64}
         region_id: {$ref: "#/components/schemas/Id"}
         missing_wh: {type: integer, format: int64}
+    SealIncompleteEvent:
+      type: object
+      description: Periods were closed without the newest readings of some shards, which follow in corrections.
+      required: [event, index, time, seal, first_period, last_period, missing_shards]
+      properties:
+        event: {enum: [seal_incomplete]}
+        index: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        seal: {type: integer, format: int64}
+        first_period: {type: integer, format: int64}
+        last_period: {type: integer, format: int64}
+        missing_shards: {type: array, items: {type: integer}}
     StatementEvent:
       type: object
       required: [event, index, time, period, revision, sha256]

@@ -43,6 +43,7 @@ import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SealDelay;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
@@ -126,6 +127,11 @@ public final class DispatchReplica implements StateMachine {
 
   public long getLastSealNumber() {
     return seals.getLastSealNumber();
+  }
+
+  /** See {@link SealCoordinator#countSilentShards}. */
+  public int countSilentShards() {
+    return seals.countSilentShards();
   }
 
   public long getLastClosedPeriod() {
@@ -227,6 +233,18 @@ public final class DispatchReplica implements StateMachine {
           state.getSchedule().applyEntry(header.index(), header.timeMillis(), payload);
       case Resplit resplit -> instructions.applyResplit(header, resplit);
       case Refusal refusal -> instructions.applyRefusal(header, refusal);
+      case Seal seal -> {
+        int[] shards = seals.listMissingShards(header.index());
+        if (shards.length > 0) {
+          state
+              .getEvents()
+              .addEvent(
+                  header.index(),
+                  header.timeMillis(),
+                  new DispatchEvent.SealIncomplete(
+                      seal.number(), seal.firstClosedPeriod(), seal.lastClosedPeriod(), shards));
+        }
+      }
       case StatementDigest statement ->
           state
               .getEvents()
@@ -252,7 +270,7 @@ public final class DispatchReplica implements StateMachine {
         state.getImports().addProgress(0, enrolment.batteries().size(), 0, 0);
       }
       case RatingChange change -> {
-        fleet.applyRatingChange(change);
+        state.applyRatingChange(header.timeMillis(), change);
         delivery.invalidateBatteries(change.batteryIndexes(), /* leavesRegion= */ false);
         state.getImports().addProgress(0, 0, change.batteryIndexes().length, 0);
       }
@@ -285,7 +303,7 @@ public final class DispatchReplica implements StateMachine {
           SystemPriceVersion _,
           RulesetWithdrawal _,
           RatingRestatement _,
-          Seal _,
+          SealDelay _,
           KeyAnnouncement _,
           ShardAddition _,
           RevisionRequest _ -> {}

@@ -6,6 +6,7 @@ import com.rubicell.dispatch.delivery.DeliveryHost;
 import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -23,6 +24,7 @@ final class DispatchState implements DeliveryHost, SealContext {
   private Schedule schedule = new Schedule(Schedule.Snapshot.EMPTY);
   private EventStore events = new EventStore(EventStore.Snapshot.EMPTY);
   private Registry registry = new Registry(Registry.Snapshot.EMPTY);
+  private RatingHistory ratingHistory = new RatingHistory(List.of());
   private ImportLedger imports = new ImportLedger(ImportLedger.Snapshot.EMPTY);
   private WearLedger wear = new WearLedger(WearLedger.Snapshot.EMPTY);
 
@@ -32,6 +34,7 @@ final class DispatchState implements DeliveryHost, SealContext {
       EventStore.Snapshot events,
       Registry.Snapshot registry,
       ImportLedger.Snapshot imports,
+      @Since(2) List<RatingHistory.Change> ratingChanges,
       @Since(2) WearLedger.Snapshot wear) {}
 
   DispatchState(ClusterSettings settings) {
@@ -46,6 +49,7 @@ final class DispatchState implements DeliveryHost, SealContext {
         events.captureSnapshot(),
         registry.captureSnapshot(),
         imports.captureSnapshot(),
+        ratingHistory.captureSnapshot(),
         wear.captureSnapshot());
   }
 
@@ -58,6 +62,7 @@ final class DispatchState implements DeliveryHost, SealContext {
       InstructionApplier.reconstructSpans(events);
     }
     registry = new Registry(snapshot.registry());
+    ratingHistory = new RatingHistory(snapshot.ratingChanges());
     imports = new ImportLedger(snapshot.imports());
     wear = new WearLedger(snapshot.wear());
   }
@@ -75,6 +80,12 @@ final class DispatchState implements DeliveryHost, SealContext {
 
   long getPeriodStartMillis(long period) {
     return period * periodMillis;
+  }
+
+  void applyRatingChange(long timeMillis, RatingChange change) {
+    ratingHistory.recordChange(
+        timeMillis, change.batteryIndexes(), index -> fleet.getBattery(index).rating());
+    fleet.applyRatingChange(change);
   }
 
   Fleet getFleet() {
@@ -135,7 +146,8 @@ final class DispatchState implements DeliveryHost, SealContext {
             battery.retired()
                 ? battery.retirementPeriod() * periodMillis / 1000
                 : BatteryEnrolment.NOT_RETIRED,
-            rating.hubId()));
+            rating.hubId(),
+            ratingHistory.listFormerRatings(index)));
   }
 
   @Override

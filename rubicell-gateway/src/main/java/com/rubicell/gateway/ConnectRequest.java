@@ -43,6 +43,15 @@ record ConnectRequest(
           Disconnect.NOT_AUTHORIZED,
           "the identity must be a battery or a hub, but was " + identity);
     }
+    if (message.variableHeader().willQos() > 1) {
+      throw new MqttProtocolException(
+          Disconnect.QOS_NOT_SUPPORTED,
+          "Will QoS must be 0 or 1, but was " + message.variableHeader().willQos());
+    }
+    if (message.variableHeader().isWillRetain()) {
+      throw new MqttProtocolException(
+          Disconnect.RETAIN_NOT_SUPPORTED, "Will Retain must be 0, but was 1");
+    }
     MqttProperties properties = message.variableHeader().properties();
     long maxPacketBytes =
         Integer.toUnsignedLong(

@@ -1,13 +1,17 @@
 package com.rubicell.gateway;
 
+import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.metering.ReadingUploader;
 import com.rubicell.model.battery.ProtocolLimits;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 
 /**
- * Gives backlog credit to connections in the order of their requests.
+ * Gives backlog credit to connections. Each shard's batteries have a queue, so that no shard waits
+ * for another, and hubs have one between them.
  *
  * <p>TCP backpressure cannot do this job: a connection that is not read delays its confirmations
  * too, and with them the acknowledgement barrier.
@@ -19,43 +23,116 @@ final class CreditScheduler {
   /** Unused credit returns to the pool after this time. */
   private static final int CREDIT_TIMEOUT_MILLIS = 3000;
 
-  private record Credit(int readingCount, long grantMillis) {}
+  /** The queue of hubs, whose readings may be for any shard. */
+  private static final int ALL_SHARDS = -1;
 
-  private final SequencedMap<DeviceConnection, Integer> requests = new LinkedHashMap<>();
+  private static final class CreditQueue {
+    final SequencedMap<DeviceConnection, Integer> requests = new LinkedHashMap<>();
+    int outstandingCount;
+  }
+
+  private record Credit(CreditQueue queue, int readingCount, long grantMillis) {}
+
+  private final Map<Integer, CreditQueue> queueByShard = new TreeMap<>();
   private final SequencedMap<DeviceConnection, Credit> credits = new LinkedHashMap<>();
   private final Map<DeviceConnection, CreditWindow> windowsByHub = new HashMap<>();
-  private int outstandingCount;
+  private final Map<DeviceConnection, Long> resumeMillisByHub = new HashMap<>();
 
   /** Negative after a credit that exceeded the rest of its tick's limit. */
   private int tickAllowance;
 
   /** A connection has at most one request or credit, so this replaces an earlier one. */
   void requestCredit(DeviceConnection connection, int readingCount) {
-    requests.remove(connection);
-    releaseCredit(connection);
-    if (readingCount > 0) {
-      int maxCount =
-          connection.getDevice().isHub
-              ? windowsByHub.computeIfAbsent(connection, _ -> new CreditWindow()).getReadingCount()
-              : ProtocolLimits.MESSAGE_READING_COUNT;
-      requests.put(connection, Math.min(readingCount, maxCount));
+    withdrawRequest(connection);
+    if (readingCount == 0) {
+      return;
+    }
+    BatterySession session = connection.getDevice().findSession(0);
+    if (connection.getDevice().isHub) {
+      CreditWindow window = windowsByHub.computeIfAbsent(connection, _ -> new CreditWindow());
+      addRequest(ALL_SHARDS, connection, Math.min(readingCount, window.getReadingCount()));
+    } else if (session != null) {
+      addRequest(
+          session.getEnrolment().shard(),
+          connection,
+          Math.min(readingCount, ProtocolLimits.MESSAGE_READING_COUNT));
     }
   }
 
   void cancelCredit(DeviceConnection connection) {
-    requestCredit(connection, 0);
+    withdrawRequest(connection);
     windowsByHub.remove(connection);
+    resumeMillisByHub.remove(connection);
+  }
+
+  /** Keeps a hub from resending the readings of an unavailable shard at full speed. */
+  void postponeCredit(DeviceConnection connection, long nowMillis) {
+    if (connection.getDevice().isHub) {
+      resumeMillisByHub.put(connection, nowMillis + CREDIT_TIMEOUT_MILLIS);
+    }
   }
 
   void consumeCredit(DeviceConnection connection, int readingCount, long nowMillis) {
     Credit credit = credits.get(connection);
     if (credit != null && readingCount < credit.readingCount()) {
       credits.put(
-          connection, new Credit(credit.readingCount() - readingCount, credit.grantMillis()));
-      outstandingCount -= readingCount;
+          connection,
+          new Credit(credit.queue(), credit.readingCount() - readingCount, credit.grantMillis()));
+      credit.queue().outstandingCount -= readingCount;
     } else if (credit != null) {
       finishCredit(connection, nowMillis - credit.grantMillis());
     }
+  }
+
+  /** Grants as much as {@code uploader} would accept now, to each queue in turn. */
+  void grantCredit(ReadingUploader uploader, long nowMillis) {
+    while (!credits.isEmpty()
+        && nowMillis - credits.firstEntry().getValue().grantMillis() >= CREDIT_TIMEOUT_MILLIS) {
+      finishCredit(credits.firstEntry().getKey(), CREDIT_TIMEOUT_MILLIS);
+    }
+    resumeMillisByHub.values().removeIf(resumeMillis -> resumeMillis <= nowMillis);
+    tickAllowance = Math.min(0, tickAllowance) + MAX_READINGS_PER_TICK;
+    boolean hasGranted = true;
+    while (hasGranted && tickAllowance > 0) {
+      hasGranted = false;
+      for (Map.Entry<Integer, CreditQueue> entry : queueByShard.entrySet()) {
+        int shard = entry.getKey();
+        int capacity =
+            shard == ALL_SHARDS ? uploader.sumBacklogCredit() : uploader.getBacklogCredit(shard);
+        hasGranted |= grantNextRequest(entry.getValue(), capacity, nowMillis);
+      }
+    }
+  }
+
+  private boolean grantNextRequest(CreditQueue queue, int capacity, long nowMillis) {
+    for (Map.Entry<DeviceConnection, Integer> request : queue.requests.entrySet()) {
+      DeviceConnection connection = request.getKey();
+      int readingCount = Math.min(request.getValue(), capacity);
+      if (readingCount == 0 || queue.outstandingCount + readingCount > capacity) {
+        return false;
+      }
+      if (!resumeMillisByHub.containsKey(connection)) {
+        queue.requests.remove(connection);
+        credits.put(connection, new Credit(queue, readingCount, nowMillis));
+        tickAllowance -= readingCount;
+        queue.outstandingCount += readingCount;
+        connection.sendCredit(readingCount);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addRequest(int shard, DeviceConnection connection, int readingCount) {
+    queueByShard
+        .computeIfAbsent(shard, _ -> new CreditQueue())
+        .requests
+        .put(connection, readingCount);
+  }
+
+  private void withdrawRequest(DeviceConnection connection) {
+    queueByShard.values().forEach(queue -> queue.requests.remove(connection));
+    releaseCredit(connection);
   }
 
   private void finishCredit(DeviceConnection connection, long durationMillis) {
@@ -69,25 +146,7 @@ final class CreditScheduler {
   private void releaseCredit(DeviceConnection connection) {
     Credit credit = credits.remove(connection);
     if (credit != null) {
-      outstandingCount -= credit.readingCount();
-    }
-  }
-
-  /** {@code capacity} is the number of backlog readings that the uploader would accept now. */
-  void grantCredit(int capacity, long nowMillis) {
-    while (!credits.isEmpty()
-        && nowMillis - credits.firstEntry().getValue().grantMillis() >= CREDIT_TIMEOUT_MILLIS) {
-      finishCredit(credits.firstEntry().getKey(), CREDIT_TIMEOUT_MILLIS);
-    }
-    tickAllowance = Math.min(0, tickAllowance) + MAX_READINGS_PER_TICK;
-    while (tickAllowance > 0
-        && !requests.isEmpty()
-        && outstandingCount + requests.firstEntry().getValue() <= capacity) {
-      Map.Entry<DeviceConnection, Integer> request = requests.pollFirstEntry();
-      credits.put(request.getKey(), new Credit(request.getValue(), nowMillis));
-      tickAllowance -= request.getValue();
-      outstandingCount += request.getValue();
-      request.getKey().sendCredit(request.getValue());
+      credit.queue().outstandingCount -= credit.readingCount();
     }
   }
 }

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ final class Device {
   private final Int2IntMap slotsByBatteryIndex;
   private @Nullable BatterySession[] sessions = new BatterySession[1];
 
-  /** The battery id that is being looked up for each slot. */
-  private @Nullable String[] pendingBatteryIds = new String[1];
+  /** The battery id of each of a hub's slots that is attached or being looked up. */
+  private @Nullable String[] batteryIds = new String[1];
 
   private @Nullable DeviceConnection subscriber;
   private int sessionCount;
@@ -44,6 +45,15 @@ final class Device {
 
   @Nullable BatterySession findSession(int slot) {
     return slot < sessions.length ? sessions[slot] : null;
+  }
+
+  boolean isAttaching(int slot) {
+    return slot < sessions.length && sessions[slot] == null && batteryIds[slot] != null;
+  }
+
+  /** Returns the battery id of an attached slot. */
+  String getBatteryId(int slot) {
+    return isHub ? Objects.requireNonNull(batteryIds[slot]) : identity.name();
   }
 
   /** Returns the slot that the battery has, or last had. */
@@ -92,9 +102,9 @@ final class Device {
     detachSlot(slot);
     if (slot >= sessions.length) {
       sessions = Arrays.copyOf(sessions, 2 * Integer.highestOneBit(slot));
-      pendingBatteryIds = Arrays.copyOf(pendingBatteryIds, sessions.length);
+      batteryIds = Arrays.copyOf(batteryIds, sessions.length);
     }
-    pendingBatteryIds[slot] = batteryId;
+    batteryIds[slot] = batteryId;
     if (!gateway.delivery.lookUpBattery(
         batteryId, enrolment -> completeAttachment(slot, batteryId, enrolment))) {
       closeSlot(slot, "the gateway is overloaded");
@@ -105,7 +115,7 @@ final class Device {
     if (slot < sessions.length) {
       BatterySession session = sessions[slot];
       sessions[slot] = null;
-      pendingBatteryIds[slot] = null;
+      batteryIds[slot] = null;
       if (session != null) {
         sessionCount--;
         gateway.delivery.detach(session);
@@ -132,10 +142,9 @@ final class Device {
 
   private void completeAttachment(
       int slot, String batteryId, Optional<BatteryEnrolment> enrolment) {
-    if (!batteryId.equals(pendingBatteryIds[slot])) {
+    if (!isAttaching(slot) || !batteryId.equals(batteryIds[slot])) {
       return;
     }
-    pendingBatteryIds[slot] = null;
     if (enrolment.isEmpty() || !enrolment.get().hubId().equals(identity.name())) {
       closeSlot(slot, "battery_id " + batteryId + " is not enrolled to hub " + identity.name());
       return;
@@ -153,5 +162,6 @@ final class Device {
         gateway.delivery.attach(enrolment, DeviceRegistry.createHandle(this, slot));
     sessions[slot] = session;
     sessionCount++;
+    gateway.uploader.trackShard(enrolment.shard());
   }
 }

@@ -17,13 +17,16 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.SubAck;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.UnsubAck;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +40,7 @@ final class DeviceConnection extends MqttConnection {
       TOPICS.matchFilter("+/+/command") | TOPICS.matchFilter("+/+/reply");
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int TIME_INTERVAL_MILLIS = 60_000;
+  private static final int MIN_TIME_INTERVAL_MILLIS = 1000;
 
   /** A client that leaves this much output unread is disconnected. */
   private static final int MAX_BATTERY_UNSENT_BYTES = 512 * 1024;
@@ -68,12 +72,15 @@ final class DeviceConnection extends MqttConnection {
   /** The first refusal in each unacknowledged message that has one, by packet id. */
   private @Nullable Int2ObjectMap<String> refusals;
 
+  private Set<String> topicFilters = Set.of();
   private int subscribedTopics;
   private int maxCommandBytes;
   private int unacknowledgedCount;
   private boolean hasOutput;
+  private boolean checksReasonCodes;
   private long inputMillis;
   private long timeSentMillis;
+  private long subscriberSeenMillis;
 
   DeviceConnection(
       Gateway gateway, ByteStream stream, int id, Optional<X509Certificate> certificate) {
@@ -83,6 +90,7 @@ final class DeviceConnection extends MqttConnection {
     this.certificate = certificate.orElse(null);
 
     inputMillis = gateway.getTickMillis();
+    subscriberSeenMillis = inputMillis;
   }
 
   Device getDevice() {
@@ -95,6 +103,11 @@ final class DeviceConnection extends MqttConnection {
 
   String getClientId() {
     return request == null || request.clientId().isEmpty() ? "rubicell-" + id : request.clientId();
+  }
+
+  /** Returns whether the client is known to read the reason code of a PUBACK. */
+  boolean checksReasonCodes() {
+    return checksReasonCodes;
   }
 
   /** Returns the time of the last received packet. */
@@ -135,6 +148,15 @@ final class DeviceConnection extends MqttConnection {
     scheduleFlush();
   }
 
+  /** Sends the time {@code recordCount} times, unless it was sent in the last second. */
+  void correctTime(int recordCount) {
+    if (gateway.getTickMillis() - timeSentMillis >= MIN_TIME_INTERVAL_MILLIS) {
+      for (int count = 0; count < recordCount; count++) {
+        sendTime();
+      }
+    }
+  }
+
   /** Writes a PUBACK, which may wait up to {@code delayMillis} to share a setpoint's write. */
   void acknowledgeMessage(int packetId, long delayMillis) {
     if (packetId == NO_PACKET_ID) {
@@ -167,7 +189,7 @@ final class DeviceConnection extends MqttConnection {
     }
   }
 
-  /** Answers a message of which no reading was taken. The connection stays open. */
+  /** Answers a message whose readings the client must keep. The connection stays open. */
   void rejectMessage(int packetId, PubAck reason, String message) {
     gateway.counters.incrementLocal(GatewayCounter.MESSAGES_REJECTED);
     sendReply(reply -> reply.writeError(ServerPackets.sanitizeMessage(message)));
@@ -182,7 +204,8 @@ final class DeviceConnection extends MqttConnection {
    * otherwise gets a PUBACK; any other is disconnected.
    */
   void requestResend(int packetId, PubAck reason, String message) {
-    if (request != null && request.checksReasonCodes()) {
+    checksReasonCodes |= reason == PubAck.NOT_AUTHORIZED && isBlockedOnResend();
+    if (checksReasonCodes) {
       rejectMessage(packetId, reason, message);
     } else {
       terminate(Disconnect.valueOf(reason.byteValue()), message);
@@ -215,6 +238,23 @@ final class DeviceConnection extends MqttConnection {
       }
       terminate(Disconnect.NOT_AUTHORIZED, refusal.get());
     }
+  }
+
+  /**
+   * Returns whether the device has a subscriber. If a load balancer has sent that to another
+   * gateway, ending this connection lets the next one land beside it.
+   */
+  boolean checkSubscription() {
+    if (getDevice().findSubscriber() != null) {
+      subscriberSeenMillis = inputMillis;
+      return true;
+    }
+    if (inputMillis - subscriberSeenMillis > CONNECT_TIMEOUT_MILLIS) {
+      terminate(
+          Disconnect.USE_ANOTHER_SERVER,
+          "a status needs a subscription to the command topic on the same gateway");
+    }
+    return false;
   }
 
   void checkTimers(long nowMillis) {
@@ -314,6 +354,7 @@ final class DeviceConnection extends MqttConnection {
   private void handleConnect(MqttConnectMessage message) {
     ConnectRequest parsed = ConnectRequest.parsePacket(message, certificate);
     request = parsed;
+    checksReasonCodes = parsed.checksReasonCodes();
     certificateSummary =
         certificate == null ? null : CertificateSummary.fromCertificate(certificate);
     certificate = null;
@@ -348,6 +389,7 @@ final class DeviceConnection extends MqttConnection {
   private void acceptConnection(ConnectRequest parsed) {
     device = gateway.devices.addConnection(gateway, parsed.identity(), this);
     maxCommandBytes = parsed.maxPacketBytes() - ProtocolLimits.MAX_RECORD_BYTES;
+    limitWriteSize(parsed.maxPacketBytes());
 
     gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_ACCEPTED);
     sendPacket(
@@ -359,29 +401,39 @@ final class DeviceConnection extends MqttConnection {
   private void handleSubscribe(MqttSubscribeMessage message, Device connected) {
     var subscriptions = message.payload().topicSubscriptions();
     int[] reasonCodes = new int[subscriptions.size()];
+    Set<String> filters = new HashSet<>(topicFilters);
     for (int index = 0; index < reasonCodes.length; index++) {
       int topics = TOPICS.matchFilter(subscriptions.get(index).topicFilter()) & SUBSCRIBABLE_TOPICS;
-      subscribedTopics |= topics;
+      if (topics != 0) {
+        // The few valid filters are shared between all connections.
+        filters.add(subscriptions.get(index).topicFilter().intern());
+      }
       reasonCodes[index] =
           Byte.toUnsignedInt(
               (topics == 0 ? SubAck.NOT_AUTHORIZED : SubAck.GRANTED_QOS_0).byteValue());
     }
     sendPacket(
         ServerPackets.createSubscriptionResult(message.variableHeader().messageId(), reasonCodes));
-    updateSubscriber(connected);
+    updateSubscriber(connected, filters);
   }
 
   private void handleUnsubscribe(MqttUnsubscribeMessage message, Device connected) {
     var result = MqttMessageBuilders.unsubAck().packetId(message.variableHeader().messageId());
+    Set<String> filters = new HashSet<>(topicFilters);
     for (String filter : message.payload().topics()) {
-      subscribedTopics &= ~TOPICS.matchFilter(filter);
-      result.addReasonCode((short) 0);
+      result.addReasonCode(
+          (filters.remove(filter) ? UnsubAck.SUCCESS : UnsubAck.NO_SUBSCRIPTION_EXISTED)
+              .byteValue());
     }
     sendPacket(result.build());
-    updateSubscriber(connected);
+    updateSubscriber(connected, filters);
   }
 
-  private void updateSubscriber(Device connected) {
+  private void updateSubscriber(Device connected, Set<String> filters) {
+    topicFilters = Set.copyOf(filters);
+    subscribedTopics =
+        filters.stream().mapToInt(TOPICS::matchFilter).reduce(0, (left, right) -> left | right)
+            & SUBSCRIBABLE_TOPICS;
     PayloadFormat format = findSubscribedFormat(Topic.Kind.COMMAND);
     if (format == null) {
       commands.clear();
@@ -402,6 +454,18 @@ final class DeviceConnection extends MqttConnection {
       }
     }
     return subscribed;
+  }
+
+  /**
+   * After a reconnection, MQTT.js resends one message at a time and does nothing else until each is
+   * answered, so it cannot attach. It passes reason codes on. Paho 1.6 never waits like that.
+   */
+  private boolean isBlockedOnResend() {
+    return getDevice().isHub
+        && subscribedTopics == 0
+        && unacknowledgedCount == 1
+        && request != null
+        && !request.clientId().isEmpty();
   }
 
   private boolean isSubscriber() {

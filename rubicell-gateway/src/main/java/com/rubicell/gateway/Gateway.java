@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gateway {
   private static final int TICK_MILLIS = 20;
+  private static final int HELD_RETRY_MILLIS = 200;
 
   /** Each connection's timeouts are checked once in this many ticks. */
   private static final int TICKS_PER_SWEEP = 250;
@@ -46,6 +47,8 @@ public final class Gateway {
   final WriteScheduler writes;
   final CreditScheduler credits;
   final ReportProcessor reports;
+  final ReadingSubmitter submitter;
+  final BatteryClocks clocks;
   final GatewayDelivery delivery;
   final ReadingUploader uploader;
 
@@ -67,9 +70,13 @@ public final class Gateway {
     writes = new WriteScheduler(environment, devices, revocations);
     credits = new CreditScheduler();
     reports = new ReportProcessor(this);
+    submitter = new ReadingSubmitter(this);
     var leaderTracker = new LeaderTracker(environment, settings);
     delivery = new GatewayDelivery(environment, settings, leaderTracker, writes);
-    uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, reports);
+    uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, submitter);
+    clocks = new BatteryClocks(delivery);
+    environment.scheduleRepeating(
+        TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);
     environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
     revocations.addListener(() -> environment.execute(() -> hasNewRevocation = true));
   }
@@ -110,6 +117,10 @@ public final class Gateway {
 
   public ReadingUploader getUploader() {
     return uploader;
+  }
+
+  public BatteryClocks getBatteryClocks() {
+    return clocks;
   }
 
   public GatewayCounters getCounters() {
@@ -159,7 +170,7 @@ public final class Gateway {
     }
     recoveryGate.updateState(classifyActivity(), tickMillis);
     if (recoveryGate.isOpen()) {
-      credits.grantCredit(uploader.getBacklogCredit(), tickMillis);
+      credits.grantCredit(uploader, tickMillis);
     }
     writes.flushDeferred(tickMillis);
   }

@@ -53,6 +53,8 @@ final class ServerPackets {
               NOT_AUTHORIZED,
               SERVER_BUSY,
               PACKET_TOO_LARGE,
+              QOS_NOT_SUPPORTED,
+              RETAIN_NOT_SUPPORTED,
               QUOTA_EXCEEDED ->
               MqttConnectReturnCode.valueOf(reason.byteValue());
           default -> MqttConnectReturnCode.CONNECTION_REFUSED_UNSPECIFIED_ERROR;

@@ -1,14 +1,19 @@
 package com.rubicell.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.fail;
 
+import com.rubicell.consensus.EntryListener;
 import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.JournalSubscriber;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.model.dispatch.BatteryRating;
@@ -19,13 +24,17 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedDisk;
+import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
 import com.rubicell.transport.Revocations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A gateway with real dispatch and metering replicas, in simulated time. Battery b1 connects
@@ -34,31 +43,32 @@ import java.util.function.Consumer;
  */
 final class GatewayFixture {
   static final Duration TIMEOUT = Duration.ofSeconds(20);
+  static final NodeId GATEWAY = NodeId.parse("gateway-0");
 
   final Simulation simulation = new Simulation(1);
-  final ClusterSettings settings =
-      new ClusterSettings(
-          "test",
-          1,
-          3,
-          1,
-          3,
-          1800,
-          60,
-          60,
-          Simulation.START_TIME_MILLIS / 1000 - 3600,
-          250,
-          15,
-          60);
+  final ClusterSettings settings;
   final Gateway gateway;
 
+  private final Map<NodeId, SimulatedEnvironment> environments = new HashMap<>();
+  private final Map<NodeId, SimulatedDisk> disks = new HashMap<>();
+  private final Map<NodeId, JournalReplica> replicas = new HashMap<>();
   private final DispatchClient client;
+  private int subscriberCount;
 
   GatewayFixture() {
-    settings.getDispatchReplicas().forEach(this::startReplica);
-    settings.getMeteringReplicas(0).forEach(this::startReplica);
-    gateway =
-        new Gateway(simulation.startNode(NodeId.parse("gateway-0")), settings, new Revocations());
+    this(/* shardCount= */ 1, /* periodSeconds= */ 1800);
+  }
+
+  GatewayFixture(int shardCount, int periodSeconds) {
+    long startSecond = Simulation.START_TIME_MILLIS / 1000 - 2L * periodSeconds;
+    settings =
+        new ClusterSettings(
+            "test", 1, 3, shardCount, 3, periodSeconds, 60, 60, startSecond, 250, 15, 60);
+    for (int journalId = 0; journalId <= shardCount; journalId++) {
+      JournalIds.getReplicas(settings, journalId).forEach(this::startReplica);
+    }
+    environments.put(GATEWAY, simulation.startNode(GATEWAY));
+    gateway = new Gateway(getEnvironment(GATEWAY), settings, new Revocations());
     Environment api = simulation.startNode(NodeId.parse("api-0"));
     client = new DispatchClient(api, settings, new LeaderTracker(api, settings));
     simulation.runUntil(() -> gateway.getDelivery().isReady() && client.hasQuorum(), TIMEOUT);
@@ -111,6 +121,69 @@ final class GatewayFixture {
                 callback));
   }
 
+  <R extends DispatchReply> R sendQuery(DispatchRequest.Query query, Class<R> replyType) {
+    return this.<Optional<R>>awaitResult(callback -> client.sendQuery(query, replyType, callback))
+        .orElseThrow();
+  }
+
+  SimulatedEnvironment getEnvironment(NodeId nodeId) {
+    return environments.get(nodeId);
+  }
+
+  void pauseNodes(List<NodeId> nodeIds) {
+    nodeIds.forEach(nodeId -> getEnvironment(nodeId).pause());
+  }
+
+  void resumeNodes(List<NodeId> nodeIds) {
+    nodeIds.forEach(nodeId -> getEnvironment(nodeId).resume());
+  }
+
+  NodeId waitForDispatchLeader() {
+    Supplier<Optional<NodeId>> leader =
+        () ->
+            settings.getDispatchReplicas().stream()
+                .filter(node -> replicas.get(node).isLeader())
+                .findFirst();
+    simulation.runUntil(() -> leader.get().isPresent(), TIMEOUT);
+    return leader.get().orElseThrow();
+  }
+
+  <E extends DispatchEvent> List<E> listEvents(Class<E> type) {
+    return sendQuery(
+            new DispatchRequest.ListEvents(Optional.empty(), 100), DispatchReply.Events.class)
+        .events()
+        .stream()
+        .map(DispatchReply.EventStatus::event)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
+  /** Returns a list to which each later dispatch entry of {@code type} is added. */
+  <E extends DispatchEntry> List<E> collectEntries(Class<E> type) {
+    List<E> payloads = new ArrayList<>();
+    var listener =
+        new EntryListener() {
+          @Override
+          public void handleEntry(Entry entry) {
+            DispatchEntry.decode(entry)
+                .filter(type::isInstance)
+                .map(type::cast)
+                .ifPresent(payloads::add);
+          }
+
+          @Override
+          public void handleDeletedPrefix(long firstAvailableIndex) {
+            fail("the journal starts at index " + firstAvailableIndex);
+          }
+        };
+    new JournalSubscriber(
+            simulation.startNode(NodeId.parse("settler-" + subscriberCount++)), settings)
+        .subscribe(
+            JournalIds.DISPATCH, replicas.get(waitForDispatchLeader()).getNextIndex(), listener);
+    return payloads;
+  }
+
   private <T> T awaitResult(Consumer<Consumer<T>> call) {
     List<T> results = new ArrayList<>();
     call.accept(results::add);
@@ -119,14 +192,23 @@ final class GatewayFixture {
   }
 
   private void startReplica(NodeId nodeId) {
-    Environment environment = simulation.startNode(nodeId);
-    int journalId = JournalIds.forReplica(nodeId);
     var disk = new SimulatedDisk(simulation);
     JournalReplica.format(disk, settings, nodeId);
+    disks.put(nodeId, disk);
+    restartReplica(nodeId, /* wallClockOffsetMillis= */ 0);
+  }
+
+  void restartReplica(NodeId nodeId, long wallClockOffsetMillis) {
+    SimulatedEnvironment environment = simulation.startNode(nodeId);
+    environment.setWallClockOffsetMillis(wallClockOffsetMillis);
+    environments.put(nodeId, environment);
+    int journalId = JournalIds.forReplica(nodeId);
+    SimulatedDisk disk = disks.get(nodeId);
     disk.attach(environment);
     var replica =
         new JournalReplica(
             environment, settings, ReplicaOptions.createSmall(settings, journalId), disk);
+    replicas.put(nodeId, replica);
     replica.start(
         journalId == JournalIds.DISPATCH
             ? new DispatchReplica(environment, settings, replica)

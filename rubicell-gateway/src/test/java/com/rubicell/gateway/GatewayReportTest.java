@@ -1,5 +1,6 @@
 package com.rubicell.gateway;
 
+import static com.rubicell.gateway.JsonClient.formatReading;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -48,10 +49,10 @@ class GatewayReportTest {
     JsonClient publisher = JsonClient.connectPublisher(fixture, "battery:b1");
 
     publisher.sendReport(
-        "[" + formatReading(0, second + 600, 1) + "," + formatReading(0, second, 1) + "]");
+        "[" + formatReading(0, second + 86_400, 1) + "," + formatReading(0, second, 1) + "]");
 
     publisher.expectPacket("PUBACK", 0x83, "in_future");
-    assertEquals(second + 600, subscriber.awaitEvent("reading_refused").get("second").asLong());
+    assertEquals(second + 86_400, subscriber.awaitEvent("reading_refused").get("second").asLong());
     assertEquals(1, countCommittedReadings());
   }
 
@@ -201,10 +202,5 @@ class GatewayReportTest {
 
   private long countCommittedReadings() {
     return fixture.gateway.getUploader().getStatistics().committedCount();
-  }
-
-  private static String formatReading(int slot, long second, int joules) {
-    return "{'type':'reading','slot':%d,'second':%d,'energy_j':%d,'instruction_index':0}"
-        .formatted(slot, second, joules);
   }
 }

@@ -45,6 +45,7 @@ final class JsonClient {
   private final List<JsonNode> events = new ArrayList<>();
   private int lastPacketId;
   private int gatewayWriteCount;
+  private int largestWriteBytes;
 
   JsonClient(GatewayFixture fixture, Optional<X509Certificate> certificate) {
     this.fixture = fixture;
@@ -73,14 +74,20 @@ final class JsonClient {
       properties.add(
           new MqttProperties.IntegerProperty(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1));
     }
-    sendPacket(
-        MqttMessageBuilders.connect()
-            .protocolVersion(MqttVersion.MQTT_5)
-            .clientId("")
-            .keepAlive(10)
-            .properties(properties)
-            .username(userName)
-            .build());
+    sendPacket(createConnect(userName).properties(properties).build());
+  }
+
+  static MqttMessageBuilders.ConnectBuilder createConnect(String userName) {
+    return MqttMessageBuilders.connect()
+        .protocolVersion(MqttVersion.MQTT_5)
+        .clientId("")
+        .keepAlive(10)
+        .username(userName);
+  }
+
+  static String formatReading(int slot, long second, int joules) {
+    return "{'type':'reading','slot':%d,'second':%d,'energy_j':%d,'instruction_index':0}"
+        .formatted(slot, second, joules);
   }
 
   void sendSubscribe() {
@@ -140,6 +147,10 @@ final class JsonClient {
     return gatewayWriteCount;
   }
 
+  int getLargestWriteBytes() {
+    return largestWriteBytes;
+  }
+
   Optional<JsonNode> findEvent(String type) {
     receiveEvents();
     return events.stream().filter(event -> event.get("type").asText().equals(type)).findFirst();
@@ -173,6 +184,7 @@ final class JsonClient {
     gatewayChannel.runPendingTasks();
     while (gatewayChannel.readOutbound() instanceof ByteBuf bytes) {
       gatewayWriteCount++;
+      largestWriteBytes = Math.max(largestWriteBytes, bytes.readableBytes());
       codec.writeInbound(bytes);
     }
     while (codec.readInbound() instanceof MqttMessage message) {

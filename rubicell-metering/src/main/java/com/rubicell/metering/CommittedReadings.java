@@ -19,7 +19,7 @@ final class CommittedReadings {
 
   /** A day more than the horizon covers the difference between the clocks of two journals. */
   private static final long RETENTION_SECONDS =
-      ReadingValidator.CORRECTION_HORIZON_SECONDS + TimeUnit.DAYS.toSeconds(1);
+      EnrolmentView.CORRECTION_HORIZON_SECONDS + TimeUnit.DAYS.toSeconds(1);
 
   private final IntervalStore store;
   private final int maxGapCount;

@@ -32,6 +32,12 @@ public final class ReadingUploader {
 
   private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /**
+   * 3 s: far beyond a failover, and early enough for a client's next report to be answered before
+   * it changes gateway after 6 s. Ticks do not pass while this process is paused.
+   */
+  private static final int STALL_TICK_COUNT = 60;
+
   private record ShardQueues(int journalId, UploadQueue live, UploadQueue backlog) {}
 
   private final Environment environment;
@@ -42,7 +48,7 @@ public final class ReadingUploader {
   private final PendingSubmissions submissions;
   private final List<ShardQueues> shards = new ArrayList<>();
   private final BatteryCounters duplicateCounters = new BatteryCounters();
-  private final BatteryCounters skewCounters = new BatteryCounters();
+  private final ConflictDetector conflicts = new ConflictDetector();
   private long committedCount;
   private long duplicateCount;
   private long refusedCount;
@@ -57,57 +63,66 @@ public final class ReadingUploader {
     this.leaderTracker = leaderTracker;
     this.enrolment = enrolment;
     this.listener = listener;
-    this.validator = new ReadingValidator(enrolment, settings.settlementStartSecond());
+    this.validator = new ReadingValidator(environment, enrolment, settings.settlementStartSecond());
     this.submissions = new PendingSubmissions(listener);
     Set<NodeRole> sources = Set.of(NodeRole.METERING);
     environment.registerHandler(UploadCommitted.class, sources, this::handleCommitted);
     environment.registerHandler(UploadRejected.class, sources, this::handleRejected);
-    environment.scheduleRepeating(SEND_INTERVAL_NANOS, () -> shards.forEach(this::sendDueUploads));
+    environment.scheduleRepeating(SEND_INTERVAL_NANOS, () -> shards.forEach(this::handleTick));
   }
 
   /**
    * Copies the readings of one message from a battery or hub. The listener receives the results
    * under {@code token}.
    *
-   * @return false, having taken nothing, if the queue of one of their shards is full
+   * @param defersOnStall whether a reading of a stalled shard is deferred instead of queued
    */
-  public boolean submitReadings(long token, boolean backlog, ReadingColumns readings) {
+  public void submitReadings(
+      long token, boolean backlog, boolean defersOnStall, ReadingColumns readings) {
     int readingCount = readings.getReadingCount();
     if (readingCount > MAX_SUBMISSION_READINGS) {
       throw new IllegalArgumentException(
           "readingCount must be at most " + MAX_SUBMISSION_READINGS + ", but was " + readingCount);
     }
-    for (int row = 0; row < readingCount; row++) {
-      if (getQueue(readings.getBatteryIndex(row), backlog).getReadingCount()
-          >= MAX_QUEUED_READINGS) {
-        return false;
-      }
-    }
     if (readingCount == 0) {
       listener.handleReadingsCommitted(token);
-      return true;
+      return;
     }
     int slot = submissions.allocateSlot(token, readingCount);
-    long journalSecond = Math.floorDiv(enrolment.getJournalTimeMillis(), 1000);
+    long journalSecond = getJournalSecond();
     for (int row = 0; row < readingCount; row++) {
       int batteryIndex = readings.getBatteryIndex(row);
       ReadingRefusal refusal = validator.findRefusal(readings, row, journalSecond);
       if (refusal == null) {
-        getQueue(batteryIndex, backlog).addReading(readings, row, slot);
+        listener.handleReadingValid(row);
+        UploadQueue queue = getQueue(batteryIndex, backlog);
+        if (queue.getReadingCount() >= MAX_QUEUED_READINGS || (defersOnStall && isStalled(queue))) {
+          deferReading(slot, row, ReadingDeferral.SHARD_UNAVAILABLE);
+        } else {
+          queue.addReading(readings, row, slot);
+        }
+      } else if (validator.isFinal(refusal, readings.getSecond(row))) {
+        refusedCount++;
+        submissions.refuseReading(slot, batteryIndex, readings.getSecond(row), refusal);
       } else {
-        refuseReading(slot, batteryIndex, readings.getSecond(row), refusal);
+        deferReading(slot, row, ReadingDeferral.UNDECIDED);
       }
     }
-    return true;
   }
 
-  /** Returns how many more backlog readings the batteries may be invited to send. */
-  public int getBacklogCredit() {
-    long credit = BACKLOG_CREDIT_READINGS;
-    for (ShardQueues shard : shards) {
-      credit -= shard.backlog().getReadingCount();
-    }
-    return (int) Math.max(0, credit);
+  /** Gives a shard its part of the credit. Call it for each battery that attaches. */
+  public void trackShard(int shardIndex) {
+    getShardQueues(shardIndex);
+  }
+
+  /** Returns how many more backlog readings a shard's batteries may be invited to send. */
+  public int getBacklogCredit(int shardIndex) {
+    return Math.max(0, computeBacklogRoom(getShardQueues(shardIndex)));
+  }
+
+  /** Returns how many more backlog readings of unknown shards may be invited. */
+  public int sumBacklogCredit() {
+    return Math.max(0, shards.stream().mapToInt(this::computeBacklogRoom).sum());
   }
 
   public UploadStatistics getStatistics() {
@@ -120,8 +135,28 @@ public final class ReadingUploader {
         committedCount,
         duplicateCount,
         refusedCount,
-        duplicateCounters.getHighestCounts(),
-        skewCounters.getHighestCounts());
+        duplicateCounters.getHighestCounts());
+  }
+
+  /** Each shard has an equal part of the credit. A stalled one neither offers nor uses any. */
+  private int computeBacklogRoom(ShardQueues shard) {
+    return isStalled(shard.live()) || isStalled(shard.backlog())
+        ? 0
+        : BACKLOG_CREDIT_READINGS / shards.size() - shard.backlog().getReadingCount();
+  }
+
+  private static boolean isStalled(UploadQueue queue) {
+    return queue.getSilentTickCount() >= STALL_TICK_COUNT;
+  }
+
+  private long getJournalSecond() {
+    return Math.floorDiv(enrolment.getJournalTimeMillis(), 1000);
+  }
+
+  private void handleTick(ShardQueues shard) {
+    shard.live().handleTick();
+    shard.backlog().handleTick();
+    sendDueUploads(shard);
   }
 
   private UploadQueue getQueue(int batteryIndex, boolean backlog) {
@@ -175,6 +210,9 @@ public final class ReadingUploader {
       return;
     }
     BitSet duplicateRows = BitSet.valueOf(message.duplicateRows());
+    if (!upload.message.backlog()) {
+      detectConflicts(upload, duplicateRows);
+    }
     for (int row = 0; row < upload.slotByRow.length; row++) {
       int batteryIndex = upload.message.batteryIndexes()[row];
       if (duplicateRows.get(row)) {
@@ -186,11 +224,24 @@ public final class ReadingUploader {
     }
   }
 
-  private void refuseReading(int slot, int batteryIndex, long second, ReadingRefusal reason) {
-    refusedCount++;
-    if (reason == ReadingRefusal.IN_FUTURE) {
-      skewCounters.incrementCount(batteryIndex);
+  /** The duplicates in the answer to a repeated upload may be its own first copy. */
+  private void detectConflicts(PendingUpload upload, BitSet duplicateRows) {
+    long journalSecond = getJournalSecond();
+    for (int row = 0; row < upload.slotByRow.length; row++) {
+      int batteryIndex = upload.message.batteryIndexes()[row];
+      // An early second must not hide the duplicates that follow when the clock is set right.
+      if (conflicts.recordReading(
+              batteryIndex, Math.min(upload.message.seconds()[row], journalSecond))
+          && duplicateRows.get(row)
+          && upload.sendCount == 1
+          && conflicts.recordDuplicate(batteryIndex, journalSecond)) {
+        listener.handleReadingConflict(batteryIndex);
+      }
     }
-    submissions.refuseReading(slot, batteryIndex, second, reason);
+  }
+
+  private void deferReading(int slot, int row, ReadingDeferral reason) {
+    listener.handleReadingDeferred(row, reason);
+    submissions.resolveReading(slot);
   }
 }

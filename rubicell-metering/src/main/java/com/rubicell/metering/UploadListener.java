@@ -1,13 +1,24 @@
 package com.rubicell.metering;
 
 /**
- * Receives the results of {@link ReadingUploader#submitReadings}. Either method may be called
- * before that call returns, and neither may submit readings.
+ * Receives the results of {@link ReadingUploader#submitReadings}. Any method may be called before
+ * that call returns, and none may submit readings.
  */
 public interface UploadListener {
+  /** Reports, during the call, that the reading at {@code row} has passed validation. */
+  void handleReadingValid(int row);
+
+  /** Reports, during the call, that the reading at {@code row} must be submitted again. */
+  void handleReadingDeferred(int row, ReadingDeferral reason);
+
   /** Reports one refused reading. The other readings of {@code token} are unaffected. */
   void handleReadingRefused(long token, int batteryIndex, long second, ReadingRefusal reason);
 
-  /** Reports, once and last, that every reading of {@code token} is committed or refused. */
+  /**
+   * Reports, once and last, that every reading of {@code token} is committed, refused or deferred.
+   */
   void handleReadingsCommitted(long token);
+
+  /** Reports that another source keeps reporting the battery's live seconds first. */
+  void handleReadingConflict(int batteryIndex);
 }

@@ -20,6 +20,7 @@ final class UploadQueue {
   static final class PendingUpload {
     final ReadingUpload message;
     final int[] slotByRow;
+    int sendCount;
     private long nextSendNanos;
 
     private PendingUpload(ReadingUpload message, int[] slotByRow, long nextSendNanos) {
@@ -36,6 +37,7 @@ final class UploadQueue {
   private final Map<Long, PendingUpload> uploadById = new LinkedHashMap<>();
   private long nextUploadId;
   private int readingCount;
+  private int silentTickCount;
 
   UploadQueue(Environment environment, boolean backlog) {
     this.environment = environment;
@@ -45,6 +47,15 @@ final class UploadQueue {
 
   int getReadingCount() {
     return readingCount;
+  }
+
+  /** Returns the ticks for which readings have waited without any being committed. */
+  int getSilentTickCount() {
+    return silentTickCount;
+  }
+
+  void handleTick() {
+    silentTickCount = readingCount == 0 ? 0 : silentTickCount + 1;
   }
 
   void addReading(ReadingColumns readings, int row, int slot) {
@@ -70,6 +81,7 @@ final class UploadQueue {
     for (PendingUpload upload : uploadById.values()) {
       if (nowNanos - upload.nextSendNanos >= 0) {
         upload.nextSendNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
+        upload.sendCount++;
         environment.send(leader, upload.message);
       }
       windowReadingCount += upload.slotByRow.length;
@@ -96,6 +108,7 @@ final class UploadQueue {
     PendingUpload upload = uploadById.remove(uploadId);
     if (upload != null) {
       readingCount -= upload.slotByRow.length;
+      silentTickCount = 0;
     }
     return upload;
   }

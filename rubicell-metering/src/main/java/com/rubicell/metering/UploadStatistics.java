@@ -7,16 +7,13 @@ import java.util.List;
  *
  * @param committedCount readings confirmed by their shard, duplicates included
  * @param mostDuplicates the batteries with the most duplicate readings
- * @param mostSkewed the batteries with the most readings refused as {@link
- *     ReadingRefusal#IN_FUTURE}
  */
 public record UploadStatistics(
     long pendingCount,
     long committedCount,
     long duplicateCount,
     long refusedCount,
-    List<BatteryCount> mostDuplicates,
-    List<BatteryCount> mostSkewed) {
+    List<BatteryCount> mostDuplicates) {
   /** A count of one battery's readings. */
   public record BatteryCount(int batteryIndex, long readingCount) {}
 }

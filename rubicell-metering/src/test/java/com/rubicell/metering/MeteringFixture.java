@@ -40,6 +40,7 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   private final Map<NodeId, JournalReplica> replicas = new TreeMap<>();
   private final Map<NodeId, SimulatedDisk> disks = new TreeMap<>();
   private long nextToken;
+  int deferredCount;
 
   MeteringFixture() {
     for (int shard = 0; shard < SETTINGS.meteringShardCount(); shard++) {
@@ -96,14 +97,15 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
     return listLeaders(shard).getFirst();
   }
 
-  /** Returns the token, or -1 if the uploader took nothing. */
+  /** Returns the token. */
   long submitReadings(boolean backlog, List<Reading> readings) {
     var columns = new ReadingColumns();
     readings.forEach(
         reading ->
             columns.addReading(
                 reading.batteryIndex(), reading.second(), reading.energyJoules(), 0));
-    return uploader.submitReadings(++nextToken, backlog, columns) ? nextToken : -1;
+    uploader.submitReadings(++nextToken, backlog, /* defersOnStall= */ false, columns);
+    return nextToken;
   }
 
   void commitReadings(List<Reading> readings) {
@@ -168,13 +170,29 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   }
 
   @Override
-  public int getMaxChargeWatts(int batteryIndex) {
-    return 3000;
+  public int getRatedWatts(int batteryIndex, long second, boolean isImport) {
+    return isImport ? 3000 : 5000;
   }
 
   @Override
-  public int getMaxDischargeWatts(int batteryIndex) {
-    return 5000;
+  public long getConfirmedTimeMillis() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean isJournalTimeAdvancing() {
+    return true;
+  }
+
+  @Override
+  public void handleReadingValid(int row) {}
+
+  @Override
+  public void handleReadingConflict(int batteryIndex) {}
+
+  @Override
+  public void handleReadingDeferred(int row, ReadingDeferral reason) {
+    deferredCount++;
   }
 
   @Override

@@ -44,11 +44,13 @@ class MeteringTest {
   @Test
   void refusedReadingsBlockNoOther() {
     List<Reading> valid =
-        List.of(new Reading(0, START_SECOND, -3300), new Reading(0, START_SECOND + 5, 5500));
+        List.of(
+            new Reading(0, START_SECOND, -3300),
+            new Reading(0, START_SECOND + ReadingValidator.MAX_LEAD_SECONDS, 5500));
     List<Reading> readings =
         new ArrayList<>(
             List.of(
-                new Reading(2, START_SECOND + 6, 0),
+                new Reading(2, START_SECOND + ReadingValidator.MAX_LEAD_SECONDS + 1, 0),
                 new Reading(0, MeteringFixture.ENROLLED_SECOND - 1, 0),
                 new Reading(0, MeteringFixture.ENROLLED_SECOND, 0),
                 new Reading(0, START_SECOND, -3301),
@@ -65,7 +67,6 @@ class MeteringTest {
             "exceeds_rating"),
         fixture.refusals.stream().map(ReadingRefusal::getLabel).toList());
     assertEquals(valid, fixture.readJournal(0));
-    assertEquals(List.of(new BatteryCount(2, 1)), fixture.uploader.getStatistics().mostSkewed());
   }
 
   @Test
@@ -110,7 +111,7 @@ class MeteringTest {
   }
 
   @Test
-  void fullQueueOfUnreachableShardRefusesOnlyThatShard() {
+  void fullQueueOfUnreachableShardDefersOnlyThatShard() {
     MessageFilter noShard1 =
         (source, destination, _) -> source.role() != NodeRole.GATEWAY || destination.shard() != 1;
     network.addFilter(noShard1);
@@ -120,10 +121,13 @@ class MeteringTest {
     int batchSize = ReadingUploader.MAX_SUBMISSION_READINGS;
     List<Reading> batch = createReadings(1, START_SECOND - batchSize, batchSize);
     for (int queued = 0; queued < ReadingUploader.MAX_QUEUED_READINGS; queued += batchSize) {
-      assertTrue(fixture.submitReadings(false, batch) > 0);
+      fixture.submitReadings(false, batch);
     }
-    assertEquals(-1, fixture.submitReadings(false, batch));
-    fixture.commitReadings(createReadings(2, START_SECOND, 1));
+    assertEquals(1, fixture.deferredCount);
+    fixture.commitReadings(
+        List.of(new Reading(3, START_SECOND, 1), new Reading(2, START_SECOND, 1)));
+    assertEquals(2, fixture.deferredCount);
+    assertEquals(2, fixture.readJournal(0).size());
     assertEquals(1, fixture.committedTokens.size());
 
     network.removeFilter(noShard1);
@@ -141,11 +145,11 @@ class MeteringTest {
     long backlogToken = fixture.submitReadings(true, createReadings(0, START_SECOND - 1200, 1200));
     fixture.commitReadings(createReadings(0, START_SECOND, 1));
     assertEquals(
-        ReadingUploader.BACKLOG_CREDIT_READINGS - 1200, fixture.uploader.getBacklogCredit());
+        ReadingUploader.BACKLOG_CREDIT_READINGS - 1200, fixture.uploader.getBacklogCredit(0));
 
     network.removeFilter(noBacklog);
     fixture.waitForCommit(backlogToken);
-    assertEquals(ReadingUploader.BACKLOG_CREDIT_READINGS, fixture.uploader.getBacklogCredit());
+    assertEquals(ReadingUploader.BACKLOG_CREDIT_READINGS, fixture.uploader.getBacklogCredit(0));
   }
 
   @Test

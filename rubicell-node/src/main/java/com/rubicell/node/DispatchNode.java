@@ -48,6 +48,7 @@ public final class DispatchNode {
         });
     registerGauge(context, "rubicell.dispatch.enrolled.batteries", replica::getBatteryCount);
     registerGauge(context, "rubicell.dispatch.last.seal.number", replica::getLastSealNumber);
+    registerGauge(context, "rubicell.dispatch.seal.missing.shards", replica::countSilentShards);
     registerGauge(
         context,
         "rubicell.dispatch.sealed.until.timestamp.seconds",

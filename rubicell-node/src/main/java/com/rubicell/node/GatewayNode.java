@@ -1,6 +1,7 @@
 package com.rubicell.node;
 
 import com.rubicell.dispatch.delivery.DeliveryStatistics;
+import com.rubicell.gateway.BatteryClocks;
 import com.rubicell.gateway.Gateway;
 import com.rubicell.gateway.GatewayCounter;
 import com.rubicell.gateway.GatewayOptions;
@@ -36,6 +37,7 @@ final class GatewayNode {
   // Copied from the node thread once a second, because metrics are read on another thread.
   private volatile DeliveryStatistics deliveryStatistics;
   private volatile UploadStatistics uploadStatistics;
+  private volatile long skewedReadingCount;
   private volatile boolean hasGrant;
 
   private GatewayNode(Gateway gateway, MeterRegistry registry) {
@@ -83,6 +85,7 @@ final class GatewayNode {
   private void copyStatistics() {
     deliveryStatistics = gateway.getDelivery().getStatistics();
     uploadStatistics = gateway.getUploader().getStatistics();
+    skewedReadingCount = gateway.getBatteryClocks().getSkewedReadingCount();
     hasGrant = gateway.getDelivery().hasGrant();
   }
 
@@ -92,6 +95,7 @@ final class GatewayNode {
     registerGauge("readings_pending", () -> uploadStatistics.pendingCount());
     registerCounter("readings_committed", () -> uploadStatistics.committedCount());
     registerCounter("readings_duplicate", () -> uploadStatistics.duplicateCount());
+    registerCounter("readings_skewed", () -> skewedReadingCount);
     registerCounter("readings_refused", () -> uploadStatistics.refusedCount());
     registerCounter("setpoints_sent", () -> deliveryStatistics.sentCount());
     registerCounter("setpoints_applied", () -> deliveryStatistics.appliedCount());
@@ -124,7 +128,11 @@ final class GatewayNode {
     details.put("applied_index", gateway.getDelivery().getAppliedIndex());
     values.forEach((key, value) -> details.put(key, value.getAsLong()));
     details.put("most_duplicates", describeCounts(uploadStatistics.mostDuplicates()));
-    details.put("most_skewed", describeCounts(uploadStatistics.mostSkewed()));
+    details.put(
+        "most_skewed",
+        gateway.getBatteryClocks().listSkewedBatteries().stream()
+            .map(GatewayNode::describeSkew)
+            .toList());
     return new NodeStatus(hasGrant, details);
   }
 
@@ -135,6 +143,14 @@ final class GatewayNode {
                 Map.of(
                     "battery_index", count.batteryIndex(), "reading_count", count.readingCount()))
         .toList();
+  }
+
+  private static Map<String, ?> describeSkew(BatteryClocks.Skew skew) {
+    return Map.of(
+        "battery_id", skew.batteryId(),
+        "battery_index", skew.batteryIndex(),
+        "skew_s", skew.skewSeconds(),
+        "reading_count", skew.readingCount());
   }
 
   private static String formatMetricName(String key) {

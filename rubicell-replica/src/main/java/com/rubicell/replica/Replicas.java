@@ -119,6 +119,8 @@ public final class Replicas {
     fields.put("is_recovering", status -> status.role() == ReplicaRole.RECOVERING ? 1 : 0);
     fields.put("is_lagging", status -> status.isLagging() ? 1 : 0);
     fields.put("has_leader", status -> status.leader().isPresent() ? 1 : 0);
+    fields.put("clock_offset_seconds", _ -> replica.getClockOffsetMillis() / 1000);
+    fields.put("clock_steps", _ -> replica.getClockStepCount());
     Map<String, Long> values = new ConcurrentHashMap<>();
     fields
         .keySet()

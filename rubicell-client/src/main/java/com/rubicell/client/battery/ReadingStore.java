@@ -27,6 +27,7 @@ final class ReadingStore {
   private @Nullable Map<ReadingKey, Queue<String>> refusalReasons;
   private long backlogCount;
   private int lastPacketId;
+  private int nextBacklogSlot;
 
   ReadingStore(List<? extends BatteryDevice> devices) {
     this.devices = devices;
@@ -83,11 +84,17 @@ final class ReadingStore {
     moveAllToBacklog(liveReadings);
   }
 
+  /** Slots take turns, so that those of an unavailable shard cannot use up every credit. */
   ReadingQueue takeBacklog(BitSet attachedSlots, int maxCount) {
     var message = new ReadingQueue();
-    for (int slot = attachedSlots.nextSetBit(0);
-        slot >= 0 && message.getReadingCount() < maxCount;
-        slot = attachedSlots.nextSetBit(slot + 1)) {
+    for (int turn = 0;
+        turn < backlogsBySlot.length && message.getReadingCount() < maxCount;
+        turn++) {
+      int slot = nextBacklogSlot;
+      nextBacklogSlot = (slot + 1) % backlogsBySlot.length;
+      if (!attachedSlots.get(slot)) {
+        continue;
+      }
       int count = Math.min(countBacklog(slot), maxCount - message.getReadingCount());
       if (count > 0) {
         getBacklog(slot).moveReadings(message, count);

@@ -24,6 +24,9 @@ public final class BatterySession {
   /** A battery sends a reading each second, at most a second after that second ends. */
   private static final int READING_DELAY_MILLIS = 2000;
 
+  /** Twice the longest backoff of two devices that keep displacing each other. */
+  private static final int CONFLICT_TIMEOUT_MILLIS = 60_000;
+
   final BatteryLink link = new BatteryLink();
   final SentSetpoint sent = new SentSetpoint();
   final ResponseMonitor monitor;
@@ -62,6 +65,13 @@ public final class BatterySession {
   private final int handle;
   private final Attempt firstAttempt = new Attempt();
   private int attemptCount;
+
+  // These are values of statusMillis, because a battery without a status is offline anyway.
+  private long onTimeUntilMillis;
+  private long skewedUntilMillis;
+  private long conflictUntilMillis;
+  private long previousBootId;
+  private boolean hasRebooted;
   private byte declaredLimits;
   private long firstStatusMillis = NO_TIME;
   private long readingMillis = NO_TIME;
@@ -82,6 +92,28 @@ public final class BatterySession {
   /** Returns the value that was passed to {@link GatewayDelivery#attach}. */
   public int getHandle() {
     return handle;
+  }
+
+  /** Records whether a live reading's second was near journal time. */
+  public void recordReadingTime(boolean isOnTime) {
+    if (isOnTime) {
+      onTimeUntilMillis = statusMillis + SILENCE_TIMEOUT_MILLIS;
+    } else {
+      skewedUntilMillis = statusMillis + SILENCE_TIMEOUT_MILLIS;
+    }
+  }
+
+  void recordIdentityConflict() {
+    conflictUntilMillis = statusMillis + CONFLICT_TIMEOUT_MILLIS;
+  }
+
+  /** One device never returns to an earlier boot id. */
+  void recordBootIdChange(long oldBootId, long newBootId) {
+    if (hasRebooted && newBootId == previousBootId) {
+      recordIdentityConflict();
+    }
+    hasRebooted = true;
+    previousBootId = oldBootId;
   }
 
   /** {@code inputMillis} is the time up to which the gateway has read its input. */
@@ -184,6 +216,12 @@ public final class BatterySession {
   byte computeAvailability(long inputMillis) {
     if (!isReporting(inputMillis)) {
       return RegionAvailability.OFFLINE;
+    }
+    if (statusMillis < conflictUntilMillis) {
+      return RegionAvailability.IDENTITY_CONFLICT;
+    }
+    if (statusMillis < skewedUntilMillis && statusMillis >= onTimeUntilMillis) {
+      return RegionAvailability.CLOCK_SKEW;
     }
     if (link.isSlow()) {
       return RegionAvailability.SLOW_LINK;

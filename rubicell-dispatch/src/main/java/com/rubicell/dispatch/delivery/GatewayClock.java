@@ -11,6 +11,7 @@ final class GatewayClock {
   private final long originNanos;
   private final int windowMillis;
   private boolean hasReceivedGrant;
+  private boolean isJournalTimeAdvancing;
   private long requestMillis;
   private long receiveMillis;
   private long journalTimeMillis;
@@ -53,6 +54,7 @@ final class GatewayClock {
       hasReceivedGrant = true;
       requestMillis = grant.requestMillis();
       receiveMillis = nowMillis;
+      isJournalTimeAdvancing = grant.journalTimeMillis() != journalTimeMillis;
       journalTimeMillis = grant.journalTimeMillis();
     }
   }
@@ -74,6 +76,15 @@ final class GatewayClock {
   /** Returns the latest deadline that a setpoint may carry. */
   long getGrantDeadlineMillis() {
     return requestMillis + windowMillis;
+  }
+
+  long getGrantJournalTimeMillis() {
+    return journalTimeMillis;
+  }
+
+  /** Returns whether the last two grants had different journal times. */
+  boolean isJournalTimeAdvancing() {
+    return isJournalTimeAdvancing;
   }
 
   /** Returns a lower bound of the current journal time, clock drift aside. */

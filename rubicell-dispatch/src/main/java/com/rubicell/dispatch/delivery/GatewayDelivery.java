@@ -124,13 +124,26 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   @Override
-  public int getMaxChargeWatts(int batteryIndex) {
-    return getEnrolment(batteryIndex).maxChargeWatts();
+  public int getRatedWatts(int batteryIndex, long second, boolean isImport) {
+    return getEnrolment(batteryIndex).getRatedWatts(second, isImport);
   }
 
   @Override
-  public int getMaxDischargeWatts(int batteryIndex) {
-    return getEnrolment(batteryIndex).maxDischargeWatts();
+  public long getConfirmedTimeMillis() {
+    return clock.getGrantJournalTimeMillis();
+  }
+
+  @Override
+  public boolean isJournalTimeAdvancing() {
+    return clock.isJournalTimeAdvancing();
+  }
+
+  /** Records that another device appears to have the identity of a battery, if it has a session. */
+  public void recordIdentityConflict(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      session.recordIdentityConflict();
+    }
   }
 
   public long getAppliedIndex() {
@@ -197,6 +210,9 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     long nowMillis = clock.getNowMillis();
     session.region.hasRosterChanged |= !session.isReporting(nowMillis - clock.getInputLagMillis());
+    if (session.statusMillis != BatterySession.NO_TIME && bootId != session.link.getBootId()) {
+      session.recordBootIdChange(session.link.getBootId(), bootId);
+    }
     session.recordStatus(stateOfChargeWattHours, extension, nowMillis);
     if (session.link.recordUptime(bootId, uptimeMillis, nowMillis)) {
       session.abandonAttempts(Long.MAX_VALUE);

@@ -9,7 +9,7 @@ import java.util.BitSet;
 
 /** An element of the operator's feed: the outcome of an instruction, or a published statement. */
 public sealed interface DispatchEvent
-    permits DispatchEvent.Decision, DispatchEvent.StatementPublished {
+    permits DispatchEvent.Decision, DispatchEvent.StatementPublished, DispatchEvent.SealIncomplete {
 
   /** The entry that decided an instruction id. */
   sealed interface Decision extends DispatchEvent
@@ -97,4 +97,9 @@ public sealed interface DispatchEvent
 
   /** A statement whose digest was journaled. */
   record StatementPublished(StatementDigest statement) implements DispatchEvent {}
+
+  /** A seal that closed periods without the newest readings of {@code missingShards}. */
+  @Since(2)
+  record SealIncomplete(long sealNumber, long firstPeriod, long lastPeriod, int[] missingShards)
+      implements DispatchEvent {}
 }

@@ -12,27 +12,65 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** One leader's attempt to collect a cut from every metering shard for one seal. */
+/**
+ * One leader's attempt to collect a cut from every metering shard for one seal. A shard that is
+ * silent until the timeout repeats its cut, so that it cannot block settlement.
+ *
+ * <p>The timeout counts polls, which do not pass while the leader is paused.
+ */
 final class CutCollection {
-  /** A shard that is silent this long repeats its cut, so that it cannot block settlement. */
-  private static final long SHARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final int POLLS_PER_SECOND = 10;
+
+  /** Covers a restart of a shard's replicas. */
+  private static final int MIN_TIMEOUT_SECONDS = 15;
+
+  /** Waiting for a sixth of a period leaves most of the next one for settling it. */
+  private static final int TIMEOUTS_PER_PERIOD = 6;
 
   private final Environment environment;
   private final ClusterSettings settings;
   private final List<Cut> previousCuts;
   private final long requestId;
-  private final long startNanos;
   private final Map<Integer, CutResponse> responseByShard = new TreeMap<>();
+  private int remainingSeconds;
+  private int pollCount;
 
-  CutCollection(Environment environment, ClusterSettings settings, List<Cut> previousCuts) {
+  CutCollection(
+      Environment environment,
+      ClusterSettings settings,
+      List<Cut> previousCuts,
+      int timeoutSeconds) {
     this.environment = environment;
     this.settings = settings;
     this.previousCuts = previousCuts;
     this.requestId = environment.getRandom().nextLong();
-    this.startNanos = environment.getMonotonicNanos();
+    this.remainingSeconds = timeoutSeconds;
+  }
+
+  static int computeTimeoutSeconds(ClusterSettings settings) {
+    return Math.max(MIN_TIMEOUT_SECONDS, settings.periodSeconds() / TIMEOUTS_PER_PERIOD);
+  }
+
+  /** Counts the interval since the previous poll, and returns whether it completes a second. */
+  boolean advanceTimeout() {
+    if (remainingSeconds == 0 || ++pollCount % POLLS_PER_SECOND != 0) {
+      return false;
+    }
+    remainingSeconds--;
+    return true;
+  }
+
+  int getRemainingSeconds() {
+    return remainingSeconds;
+  }
+
+  int[] listMissingShards(int shardCount) {
+    return IntStream.range(0, shardCount)
+        .filter(shard -> !responseByShard.containsKey(shard))
+        .toArray();
   }
 
   /** Asks every replica of each shard that has not answered; only a shard's leader answers. */
@@ -54,8 +92,7 @@ final class CutCollection {
   }
 
   boolean isFinished(int shardCount) {
-    return responseByShard.size() == shardCount
-        || environment.getMonotonicNanos() - startNanos >= SHARD_TIMEOUT_NANOS;
+    return responseByShard.size() == shardCount || remainingSeconds == 0;
   }
 
   Cut getCut(int shard) {

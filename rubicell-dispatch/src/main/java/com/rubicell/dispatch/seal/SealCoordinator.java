@@ -12,6 +12,7 @@ import com.rubicell.metering.PeriodIndex;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SealDelay;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Digest;
@@ -19,6 +20,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.Since;
 import com.rubicell.protocol.VersionedCodec;
 import com.rubicell.settlement.CarriedState;
 import java.util.ArrayList;
@@ -36,21 +38,33 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The dispatch journal's own cut is the leader's applied index, so dispatch never pauses for a
  * seal, and each seal lies in the range of the next. A leader has at most one seal uncommitted.
+ *
+ * <p>Each second of waiting for a shard is journaled as a {@link SealDelay}, so a new leader
+ * continues the wait instead of starting it again.
  */
 public final class SealCoordinator implements StateMachine {
   /** Bounds the work of one seal during catch-up. */
   static final int MAX_PERIODS_PER_SEAL = 48;
 
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long POLL_INTERVAL_NANOS =
+      TimeUnit.SECONDS.toNanos(1) / CutCollection.POLLS_PER_SECOND;
   private static final long ARCHIVE_NOTICE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SECONDS_PER_DAY = TimeUnit.DAYS.toSeconds(1);
+  private static final LastDelay NO_DELAY = new LastDelay(0, new SealDelay(0, 0, new int[0]));
 
   /** What the next seal continues from. Before the first seal, {@code number} is 0. */
   public record LastSeal(long number, Digest entryHash, long lastClosedPeriod, List<Cut> cuts) {}
 
   /** The replicated state, with the encoded {@link PeriodIndex} and {@link CarriedState}. */
   public record Snapshot(
-      LastSeal lastSeal, long revisionRequestIndex, byte[] periods, byte[] carriedState) {}
+      LastSeal lastSeal,
+      long revisionRequestIndex,
+      byte[] periods,
+      byte[] carriedState,
+      @Since(2) LastDelay lastDelay) {}
+
+  /** The latest {@link SealDelay}. Before the first, every component is zero or empty. */
+  public record LastDelay(long entryIndex, SealDelay delay) {}
 
   /**
    * The seal that the leader is preparing. Entries above {@code minimumCutIndex} have a time after
@@ -63,6 +77,7 @@ public final class SealCoordinator implements StateMachine {
   private final ReplicatedJournal journal;
   private final SealContext context;
   private LastSeal lastSeal;
+  private LastDelay lastDelay = NO_DELAY;
   private PeriodIndex periodIndex = new PeriodIndex();
   private CarriedState carriedState = new CarriedState();
   private @Nullable EntryHeader lastAppliedHeader;
@@ -99,6 +114,18 @@ public final class SealCoordinator implements StateMachine {
     return lastSeal.lastClosedPeriod();
   }
 
+  /** Returns the shards that did not answer in time for the seal at {@code sealIndex}. */
+  public int[] listMissingShards(long sealIndex) {
+    return lastDelay.entryIndex() == sealIndex - 1 && lastDelay.delay().remainingSeconds() == 0
+        ? lastDelay.delay().missingShards()
+        : new int[0];
+  }
+
+  /** Returns how many shards the next seal is waiting for, or else the last one went without. */
+  public int countSilentShards() {
+    return lastDelay.delay().missingShards().length;
+  }
+
   @Override
   public void applyEntry(Entry entry) {
     lastAppliedHeader = entry.header();
@@ -112,6 +139,13 @@ public final class SealCoordinator implements StateMachine {
           new LastSeal(
               seal.number(), entry.header().computeHash(), seal.lastClosedPeriod(), seal.cuts());
       hasUncommittedSeal = false;
+      if (listMissingShards(entry.header().index()).length == 0) {
+        lastDelay = NO_DELAY;
+      }
+    } else if (entry.header().type() == DispatchEntryType.SEAL_DELAY.getNumber()) {
+      lastDelay =
+          new LastDelay(
+              entry.header().index(), RecordCodec.of(SealDelay.class).decode(entry.payload()));
     }
   }
 
@@ -128,7 +162,8 @@ public final class SealCoordinator implements StateMachine {
   @Override
   public DeferredEncoding captureSnapshot() {
     var snapshot =
-        new Snapshot(lastSeal, revisionRequestIndex, periodIndex.encode(), carriedState.encode());
+        new Snapshot(
+            lastSeal, revisionRequestIndex, periodIndex.encode(), carriedState.encode(), lastDelay);
     return () -> VersionedCodec.of(Snapshot.class).encode(snapshot);
   }
 
@@ -136,6 +171,7 @@ public final class SealCoordinator implements StateMachine {
   public void restoreSnapshot(EntryHeader lastHeader, byte[] snapshotBytes) {
     Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(snapshotBytes);
     lastSeal = snapshot.lastSeal();
+    lastDelay = snapshot.lastDelay();
     revisionRequestIndex = snapshot.revisionRequestIndex();
     periodIndex = PeriodIndex.decode(snapshot.periods());
     carriedState = CarriedState.decode(snapshot.carriedState());
@@ -143,6 +179,12 @@ public final class SealCoordinator implements StateMachine {
   }
 
   private void pollSeal() {
+    if (preparation != null
+        && preparation.cuts().advanceTimeout()
+        && preparation.cuts().getRemainingSeconds() > 0
+        && journal.getAdmission() != Admission.NOT_LEADER) {
+      appendDelay(preparation.cuts());
+    }
     if (preparation == null
         && journal.isLeader()
         && context.isInitialized()
@@ -155,12 +197,27 @@ public final class SealCoordinator implements StateMachine {
             new Preparation(
                 Math.min(lastElapsedPeriod, lastSeal.lastClosedPeriod() + MAX_PERIODS_PER_SEAL),
                 journal.getNextIndex() - 1,
-                new CutCollection(environment, settings, lastSeal.cuts()));
+                new CutCollection(environment, settings, lastSeal.cuts(), computeTimeoutSeconds()));
       }
     }
     if (preparation != null) {
       preparation.cuts().requestMissingCuts(context.getShardCount());
       appendSealIfReady(preparation);
+    }
+  }
+
+  /** A new leader needs at least a second to hear from the healthy shards. */
+  private int computeTimeoutSeconds() {
+    return lastDelay.delay().sealNumber() > lastSeal.number()
+        ? Math.max(1, lastDelay.delay().remainingSeconds())
+        : CutCollection.computeTimeoutSeconds(settings);
+  }
+
+  private void appendDelay(CutCollection cuts) {
+    int[] missingShards = cuts.listMissingShards(context.getShardCount());
+    if (missingShards.length > 0) {
+      var delay = new SealDelay(lastSeal.number() + 1, cuts.getRemainingSeconds(), missingShards);
+      journal.append(delay.getType(), delay.getHeaderPeriod(), delay.encode());
     }
   }
 
@@ -178,6 +235,7 @@ public final class SealCoordinator implements StateMachine {
         && current.cuts().isFinished(context.getShardCount())
         // A nearly full disk does not block a seal, because only sealed entries can be deleted.
         && journal.getAdmission() != Admission.NOT_LEADER) {
+      appendDelay(current.cuts());
       Seal seal = createSeal(current, cutHeader);
       journal.append(seal.getType(), seal.getHeaderPeriod(), seal.encode());
       preparation = null;

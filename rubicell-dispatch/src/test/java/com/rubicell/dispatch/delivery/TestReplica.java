@@ -188,7 +188,8 @@ final class TestReplica implements StateMachine, DeliveryHost {
             CAPACITY_WATT_HOURS,
             0,
             BatteryEnrolment.NOT_RETIRED,
-            ""));
+            "",
+            List.of()));
   }
 
   @Override

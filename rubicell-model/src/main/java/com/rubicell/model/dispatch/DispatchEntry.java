@@ -34,6 +34,7 @@ public sealed interface DispatchEntry
         BidOfferPrices,
         SystemPrice,
         Seal,
+        SealDelay,
         StatementDigest,
         ArchiveProgress,
         KeyAnnouncement,

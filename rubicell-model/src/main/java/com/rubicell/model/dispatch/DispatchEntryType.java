@@ -44,7 +44,8 @@ public enum DispatchEntryType {
   SYSTEM_PRICE_VERSION(52, SystemPriceVersion.class),
   POWER_LIMITS(57, PowerLimitEntry.class),
   SPARSE_DELIVERY(58, SparseDeliveryEntry.class),
-  TRIMMED_RESPLIT(59, TrimmedResplit.class);
+  TRIMMED_RESPLIT(59, TrimmedResplit.class),
+  SEAL_DELAY(71, SealDelay.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

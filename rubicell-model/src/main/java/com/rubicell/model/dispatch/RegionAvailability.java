@@ -12,6 +12,8 @@ public record RegionAvailability(int regionIndex, int[] offsets, byte[] states) 
   public static final byte OFFLINE = 0;
   public static final byte SLOW_LINK = 1;
   public static final byte NOT_DELIVERING = 2;
+  public static final byte CLOCK_SKEW = 3;
+  public static final byte IDENTITY_CONFLICT = 4;
 
   /** The state of an available battery at charge level 0. */
   public static final byte AVAILABLE = 16;
@@ -72,6 +74,9 @@ public record RegionAvailability(int regionIndex, int[] offsets, byte[] states) 
 
   /** Returns the state that counts when two gateways report one battery. */
   public static byte selectBetter(byte firstState, byte secondState) {
+    if (firstState == IDENTITY_CONFLICT || secondState == IDENTITY_CONFLICT) {
+      return IDENTITY_CONFLICT;
+    }
     return Byte.compareUnsigned(firstState, secondState) >= 0 ? firstState : secondState;
   }
 }

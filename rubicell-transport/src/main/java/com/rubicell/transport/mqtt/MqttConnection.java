@@ -40,6 +40,7 @@ public abstract class MqttConnection implements ByteStream.Receiver {
   private final int maxPacketBytes;
   private byte[] output = new byte[MIN_OUTPUT_CAPACITY];
   private int outputLength;
+  private int maxWriteBytes = Integer.MAX_VALUE;
 
   /** Input that is not handled yet: a partial packet, or packets that arrived during a pause. */
   private byte[] input = NO_BYTES;
@@ -161,9 +162,16 @@ public abstract class MqttConnection implements ByteStream.Receiver {
     appendBytes(packet, packet.length);
   }
 
+  /** Bounds each write, and so each TLS record, which the peer must buffer whole. */
+  protected final void limitWriteSize(int byteCount) {
+    maxWriteBytes = byteCount;
+  }
+
   protected final void flushPackets() {
-    if (outputLength > 0 && !isClosed) {
-      stream.sendBytes(output, outputLength);
+    for (int offset = 0; offset < outputLength && !isClosed; offset += maxWriteBytes) {
+      int length = Math.min(maxWriteBytes, outputLength - offset);
+      stream.sendBytes(
+          offset == 0 ? output : Arrays.copyOfRange(output, offset, offset + length), length);
     }
     outputLength = 0;
   }

@@ -1,0 +1,40 @@
+package com.rubicell.gateway;
+
+import com.rubicell.metering.ReadingColumns;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import org.jspecify.annotations.Nullable;
+
+/** A message of which some readings could not be submitted when it arrived. */
+final class HeldMessage {
+  /** An answer that makes the client keep the message's readings and send them again. */
+  record Rejection(PubAck code, String reason) {}
+
+  final DeviceConnection connection;
+  final int packetId;
+  final boolean isBacklog;
+
+  /** The readings that still wait, each with its slot in place of its battery index. */
+  ReadingColumns readings = new ReadingColumns();
+
+  long waitStartMillis;
+
+  /** The answer if the waiting readings time out. */
+  @Nullable Rejection timeoutRejection;
+
+  /** Set once a reading has been dropped. */
+  @Nullable Rejection rejection;
+
+  /** The submissions of this message's readings that are not yet committed. */
+  int pendingSubmissionCount = 1;
+
+  HeldMessage(DeviceConnection connection, int packetId, boolean isBacklog, long nowMillis) {
+    this.connection = connection;
+    this.packetId = packetId;
+    this.isBacklog = isBacklog;
+    this.waitStartMillis = nowMillis;
+  }
+
+  boolean isFinished() {
+    return pendingSubmissionCount == 0 && readings.getReadingCount() == 0;
+  }
+}

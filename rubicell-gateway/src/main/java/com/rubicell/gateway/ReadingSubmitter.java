@@ -1,0 +1,303 @@
+package com.rubicell.gateway;
+
+import static com.rubicell.transport.mqtt.MqttConnection.NO_PACKET_ID;
+
+import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.gateway.HeldMessage.Rejection;
+import com.rubicell.metering.ReadingColumns;
+import com.rubicell.metering.ReadingDeferral;
+import com.rubicell.metering.ReadingRefusal;
+import com.rubicell.metering.UploadListener;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits the readings of each message, and answers it once they are committed. A reading that
+ * cannot be submitted yet waits in a {@link HeldMessage}, and holds up no other reading.
+ *
+ * <p>A message's token holds all that its PUBACK needs, so an ordinary message occupies no memory
+ * here: the connection id (32 bits), the low bits of its oldest second (15), the backlog flag (1)
+ * and the packet id (16).
+ */
+final class ReadingSubmitter implements UploadListener {
+  private static final int PACKET_ID_MASK = 0xFFFF;
+  private static final int BACKLOG_FLAG = 1 << 16;
+  private static final int SECOND_SHIFT = 17;
+  private static final long SECOND_MASK = 0x7FFF;
+
+  /**
+   * A live reading's PUBACK may wait for other output until this long after the end of its second.
+   * Each connection has its own value in the range, so that the deadlines do not coincide.
+   */
+  private static final int MIN_ACKNOWLEDGEMENT_AGE_MILLIS = 1250;
+
+  private static final int MAX_ACKNOWLEDGEMENT_AGE_MILLIS = 1550;
+
+  /** The answer then precedes the 6 s after which a client changes gateway. */
+  private static final int HOLD_TIMEOUT_MILLIS = 5000;
+
+  /** 24 MiB, about the size of one upload queue. */
+  private static final int MAX_HELD_READING_COUNT = 1 << 20;
+
+  private static final Rejection UNDECIDED =
+      new Rejection(
+          PubAck.QUOTA_EXCEEDED,
+          "a reading's rating or date cannot be checked yet; retry under credit");
+  private static final Rejection SHARD_UNAVAILABLE =
+      new Rejection(
+          PubAck.QUOTA_EXCEEDED, "a metering shard is not taking readings; retry under credit");
+
+  private final Gateway gateway;
+
+  /** The held messages that need a PUBACK, by connection id and packet id. */
+  private final Long2ObjectMap<HeldMessage> unansweredMessages = new Long2ObjectOpenHashMap<>();
+
+  private final Queue<HeldMessage> retryQueue = new ArrayDeque<>();
+  private int heldReadingCount;
+
+  // The message that is being submitted.
+  private final ReadingColumns readings = new ReadingColumns();
+  private final IntArrayList slotByRow = new IntArrayList();
+  private @Nullable DeviceConnection source;
+  private @Nullable HeldMessage held;
+  private int packetId;
+  private boolean isBacklog;
+  private boolean isLive;
+  private long oldestSecond;
+  private long journalSecond;
+
+  ReadingSubmitter(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  /** Starts a message, and discards one that was not submitted. */
+  void beginMessage(DeviceConnection connection, int messageId, boolean isBacklogMessage) {
+    source = connection;
+    packetId = messageId;
+    isBacklog = isBacklogMessage;
+    isLive = !isBacklogMessage;
+    held = null;
+    oldestSecond = Long.MAX_VALUE;
+    journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
+    readings.clear();
+    slotByRow.clear();
+  }
+
+  void addReading(int slot, long second, int energyJoules, long instructionIndex) {
+    BatterySession session = getSource().getDevice().findSession(slot);
+    if (session == null) {
+      holdUnattachedReading(slot, second, energyJoules, instructionIndex);
+      return;
+    }
+    readings.addReading(
+        session.getEnrolment().batteryIndex(), second, energyJoules, instructionIndex);
+    slotByRow.add(slot);
+    oldestSecond = Math.min(oldestSecond, second);
+    if (isLive) {
+      gateway.clocks.recordReading(getSource(), session, second, journalSecond);
+    }
+  }
+
+  void submitMessage() {
+    if (isLive) {
+      gateway.clocks.correctClock(getSource(), readings, journalSecond);
+    }
+    if (held != null) {
+      registerMessage(held);
+    }
+    long token =
+        createMessageKey(getSource().id, packetId)
+            | ((oldestSecond & SECOND_MASK) << SECOND_SHIFT)
+            | (isLive ? 0 : BACKLOG_FLAG);
+    gateway.uploader.submitReadings(token, isBacklog, getSource().checksReasonCodes(), readings);
+    if (held != null && held.readings.getReadingCount() > 0) {
+      scheduleRetry(held);
+    }
+  }
+
+  void retryHeldMessages() {
+    for (int count = retryQueue.size(); count > 0; count--) {
+      HeldMessage message = retryQueue.remove();
+      ReadingColumns waiting = message.readings;
+      heldReadingCount -= waiting.getReadingCount();
+      if (message.connection.isClosed()) {
+        abandonReadings(message);
+        continue;
+      }
+      beginMessage(message.connection, message.packetId, message.isBacklog);
+      isLive = false;
+      held = message;
+      message.readings = new ReadingColumns();
+      message.pendingSubmissionCount++;
+      for (int row = 0; row < waiting.getReadingCount(); row++) {
+        addReading(
+            waiting.getBatteryIndex(row),
+            waiting.getSecond(row),
+            waiting.getEnergyJoules(row),
+            waiting.getInstructionIndex(row));
+      }
+      submitMessage();
+    }
+  }
+
+  @Override
+  public void handleReadingValid(int row) {
+    if (isLive && BatteryClocks.isOnTime(readings.getSecond(row), journalSecond)) {
+      gateway.delivery.recordReading(
+          Objects.requireNonNull(getSource().getDevice().findSession(slotByRow.getInt(row))),
+          readings.getSecond(row),
+          readings.getEnergyJoules(row),
+          readings.getInstructionIndex(row));
+    }
+  }
+
+  @Override
+  public void handleReadingDeferred(int row, ReadingDeferral reason) {
+    HeldMessage message = holdMessage();
+    registerMessage(message);
+    if (reason == ReadingDeferral.SHARD_UNAVAILABLE) {
+      message.rejection = SHARD_UNAVAILABLE;
+      if (isBacklog) {
+        gateway.credits.postponeCredit(message.connection, gateway.getTickMillis());
+      }
+    } else {
+      message.timeoutRejection = UNDECIDED;
+      message.readings.addReading(
+          slotByRow.getInt(row),
+          readings.getSecond(row),
+          readings.getEnergyJoules(row),
+          readings.getInstructionIndex(row));
+    }
+  }
+
+  @Override
+  public void handleReadingRefused(
+      long token, int batteryIndex, long second, ReadingRefusal reason) {
+    gateway.counters.countRefusal(reason);
+    DeviceConnection connection = gateway.findConnection(getConnectionId(token));
+    if (connection != null) {
+      connection.refuseReading(
+          getPacketId(token),
+          connection.getDevice().getSlot(batteryIndex),
+          second,
+          reason.getLabel());
+    }
+  }
+
+  @Override
+  public void handleReadingsCommitted(long token) {
+    HeldMessage message =
+        unansweredMessages.get(createMessageKey(getConnectionId(token), getPacketId(token)));
+    if (message != null) {
+      message.pendingSubmissionCount--;
+      answerIfFinished(message);
+      return;
+    }
+    DeviceConnection connection = gateway.findConnection(getConnectionId(token));
+    if (connection != null) {
+      connection.acknowledgeMessage(
+          getPacketId(token),
+          (token & BACKLOG_FLAG) == 0 ? computeDelayMillis(token, connection) : 0);
+    }
+  }
+
+  @Override
+  public void handleReadingConflict(int batteryIndex) {
+    gateway.delivery.recordIdentityConflict(batteryIndex);
+  }
+
+  /** An MQTT library resends its unacknowledged messages before the hub can attach their slots. */
+  private void holdUnattachedReading(
+      int slot, long second, int energyJoules, long instructionIndex) {
+    Device device = getSource().getDevice();
+    HeldMessage message = holdMessage();
+    if (message.readings.getReadingCount() == 0) {
+      message.timeoutRejection =
+          new Rejection(
+              PubAck.NOT_AUTHORIZED, "a reading names slot " + slot + ", which is not attached");
+    }
+    if (device.isAttaching(slot)) {
+      message.waitStartMillis = gateway.getTickMillis();
+    } else if (!device.isHub
+        || (getSource().checksReasonCodes() && device.findSubscriber() == null)) {
+      message.rejection = message.timeoutRejection;
+      return;
+    }
+    message.readings.addReading(slot, second, energyJoules, instructionIndex);
+  }
+
+  private HeldMessage holdMessage() {
+    if (held == null) {
+      held = new HeldMessage(getSource(), packetId, isBacklog, gateway.getTickMillis());
+    }
+    return held;
+  }
+
+  private void registerMessage(HeldMessage message) {
+    if (message.packetId != NO_PACKET_ID) {
+      unansweredMessages.put(createMessageKey(message.connection.id, message.packetId), message);
+    }
+  }
+
+  private void scheduleRetry(HeldMessage message) {
+    int readingCount = message.readings.getReadingCount();
+    if (gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS
+        || heldReadingCount + readingCount > MAX_HELD_READING_COUNT) {
+      abandonReadings(message);
+    } else {
+      heldReadingCount += readingCount;
+      retryQueue.add(message);
+    }
+  }
+
+  private void abandonReadings(HeldMessage message) {
+    message.readings.clear();
+    message.rejection = message.timeoutRejection;
+    answerIfFinished(message);
+  }
+
+  private void answerIfFinished(HeldMessage message) {
+    if (!message.isFinished()) {
+      return;
+    }
+    unansweredMessages.remove(createMessageKey(message.connection.id, message.packetId));
+    Rejection rejection = message.rejection;
+    if (rejection == null) {
+      message.connection.acknowledgeMessage(message.packetId, 0);
+    } else {
+      message.connection.requestResend(message.packetId, rejection.code(), rejection.reason());
+    }
+  }
+
+  private long computeDelayMillis(long token, DeviceConnection connection) {
+    long nowMillis = gateway.delivery.getJournalTimeMillis();
+    long elapsedSeconds = (nowMillis / 1000 - (token >>> SECOND_SHIFT)) & SECOND_MASK;
+    long ageMillis = Math.max(0, (elapsedSeconds - 1) * 1000 + nowMillis % 1000);
+    return MIN_ACKNOWLEDGEMENT_AGE_MILLIS
+        + Math.floorMod(
+            connection.id, MAX_ACKNOWLEDGEMENT_AGE_MILLIS - MIN_ACKNOWLEDGEMENT_AGE_MILLIS)
+        - ageMillis;
+  }
+
+  private DeviceConnection getSource() {
+    return Objects.requireNonNull(source);
+  }
+
+  private static long createMessageKey(int connectionId, int packetId) {
+    return ((long) connectionId << Integer.SIZE) | packetId;
+  }
+
+  private static int getConnectionId(long token) {
+    return (int) (token >>> Integer.SIZE);
+  }
+
+  private static int getPacketId(long token) {
+    return (int) token & PACKET_ID_MASK;
+  }
+}

@@ -1,0 +1,137 @@
+package com.rubicell.gateway;
+
+import static com.rubicell.gateway.JsonClient.formatReading;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.RegionAvailability;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a battery's reports do to its availability and to its region's telemetry. */
+class BatteryHealthTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+  private JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+  private long bootId = 1;
+
+  @Test
+  void refusedReadingDoesNotReachMeteredPower() {
+    sendReports(3, 0, 40);
+    sendReports(3, 0, 13_485_600);
+
+    assertEquals(40, getRegion().meteredWatts());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1500, 1500, -1_700_000_000})
+  void skewedBatteryIsNotDispatchedUntilItsClockIsRight(int skewSeconds) {
+    sendReports(3, skewSeconds, 40);
+    assertEquals(RegionAvailability.CLOCK_SKEW, getAvailability());
+    assertEquals(0, getRegion().meteredWatts());
+    assertEquals(
+        List.of(new BatteryClocks.Skew("b1", 0, skewSeconds, 3)),
+        fixture.gateway.getBatteryClocks().listSkewedBatteries());
+    assertInstanceOf(DispatchReply.Refused.class, fixture.dispatchPower(3000));
+
+    sendReports(3, 0, 40);
+
+    assertNotEquals(RegionAvailability.CLOCK_SKEW, getAvailability());
+  }
+
+  @Test
+  void secondsThatAnEarlyClockUsedUpAreShownAsAConflict() {
+    sendReports(60, 60, 40);
+    sendReports(8, 0, 40);
+
+    assertEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 30", "5000, 1"})
+  void earlyClockIsSteppedBackAsFastAsItsRatingAllows(int joules, int expectedRecordCount) {
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    sendReports(1, 20, joules);
+
+    int recordCount = 0;
+    for (; battery.findEvent("time").isPresent(); recordCount++) {
+      battery.awaitEvent("time");
+    }
+    assertEquals(expectedRecordCount, recordCount);
+  }
+
+  @Test
+  void bootIdThatReturnsIsAConflictAndARebootIsNot() {
+    for (int id : new int[] {1, 2, 3, 2}) {
+      assertNotEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+      bootId = id;
+      battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+      sendReports(3, 0, 0);
+    }
+    assertEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+    assertInstanceOf(DispatchReply.Refused.class, fixture.dispatchPower(3000));
+
+    sendReports(61, 0, 0);
+
+    assertNotEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+  }
+
+  @Test
+  void resendingEveryReadingIsNoConflict() {
+    for (int count = 0; count < 10; count++) {
+      battery.sendReport(formatReading(0, fixture.getSecond() - 1, 0));
+      sendReports(1, 0, 0);
+    }
+
+    assertNotEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+  }
+
+  @Test
+  void publisherWithoutASubscriberIsToldToReconnect() {
+    battery.sendPacket(MqttMessageBuilders.disconnect().build());
+    assertFalse(battery.isOpen());
+    battery = JsonClient.connectPublisher(fixture, "battery:b1");
+    sendReports(9, 0, 0);
+    assertTrue(battery.isOpen());
+
+    sendReports(3, 0, 0);
+
+    battery.expectPacket("DISCONNECT", 0x9C, "subscription");
+  }
+
+  private void sendReports(int reportCount, long skewSeconds, int joules) {
+    for (int count = 0; count < reportCount; count++) {
+      battery.sendReport(
+          "[{'type':'status','boot_id':%d,'uptime_ms':%d,'soc_wh':7000},%s]"
+              .formatted(
+                  bootId,
+                  fixture.simulation.getElapsedNanos() / 1_000_000,
+                  formatReading(0, fixture.getSecond() - 1 + skewSeconds, joules)));
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private DispatchReply.RegionStatus getRegion() {
+    return fixture
+        .sendQuery(new DispatchRequest.GetFleet(60), DispatchReply.FleetStatus.class)
+        .regions()
+        .getFirst();
+  }
+
+  private byte getAvailability() {
+    return fixture
+        .sendQuery(new DispatchRequest.FindBatteries(List.of("b1")), DispatchReply.Batteries.class)
+        .batteries()
+        .getFirst()
+        .availability();
+  }
+}

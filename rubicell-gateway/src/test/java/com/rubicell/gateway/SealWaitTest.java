@@ -1,0 +1,62 @@
+package com.rubicell.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SealDelay;
+import com.rubicell.protocol.NodeId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SealWaitTest {
+  private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(250);
+
+  private final GatewayFixture fixture =
+      new GatewayFixture(/* shardCount= */ 2, /* periodSeconds= */ 120);
+  private final List<Seal> seals = fixture.collectEntries(Seal.class);
+  private final List<SealDelay> delays = fixture.collectEntries(SealDelay.class);
+
+  @Test
+  void pauseOfEveryNodeDoesNotCountTowardTheTimeout() {
+    pauseShardUntilTheSealWaits();
+    fixture.pauseNodes(fixture.settings.getDispatchReplicas());
+    fixture.simulation.runFor(Duration.ofSeconds(60));
+    fixture.resumeNodes(fixture.settings.getDispatchReplicas());
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    fixture.resumeNodes(fixture.settings.getMeteringReplicas(1));
+
+    fixture.simulation.runUntil(() -> !seals.isEmpty(), SEAL_TIMEOUT);
+
+    assertTrue(seals.getFirst().cuts().getLast().index() > 0);
+    assertEquals(List.of(), fixture.listEvents(DispatchEvent.SealIncomplete.class));
+  }
+
+  @Test
+  void waitEndsAcrossLeadersAndNamesTheMissingShard() {
+    pauseShardUntilTheSealWaits();
+    long startSecond = fixture.getSecond();
+    while (seals.isEmpty() && fixture.getSecond() < startSecond + 60) {
+      List<NodeId> leader = List.of(fixture.waitForDispatchLeader());
+      fixture.pauseNodes(leader);
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      fixture.resumeNodes(leader);
+      fixture.simulation.runFor(Duration.ofMillis(2500));
+    }
+
+    assertEquals(25, (double) (fixture.getSecond() - startSecond), 6);
+    assertEquals(0, delays.getLast().remainingSeconds());
+    assertArrayEquals(new int[] {1}, delays.getLast().missingShards());
+    assertArrayEquals(
+        new int[] {1},
+        fixture.listEvents(DispatchEvent.SealIncomplete.class).getFirst().missingShards());
+  }
+
+  private void pauseShardUntilTheSealWaits() {
+    fixture.pauseNodes(fixture.settings.getMeteringReplicas(1));
+    fixture.simulation.runUntil(() -> !delays.isEmpty(), SEAL_TIMEOUT);
+  }
+}

@@ -11,11 +11,15 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1GeneralizedTime;
+import org.bouncycastle.asn1.DERSequence;
+import org.bouncycastle.asn1.DERTaggedObject;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -23,6 +27,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.PrivateKeyUsagePeriod;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -40,9 +45,13 @@ public final class CertificateAuthority {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
 
   /**
-   * Certificates start this far in the past, so that a peer with a slow clock accepts a new one.
+   * Client certificates start this far in the past, so that a peer with a slow clock accepts a new
+   * one.
    */
   private static final Duration CLOCK_TOLERANCE = Duration.ofDays(2);
+
+  /** The start of the certificates that a battery checks, whose clock may boot in 1970. */
+  private static final Instant SERVER_CHAIN_START = Instant.EPOCH;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -74,7 +83,8 @@ public final class CertificateAuthority {
     try {
       certificate =
           signCertificate(
-              createBuilder(subject, subject, keyPair.getPublic(), AUTHORITY_VALIDITY)
+              createBuilder(
+                      subject, subject, keyPair.getPublic(), SERVER_CHAIN_START, AUTHORITY_VALIDITY)
                   .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                   .addExtension(
                       Extension.subjectKeyIdentifier,
@@ -105,7 +115,18 @@ public final class CertificateAuthority {
   }
 
   static Instant getIssueTime(X509Certificate certificate) {
-    return certificate.getNotBefore().toInstant().plus(CLOCK_TOLERANCE);
+    byte[] extension = certificate.getExtensionValue(Extension.privateKeyUsagePeriod.getId());
+    if (extension == null) {
+      return certificate.getNotBefore().toInstant().plus(CLOCK_TOLERANCE);
+    }
+    try {
+      return PrivateKeyUsagePeriod.getInstance(JcaX509ExtensionUtils.parseExtensionValue(extension))
+          .getNotBefore()
+          .getDate()
+          .toInstant();
+    } catch (IOException | ParseException e) {
+      throw new IllegalArgumentException("the certificate has an invalid privateKeyUsagePeriod", e);
+    }
   }
 
   public X509Certificate getCertificate() {
@@ -137,10 +158,15 @@ public final class CertificateAuthority {
               + " has hosts "
               + hosts);
     }
+    Instant now = Instant.now();
     try {
       X509v3CertificateBuilder builder =
           createBuilder(
-                  certificate.getSubjectX500Principal(), identity.toSubject(), publicKey, validity)
+                  certificate.getSubjectX500Principal(),
+                  identity.toSubject(),
+                  publicKey,
+                  isNode ? SERVER_CHAIN_START : now.minus(CLOCK_TOLERANCE),
+                  validity)
               .addExtension(
                   Extension.authorityKeyIdentifier,
                   false,
@@ -157,6 +183,12 @@ public final class CertificateAuthority {
                           })
                       : new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth));
       if (isNode) {
+        // Holds the time of issue, which the revocation of an identity needs.
+        builder.addExtension(
+            Extension.privateKeyUsagePeriod,
+            false,
+            new DERSequence(
+                new DERTaggedObject(false, 0, new ASN1GeneralizedTime(Date.from(now)))));
         builder.addExtension(
             Extension.subjectAlternativeName,
             false,
@@ -178,14 +210,17 @@ public final class CertificateAuthority {
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Principal issuer, X500Principal subject, PublicKey publicKey, Duration validity) {
-    Instant now = Instant.now();
+      X500Principal issuer,
+      X500Principal subject,
+      PublicKey publicKey,
+      Instant start,
+      Duration validity) {
     // The top bit gives every serial number 32 hexadecimal digits.
     return new JcaX509v3CertificateBuilder(
         issuer,
         new BigInteger(126, RANDOM).setBit(126),
-        Date.from(now.minus(CLOCK_TOLERANCE)),
-        Date.from(now.plus(validity)),
+        Date.from(start),
+        Date.from(Instant.now().plus(validity)),
         subject,
         publicKey);
   }

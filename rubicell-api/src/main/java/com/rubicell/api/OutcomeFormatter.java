@@ -160,6 +160,7 @@ final class OutcomeFormatter {
           UNSUPPORTED_BY_RULESET,
           EXPIRED,
           ISSUED_IN_FUTURE,
+          MISSING_PRICES,
           TOO_MANY_UNEXPIRED ->
           422;
       case NO_QUORUM, OVERLOADED -> 503;

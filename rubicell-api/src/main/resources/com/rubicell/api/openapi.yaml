@@ -24,7 +24,7 @@ paths:
         "400": {$ref: "#/components/responses/NotAccepted", description: invalid}
         "409": {$ref: "#/components/responses/NotAccepted", description: id_conflict or out_of_order}
         "410": {$ref: "#/components/responses/NotAccepted", description: outcome_unknown}
-        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, unknown_instruction, unsupported_by_ruleset, expired or issued_in_future"}
+        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, unknown_instruction, unsupported_by_ruleset, missing_prices, expired or issued_in_future"}
         "503": {$ref: "#/components/responses/NotAccepted", description: no_quorum or overloaded}
         "504": {$ref: "#/components/responses/NotAccepted", description: pending}
         default: {$ref: "#/components/responses/Problem"}
@@ -254,27 +254,41 @@ paths:
       operationId: importSystemPrices
       summary: Journal system prices
       x-roles: [administrator]
-      requestBody: {$ref: "#/components/requestBodies/Csv"}
+      requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
-        "200": {$ref: "#/components/responses/Committed"}
+        "200": {$ref: "#/components/responses/MarketImport"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/market/baselines:
     post:
       operationId: importBaselines
-      summary: Journal baselines for future periods
+      summary: Journal baselines for periods that are not fixed
       x-roles: [administrator]
-      requestBody: {$ref: "#/components/requestBodies/Csv"}
+      requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
-        "200": {$ref: "#/components/responses/Committed"}
+        "200": {$ref: "#/components/responses/MarketImport"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/market/bid-offer-prices:
     post:
       operationId: importBidOfferPrices
-      summary: Journal bid and offer prices for future periods
+      summary: Journal bid and offer prices for periods that are not fixed
       x-roles: [administrator]
-      requestBody: {$ref: "#/components/requestBodies/Csv"}
+      requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
-        "200": {$ref: "#/components/responses/Committed"}
+        "200": {$ref: "#/components/responses/MarketImport"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/regions/{id}/market-inputs:
+    get:
+      operationId: listMarketInputs
+      summary: The prices and baselines that would settle an instruction in a region
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {name: first_period, in: query, description: The default and the minimum is the current period., schema: {type: integer, format: int64}}
+        - {name: period_count, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 48}}
+      responses:
+        "200":
+          description: The inputs of consecutive periods.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MarketInputs"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rulesets:
     post:
@@ -289,16 +303,26 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/Ruleset"}
       responses:
-        "200": {$ref: "#/components/responses/Committed"}
+        "200": {$ref: "#/components/responses/RulesetChange"}
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: listRulesets
-      summary: Every journaled ruleset
+      summary: Every ruleset that was not withdrawn
       x-roles: [operator, administrator, viewer, auditor]
       responses:
         "200":
           description: The rulesets in journal order.
           content: {application/json: {schema: {$ref: "#/components/schemas/Rulesets"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rulesets/{effective_period}/withdraw:
+    post:
+      operationId: withdrawRuleset
+      summary: Withdraw the ruleset of a period that has not begun
+      x-roles: [administrator]
+      parameters:
+        - {name: effective_period, in: path, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200": {$ref: "#/components/responses/RulesetChange"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/statements:
     get:
@@ -414,6 +438,9 @@ components:
     Csv:
       required: true
       content: {text/csv: {}}
+    MarketFile:
+      required: true
+      content: {text/csv: {schema: {type: string}}, application/json: {schema: {type: [object, array]}}}
     BatteryIds:
       required: true
       content:
@@ -433,6 +460,12 @@ components:
     Committed:
       description: The change is journaled.
       content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}
+    MarketImport:
+      description: What the import changed and what it refused.
+      content: {application/json: {schema: {$ref: "#/components/schemas/MarketImport"}}}
+    RulesetChange:
+      description: The change is journaled.
+      content: {application/json: {schema: {$ref: "#/components/schemas/RulesetChange"}}}
   schemas:
     Id: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
@@ -576,7 +609,7 @@ components:
         type: {type: string}
         title: {type: string}
         status: {type: integer}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
         detail: {type: string}
     OutcomeEvent:
       type: object
@@ -604,7 +637,7 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
         delivery: {$ref: "#/components/schemas/Delivery"}
         final: {type: boolean}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices]}
         available_w: {type: integer, format: int64}
         detail: {type: string}
     Delivery:
@@ -704,6 +737,68 @@ components:
       properties:
         index: {type: integer, format: int64}
         effective_period: {type: integer, format: int64}
+    MarketImport:
+      type: object
+      description: Each count is of values, which are one for each region and period.
+      required: [index, added_count, changed_count, unchanged_count, refused_count, changed, refused, skipped_unit_count, skipped_units]
+      properties:
+        index: {type: integer, format: int64}
+        added_count: {type: integer}
+        changed_count: {type: integer}
+        unchanged_count: {type: integer}
+        refused_count: {type: integer}
+        changed: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/MarketRange"}}
+        refused: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/MarketRange"}}
+        skipped_unit_count: {type: integer}
+        skipped_units: {type: array, maxItems: 20, items: {type: string}}
+    MarketRange:
+      type: object
+      required: [from, to]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        region_id: {$ref: "#/components/schemas/Id"}
+        reason: {enum: [fixed_by_instruction, period_has_begun, newer_revision_exists, unused_by_ruleset]}
+        previous: {$ref: "#/components/schemas/MarketPrices"}
+        proposed: {$ref: "#/components/schemas/MarketPrices"}
+    MarketPrices:
+      type: object
+      properties:
+        offer_price_per_mwh: {type: string}
+        bid_price_per_mwh: {type: string}
+        system_price_per_mwh: {type: string}
+    MarketInputs:
+      type: object
+      required: [region_id, periods]
+      properties:
+        region_id: {$ref: "#/components/schemas/Id"}
+        periods: {type: array, items: {$ref: "#/components/schemas/MarketPeriod"}}
+    MarketPeriod:
+      type: object
+      required: [period, period_start, algorithm, fixed, baseline]
+      properties:
+        period: {type: integer, format: int64}
+        period_start: {type: string, format: date-time}
+        algorithm: {type: string}
+        fixed: {type: boolean, description: Whether no import can change these values any more.}
+        offer_price_per_mwh: {type: string}
+        bid_price_per_mwh: {type: string}
+        baseline: {type: array, items: {$ref: "#/components/schemas/BaselineSegment"}}
+    BaselineSegment:
+      type: object
+      required: [start_offset_s, end_offset_s, start_w, end_w]
+      properties:
+        start_offset_s: {type: integer}
+        end_offset_s: {type: integer}
+        start_w: {$ref: "#/components/schemas/Power"}
+        end_w: {$ref: "#/components/schemas/Power"}
+    RulesetChange:
+      type: object
+      required: [index, effective_period, pending]
+      properties:
+        index: {type: integer, format: int64}
+        effective_period: {type: integer, format: int64}
+        pending: {type: array, items: {$ref: "#/components/schemas/JournaledRuleset"}}
     Rulesets:
       type: object
       required: [period_s, current_period, rulesets]
@@ -713,10 +808,11 @@ components:
         rulesets: {type: array, items: {$ref: "#/components/schemas/JournaledRuleset"}}
     JournaledRuleset:
       type: object
-      required: [effective_period, effective_from, sha256, caller, ruleset]
+      required: [effective_period, effective_from, state, sha256, caller, ruleset]
       properties:
         effective_period: {type: integer, format: int64}
         effective_from: {type: string, format: date-time}
+        state: {enum: [pending, in_force, ended, replaced]}
         sha256: {$ref: "#/components/schemas/Digest"}
         caller: {type: string}
         ruleset: {$ref: "#/components/schemas/Ruleset"}

@@ -3,22 +3,30 @@ package com.rubicell.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvReader;
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Imports the market inputs of {@code gb-balancing/1}. */
-@Command(name = "market", description = "Import baselines and prices from Elexon's CSV reports.")
+/** Imports and shows the market inputs of {@code gb-balancing}. */
+@Command(
+    name = "market",
+    description = "Import baselines and prices from Elexon's reports, and show them.")
 public final class MarketCommand {
-  /** A CSV file and the cluster that receives it. */
+  /** A file and the cluster that receives it. */
   static final class Upload {
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
-    @Parameters(paramLabel = "FILE", description = "The CSV file.")
+    @Parameters(paramLabel = "FILE", description = "The CSV or JSON file.")
     private Path file = Path.of("");
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean printsJson;
 
     void sendFile(String inputName) throws IOException {
       try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
@@ -27,8 +35,55 @@ public final class MarketCommand {
                 .send("POST", "/v1/market/" + inputName, "text/csv", CsvReader.readBytes(file))
                 .requireSuccess()
                 .parseJson();
-        IO.println(
-            "Imported " + file + "; its last period is journal entry " + result.path("index"));
+        if (printsJson) {
+          IO.println(result.toPrettyString());
+        } else {
+          printImport(file, result);
+        }
+      }
+    }
+  }
+
+  @Command(
+      name = "show",
+      description = "Show the prices and baselines that would settle an instruction.")
+  void showValues(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "REGION", description = "A region id.") String regionId,
+      @Option(
+              names = "--periods",
+              paramLabel = "N",
+              defaultValue = "48",
+              description = "How many periods, from the current one (default: 48).")
+          int periodCount,
+      @Option(names = "--json", description = "Print JSON.") boolean printsJson)
+      throws IOException {
+    Fields.requireIdentifier("REGION", regionId);
+    try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
+      JsonNode body =
+          client.getJson("/v1/regions/" + regionId + "/market-inputs?period_count=" + periodCount);
+      if (printsJson) {
+        IO.println(body.toPrettyString());
+        return;
+      }
+      String rowFormat = "%-20s  %-19s  %13s  %13s  %-5s  %s%n";
+      System.out.printf(
+          rowFormat,
+          "period_start",
+          "algorithm",
+          "offer_per_mwh",
+          "bid_per_mwh",
+          "fixed",
+          "baseline");
+      for (JsonNode period : body.path("periods")) {
+        System.out.printf(
+            rowFormat,
+            period.path("period_start").asText(),
+            period.path("algorithm").asText(),
+            period.path("offer_price_per_mwh").asText("none"),
+            period.path("bid_price_per_mwh").asText("none"),
+            period.path("fixed").asBoolean() ? "yes" : "no",
+            formatBaseline(period.path("baseline")));
       }
     }
   }
@@ -40,17 +95,82 @@ public final class MarketCommand {
     upload.sendFile("system-prices");
   }
 
-  @Command(
-      name = "baselines",
-      description = "Import baselines. Periods that have begun are skipped.")
+  @Command(name = "baselines", description = "Import baselines. Fixed periods do not change.")
   void importBaselines(@Mixin Upload upload) throws IOException {
     upload.sendFile("baselines");
   }
 
   @Command(
       name = "bid-offer-prices",
-      description = "Import bid and offer prices. Periods that have begun are skipped.")
+      description = "Import bid and offer prices. Fixed periods do not change.")
   void importBidOfferPrices(@Mixin Upload upload) throws IOException {
     upload.sendFile("bid-offer-prices");
+  }
+
+  private static String formatBaseline(JsonNode segments) {
+    return segments.isEmpty()
+        ? "0 W"
+        : segments
+            .valueStream()
+            .map(
+                segment ->
+                    segment.path("start_w")
+                        + " W at "
+                        + segment.path("start_offset_s")
+                        + " s to "
+                        + segment.path("end_w")
+                        + " W at "
+                        + segment.path("end_offset_s")
+                        + " s")
+            .collect(Collectors.joining("; "));
+  }
+
+  private static void printImport(Path file, JsonNode result) {
+    System.out.printf(
+        "Imported %s: %s values added, %s changed, %s unchanged, %s refused%n",
+        file,
+        result.path("added_count"),
+        result.path("changed_count"),
+        result.path("unchanged_count"),
+        result.path("refused_count"));
+    result.path("changed").forEach(range -> IO.println("Changed " + formatRange(range)));
+    result
+        .path("refused")
+        .forEach(
+            range ->
+                IO.println(
+                    "Refused "
+                        + formatRange(range)
+                        + " ("
+                        + range.path("reason").asText().replace('_', ' ')
+                        + ")"));
+    if (!result.path("skipped_units").isEmpty()) {
+      IO.println(
+          "Skipped "
+              + result.path("skipped_unit_count")
+              + " units that are not regions, such as "
+              + result.path("skipped_units"));
+    }
+  }
+
+  private static String formatRange(JsonNode range) {
+    var text =
+        new StringBuilder(
+            range.path("region_id").asText("system")
+                + " from "
+                + range.path("from").asText()
+                + " to "
+                + range.path("to").asText());
+    range
+        .path("proposed")
+        .forEachEntry(
+            (name, price) ->
+                text.append(", ")
+                    .append(name)
+                    .append(' ')
+                    .append(range.path("previous").path(name).asText("none"))
+                    .append(" -> ")
+                    .append(price.asText()));
+    return text.toString();
   }
 }

@@ -14,12 +14,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Publishes and lists settlement rulesets. */
-@Command(name = "ruleset", description = "Publish and list settlement rulesets.")
+/** Publishes, lists and withdraws settlement rulesets. */
+@Command(name = "ruleset", description = "Publish, list and withdraw settlement rulesets.")
 public final class RulesetCommand {
   private static final String PATH = "/v1/rulesets";
 
-  @Command(name = "list", description = "List every journaled ruleset with its digest.")
+  @Command(name = "list", description = "List the rulesets with their states and digests.")
   void listRulesets(
       @Mixin ConnectionOptions connection,
       @Option(names = "--json", description = "Print JSON.") boolean printsJson)
@@ -32,8 +32,9 @@ public final class RulesetCommand {
       }
       for (JsonNode entry : body.path("rulesets")) {
         System.out.printf(
-            "From %s, published by %s%n  sha256 %s%n  %s%n",
+            "From %s (%s), published by %s%n  sha256 %s%n  %s%n",
             entry.path("effective_from").asText(),
+            entry.path("state").asText().replace('_', ' '),
             entry.path("caller").asText(),
             entry.path("sha256").asText(),
             entry.path("ruleset"));
@@ -50,7 +51,7 @@ public final class RulesetCommand {
               names = "--from",
               paramLabel = "TIME",
               description =
-                  "A period boundary, such as 2027-01-31T17:30:00Z (default: the next one).")
+                  "A period boundary, such as 2027-01-31T17:30:00Z (default: the first possible one).")
           Optional<Instant> from)
       throws IOException {
     Ruleset ruleset = Ruleset.parse(Files.readAllBytes(file));
@@ -69,6 +70,41 @@ public final class RulesetCommand {
               + ruleset.computeDigest().toHex()
               + " applies from "
               + Instant.ofEpochSecond(result.path("effective_period").asLong() * periodSeconds));
+      printOtherPendingRulesets(result);
+    }
+  }
+
+  @Command(name = "withdraw", description = "Withdraw a ruleset whose first period has not begun.")
+  void withdrawRuleset(
+      @Mixin ConnectionOptions connection,
+      @Option(
+              names = "--from",
+              paramLabel = "TIME",
+              required = true,
+              description = "Its start, as 'ruleset list' prints it.")
+          Instant from)
+      throws IOException {
+    try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+      long period = convertToPeriod(from, client.getJson(PATH).path("period_s").asInt());
+      JsonNode result =
+          client
+              .send("POST", PATH + "/" + period + "/withdraw", "application/json", new byte[0])
+              .requireSuccess()
+              .parseJson();
+      IO.println("Withdrew the ruleset from " + from);
+      printOtherPendingRulesets(result);
+    }
+  }
+
+  private static void printOtherPendingRulesets(JsonNode result) {
+    for (JsonNode entry : result.path("pending")) {
+      if (entry.path("effective_period").asLong() != result.path("effective_period").asLong()) {
+        System.out.printf(
+            "Pending from %s: %s with sha256 %s%n  To withdraw it: rubicell ruleset withdraw --from %1$s%n",
+            entry.path("effective_from").asText(),
+            entry.at("/ruleset/algorithm").asText(),
+            entry.path("sha256").asText());
+      }
     }
   }
 

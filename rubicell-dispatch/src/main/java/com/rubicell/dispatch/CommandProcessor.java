@@ -1,5 +1,7 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.market.ImportPlan;
+import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.BatteryError;
 import com.rubicell.dispatch.request.DispatchReply.Committed;
@@ -7,6 +9,7 @@ import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.DispatchRequest.Append;
 import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
+import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -15,13 +18,16 @@ import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
@@ -53,6 +59,8 @@ final class CommandProcessor {
   private final LeaderLog log;
   private final DispatchState state;
   private final ClusterSettings settings;
+  private final MarketLeader market;
+  private final RulesetPlanner rulesets;
   private final ArrayDeque<Item> queue = new ArrayDeque<>();
 
   /** Fleet commands that wait for the end of an import. */
@@ -65,7 +73,14 @@ final class CommandProcessor {
   private record Item(
       NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {}
 
-  CommandProcessor(LeaderLog log, DispatchState state, ClusterSettings settings) {
+  CommandProcessor(
+      LeaderLog log,
+      DispatchState state,
+      ClusterSettings settings,
+      MarketLeader market,
+      RulesetPlanner rulesets) {
+    this.market = market;
+    this.rulesets = rulesets;
     this.log = log;
     this.state = state;
     this.settings = settings;
@@ -107,26 +122,68 @@ final class CommandProcessor {
     switch (item.command()) {
       case ChangeBatteries change -> changeBatteries(item, change, timeMillis);
       case Append(FleetImportPart part) -> stageImportPart(item, part, timeMillis);
-      case Append(RulesetEntry ruleset) when ruleset.effectivePeriod() == Append.NEXT_PERIOD ->
-          appendOnce(item, resolveNextPeriod(ruleset, timeMillis), timeMillis);
+      case Append(DispatchEntry entry)
+          when entry instanceof RulesetEntry || entry instanceof RulesetWithdrawal ->
+          changeRulesets(item, entry, 0, timeMillis);
+      case Append(DispatchEntry entry) when ImportPlan.isProposal(entry) ->
+          importMarketValues(item, entry, timeMillis);
       case Append append -> appendOnce(item, append.entry(), timeMillis);
     }
   }
 
-  /** A command that is repeated after a period boundary resolves to its first entry. */
-  private RulesetEntry resolveNextPeriod(RulesetEntry ruleset, long timeMillis) {
-    long nextPeriod = state.getPeriod(timeMillis) + 1;
-    return state.getRegistry().getRulesets().stream()
-        .filter(entry -> entry.effectivePeriod() <= nextPeriod)
-        .reduce(
-            (earlier, later) ->
-                later.effectivePeriod() < earlier.effectivePeriod() ? earlier : later)
-        .filter(
-            entry ->
-                entry.caller().equals(ruleset.caller())
-                    && Arrays.equals(entry.canonicalJson(), ruleset.canonicalJson())
-                    && state.getRegistry().findFact(entry).isPresent())
-        .orElseGet(() -> new RulesetEntry(ruleset.caller(), nextPeriod, ruleset.canonicalJson()));
+  /**
+   * The queue stays busy from the first restatement to the ruleset, so no rating changes meanwhile.
+   */
+  private void changeRulesets(
+      Item item, DispatchEntry proposal, int restatedCount, long timeMillis) {
+    DispatchEntry change;
+    try {
+      change =
+          proposal instanceof RulesetEntry ruleset
+                  && ruleset.effectivePeriod() == Append.NEXT_PERIOD
+              ? rulesets.resolveEffectivePeriod(ruleset, timeMillis)
+              : proposal;
+      Optional<Registry.Fact> fact = state.getRegistry().findFact(change);
+      if (fact.isPresent() && fact.get().payloadHash().equals(Digest.compute(change.encode()))) {
+        item.responder().accept(describeCommit(fact.get().index(), change));
+        return;
+      }
+      EntryValidator.validateEntry(state, settings, change, state.getPeriod(timeMillis));
+      rulesets.checkChange(change, timeMillis);
+    } catch (IllegalArgumentException e) {
+      reject(item, String.valueOf(e.getMessage()));
+      return;
+    }
+    RatingRestatement restatement =
+        rulesets.findNextRestatement(change, restatedCount).orElse(null);
+    if (restatement == null) {
+      long index = market.appendEntry(change, timeMillis);
+      pauseUntilApplied(index, () -> item.responder().accept(describeCommit(index, change)));
+    } else {
+      int nextCount = restatedCount + restatement.maxChargeWatts().length;
+      pauseUntilApplied(
+          log.appendEntry(restatement, timeMillis),
+          () -> changeRulesets(item, proposal, nextCount, log.getTimeMillis()));
+    }
+  }
+
+  private void importMarketValues(Item item, DispatchEntry proposal, long timeMillis) {
+    Optional<String> error = EntryValidator.findError(state, settings, proposal, timeMillis);
+    if (error.isPresent()) {
+      reject(item, error.get());
+      return;
+    }
+    ImportPlan plan = market.planImport(proposal, timeMillis);
+    long lastIndex = log.getAppliedIndex();
+    for (DispatchEntry entry : plan.getEntries()) {
+      lastIndex = market.appendEntry(entry, timeMillis);
+    }
+    MarketImport reply = plan.createReply(lastIndex);
+    if (plan.getEntries().isEmpty()) {
+      item.responder().accept(reply);
+    } else {
+      pauseUntilApplied(lastIndex, () -> item.responder().accept(reply));
+    }
   }
 
   private static boolean isAllowed(NodeId source, DispatchRequest.Command command) {
@@ -139,6 +196,8 @@ final class CommandProcessor {
           Baseline _,
           BidOfferPrices _,
           SystemPrice _,
+          SystemPriceVersion _,
+          RulesetWithdrawal _,
           Revocation _,
           ShardAddition _,
           RevisionRequest _,
@@ -276,12 +335,18 @@ final class CommandProcessor {
 
   private void appendEntry(DispatchEntry entry, long timeMillis, LongConsumer onApplied) {
     long index = log.appendEntry(entry, timeMillis);
+    pauseUntilApplied(index, () -> onApplied.accept(index));
+  }
+
+  /** {@code continuation} may pause the queue again, before any other command runs. */
+  private void pauseUntilApplied(long index, Runnable continuation) {
     isBusy = true;
     log.awaitApplied(
         index,
         () -> {
-          onApplied.accept(index);
-          resumeQueue();
+          isBusy = false;
+          continuation.run();
+          processQueue();
         });
   }
 
@@ -295,6 +360,7 @@ final class CommandProcessor {
         index,
         switch (entry) {
           case RulesetEntry ruleset -> Optional.of(ruleset.effectivePeriod());
+          case RulesetWithdrawal withdrawal -> Optional.of(withdrawal.effectivePeriod());
           case BatteryRetirement retirement -> Optional.of(retirement.effectivePeriod());
           default -> Optional.empty();
         });

@@ -4,6 +4,7 @@ import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.dispatch.CommandResultCache.CallId;
 import com.rubicell.dispatch.delivery.DeliveryCoordinator;
+import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
@@ -39,6 +40,7 @@ final class DispatchLeader {
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final LeaderLog log;
+  private final MarketLeader market;
   private final InstructionProcessor instructions;
   private final SubmissionQueue submissions;
   private final CommandProcessor commands;
@@ -67,9 +69,17 @@ final class DispatchLeader {
     log = new LeaderLog(environment, journal);
     var transfers = new PlannedTransfers(state);
     var splitter = new Splitter(state, parallelLoop);
-    instructions = new InstructionProcessor(log, state, delivery, seals, transfers, splitter);
+    market = new MarketLeader(state.getMarket(), log::appendEntry);
+    instructions =
+        new InstructionProcessor(log, state, market, delivery, seals, transfers, splitter);
     submissions = new SubmissionQueue(log, instructions);
-    commands = new CommandProcessor(log, state, settings);
+    commands =
+        new CommandProcessor(
+            log,
+            state,
+            settings,
+            market,
+            new RulesetPlanner(state, instructions::getAppendedSchedule));
     queries = new QueryProcessor(log, state, delivery, seals, transfers);
     resplits = new ResplitPlanner(log, state, splitter, delivery::getRegionOutput);
     appendSetupEntries(settings);
@@ -179,7 +189,7 @@ final class DispatchLeader {
     }
     if (!state.isInitialized()) {
       setupIndex =
-          log.appendEntry(
+          market.appendEntry(
               new RulesetEntry(
                   "node:" + environment.getNodeId(),
                   state.getPeriod(settings.settlementStartSecond() * 1000),
@@ -195,6 +205,9 @@ final class DispatchLeader {
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
     resplits.planResplits();
     commands.processQueue();
+    if (log.isOpen()) {
+      market.prepareNextPeriod(log.getTimeMillis());
+    }
     // A move or retirement takes effect at the first entry of its period, so an idle journal needs
     // one.
     if (state.getFleet().hasDueChange(state.getPeriod(log.getTimeMillis()))

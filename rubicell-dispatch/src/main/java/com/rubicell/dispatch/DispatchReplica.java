@@ -224,6 +224,7 @@ public final class DispatchReplica implements StateMachine {
   private void applyPayload(Entry entry, DispatchEntry payload) {
     EntryHeader header = entry.header();
     state.getRegistry().applyEntry(header, payload);
+    state.getMarket().applyEntry(payload);
     Fleet fleet = state.getFleet();
     switch (payload) {
       case Genesis genesis -> requireMatchingSettings(genesis);

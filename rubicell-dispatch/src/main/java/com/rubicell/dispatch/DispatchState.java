@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.delivery.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.DeliveryCounts;
 import com.rubicell.dispatch.delivery.DeliveryHost;
+import com.rubicell.dispatch.market.MarketLedger;
 import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.model.dispatch.BatteryRating;
@@ -27,6 +28,7 @@ final class DispatchState implements DeliveryHost, SealContext {
   private RatingHistory ratingHistory = new RatingHistory(List.of());
   private ImportLedger imports = new ImportLedger(ImportLedger.Snapshot.EMPTY);
   private WearLedger wear = new WearLedger(WearLedger.Snapshot.EMPTY);
+  private MarketLedger market;
 
   record Snapshot(
       Fleet.Snapshot fleet,
@@ -34,11 +36,14 @@ final class DispatchState implements DeliveryHost, SealContext {
       EventStore.Snapshot events,
       Registry.Snapshot registry,
       ImportLedger.Snapshot imports,
+      @Since(2) Optional<MarketLedger.Snapshot> market,
       @Since(2) List<RatingHistory.Change> ratingChanges,
       @Since(2) WearLedger.Snapshot wear) {}
 
   DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
+    market =
+        new MarketLedger(periodMillis, List.of(), MarketLedger.Snapshot.createEmpty(List.of()));
     settlerQuorumSize = settings.settlerCount() / 2 + 1;
   }
 
@@ -47,8 +52,9 @@ final class DispatchState implements DeliveryHost, SealContext {
         fleet.captureSnapshot(),
         schedule.captureSnapshot(),
         events.captureSnapshot(),
-        registry.captureSnapshot(),
+        registry.captureSnapshot(market.getRulesets()),
         imports.captureSnapshot(),
+        Optional.of(market.captureSnapshot()),
         ratingHistory.captureSnapshot(),
         wear.captureSnapshot());
   }
@@ -63,6 +69,13 @@ final class DispatchState implements DeliveryHost, SealContext {
     }
     registry = new Registry(snapshot.registry());
     ratingHistory = new RatingHistory(snapshot.ratingChanges());
+    market =
+        new MarketLedger(
+            periodMillis,
+            snapshot.registry().rulesets(),
+            snapshot
+                .market()
+                .orElseGet(() -> MarketLedger.Snapshot.createEmpty(registry.listPricedPeriods())));
     imports = new ImportLedger(snapshot.imports());
     wear = new WearLedger(snapshot.wear());
   }
@@ -75,7 +88,7 @@ final class DispatchState implements DeliveryHost, SealContext {
    * Returns whether the committed ruleset of the period of {@code timeMillis} has the span rule.
    */
   boolean isSpanRuleInForce(long timeMillis) {
-    return getPeriod(timeMillis) >= registry.getRulesetTimeline().getFirstSpanRulePeriod();
+    return getPeriod(timeMillis) >= market.getTimeline().getFirstSpanRulePeriod();
   }
 
   long getPeriodStartMillis(long period) {
@@ -119,6 +132,10 @@ final class DispatchState implements DeliveryHost, SealContext {
 
   WearLedger getWear() {
     return wear;
+  }
+
+  MarketLedger getMarket() {
+    return market;
   }
 
   ImportLedger getImports() {
@@ -187,7 +204,7 @@ final class DispatchState implements DeliveryHost, SealContext {
 
   @Override
   public boolean isInitialized() {
-    return !registry.getRulesets().isEmpty();
+    return !market.getRulesets().isEmpty();
   }
 
   @Override

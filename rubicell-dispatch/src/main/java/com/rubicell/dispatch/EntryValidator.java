@@ -10,8 +10,10 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.settlement.Ruleset;
@@ -97,7 +99,8 @@ final class EntryValidator {
     return Optional.empty();
   }
 
-  private static void validateEntry(
+  /** Throws an {@link IllegalArgumentException} where {@link #findError} returns its message. */
+  static void validateEntry(
       DispatchState state, ClusterSettings settings, DispatchEntry entry, long currentPeriod) {
     switch (entry) {
       case RulesetEntry proposal -> {
@@ -109,7 +112,6 @@ final class EntryValidator {
         }
       }
       case Baseline baseline -> {
-        requireFuturePeriod("the period of a baseline", baseline.period(), currentPeriod);
         for (Baseline.Segment segment : baseline.segments()) {
           Fields.requireRange("regionIndex", segment.regionIndex(), 0, state.getRegionCount() - 1L);
           Fields.requireRange(
@@ -132,13 +134,15 @@ final class EntryValidator {
         }
       }
       case BidOfferPrices prices -> {
-        requireFuturePeriod("the period of bid and offer prices", prices.period(), currentPeriod);
         for (BidOfferPrices.RegionPrices region : prices.regions()) {
           Fields.requireRange("regionIndex", region.regionIndex(), 0, state.getRegionCount() - 1L);
           requirePrice("offerPrice", region.offerPrice());
           requirePrice("bidPrice", region.bidPrice());
         }
       }
+      case RulesetWithdrawal withdrawal ->
+          requireFuturePeriod("effective period", withdrawal.effectivePeriod(), currentPeriod);
+      case SystemPriceVersion version -> requirePrice("price", version.price().price());
       case SystemPrice price -> requirePrice("price", price.price());
       case ShardAddition addition ->
           Fields.requireEqual("the next shard", addition.shard(), state.getShardCount());

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.Schedule.Level;
+import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.column.IntColumn;
@@ -48,6 +49,7 @@ final class InstructionDecision {
   /** What the decisions of one leadership read. */
   record Context(
       DispatchState state,
+      MarketLeader market,
       AppendedDecisions appended,
       LeaderLog log,
       SealCoordinator seals,
@@ -141,10 +143,12 @@ final class InstructionDecision {
             ? request.getPoints().dropBefore((int) (timeMillis - statedStartMillis))
             : request.getPoints();
     var profile = new Profile(startMillis, points.offsetsMillis(), points.watts());
-    Optional<Refusal> exceededLimit =
-        request.isCease() ? Optional.empty() : findExceededLimit(regionIndexes, profile.getSpan());
-    if (exceededLimit.isPresent()) {
-      return exceededLimit.get();
+    Optional<Refusal> refusal =
+        request.isCease()
+            ? Optional.empty()
+            : findSettlementRefusal(regionIndexes, profile.getSpan());
+    if (refusal.isPresent()) {
+      return refusal.get();
     }
     boolean isBooking = startMillis > timeMillis;
     Splitter.Result result =
@@ -182,12 +186,18 @@ final class InstructionDecision {
         atRisk);
   }
 
-  private Optional<Refusal> findExceededLimit(int[] regionIndexes, Span span) {
+  private Optional<Refusal> findSettlementRefusal(int[] regionIndexes, Span span) {
     return context
         .seals()
         .findExceededLimit(span.endMillis() - timeMillis)
         .or(() -> findExceededSpanLimit(regionIndexes, span))
-        .map(detail -> createRefusal(RefusalReason.TOO_MANY_UNEXPIRED, detail));
+        .map(detail -> createRefusal(RefusalReason.TOO_MANY_UNEXPIRED, detail))
+        .or(
+            () ->
+                context
+                    .market()
+                    .findMissingPrices(regionIndexes, span, timeMillis, this::getRegionId)
+                    .map(detail -> createRefusal(RefusalReason.MISSING_PRICES, detail)));
   }
 
   /** Only a booking that adds to the number of spans is limited, so an amendment always fits. */

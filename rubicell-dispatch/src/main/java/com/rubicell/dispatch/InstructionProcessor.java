@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.DeliveryCoordinator;
+import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchEvent.Decision;
 import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
@@ -38,6 +39,7 @@ final class InstructionProcessor {
   InstructionProcessor(
       LeaderLog log,
       DispatchState state,
+      MarketLeader market,
       DeliveryCoordinator delivery,
       SealCoordinator seals,
       PlannedTransfers transfers,
@@ -46,7 +48,13 @@ final class InstructionProcessor {
     this.state = state;
     this.delivery = delivery;
     appended = new AppendedDecisions(log, state);
-    context = new InstructionDecision.Context(state, appended, log, seals, transfers, splitter);
+    context =
+        new InstructionDecision.Context(state, market, appended, log, seals, transfers, splitter);
+  }
+
+  /** Returns the schedule as of the last appended entry. */
+  Schedule getAppendedSchedule() {
+    return appended.getSchedule();
   }
 
   boolean hasEntry(String instructionId) {
@@ -86,6 +94,7 @@ final class InstructionProcessor {
   private long appendDecision(Submit submission, DispatchEntry entry, long timeMillis) {
     Instruction instruction = entry.findInstruction().orElse(null);
     int[] regionIndexes = instruction == null ? new int[0] : instruction.getRegionIndexes();
+    context.market().prepareDecision(entry, timeMillis);
     submission
         .afterId()
         .ifPresent(

@@ -8,6 +8,7 @@ import com.rubicell.dispatch.request.DispatchReply.BatteryStatus;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -118,11 +119,29 @@ final class QueryProcessor {
           case DispatchReply.Events events ->
               events.events().stream().mapToLong(QueryProcessor::countRows).sum()
                   * PAUSE_NANOS_PER_ROW;
+          case MarketValues values ->
+              values.periods().stream().mapToLong(period -> 1L + period.baseline().size()).sum()
+                  * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Batteries batteries ->
               batteries.batteries().size() * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Rejected _ -> FleetImportPart.MAX_ROW_COUNT * PAUSE_NANOS_PER_ROW;
           default -> 0;
         };
+  }
+
+  private MarketValues listMarketValues(DispatchRequest.ListMarketValues query) {
+    int regionIndex = state.getFleet().findRegionIndex(query.regionId());
+    long currentPeriod = state.getPeriod(log.getTimeMillis());
+    return new MarketValues(
+        regionIndex < 0
+            ? List.of()
+            : state
+                .getMarket()
+                .listValues(
+                    regionIndex,
+                    Math.max(currentPeriod, query.firstPeriod()),
+                    query.periodCount(),
+                    currentPeriod));
   }
 
   private DispatchReply createReply(DispatchRequest.Query query) {
@@ -147,9 +166,10 @@ final class QueryProcessor {
       case DispatchRequest.FindImportConflicts(FleetImportPart part) ->
           EntryValidator.findImportError(state, part)
               .orElse(new DispatchReply.Rejected("", List.of()));
+      case DispatchRequest.ListMarketValues marketQuery -> listMarketValues(marketQuery);
       case DispatchRequest.ListRulesets _ ->
           new DispatchReply.Rulesets(
-              List.copyOf(state.getRegistry().getRulesets()), state.getPeriod(log.getTimeMillis()));
+              List.copyOf(state.getMarket().getRulesets()), state.getPeriod(log.getTimeMillis()));
     };
   }
 

@@ -2,9 +2,8 @@ package com.rubicell.dispatch;
 
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.ArchiveProgress;
-import com.rubicell.model.dispatch.Baseline;
-import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.Genesis;
@@ -12,12 +11,10 @@ import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.StatementDigest;
-import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.protocol.Digest;
-import com.rubicell.settlement.Ruleset;
-import com.rubicell.settlement.RulesetTimeline;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,21 +26,19 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * The committed administrative state: shards, rulesets, revocations, archive progress and what
- * makes commands idempotent.
+ * The committed administrative state: shards, revocations, archive progress and what makes commands
+ * idempotent.
  */
 final class Registry {
   private static final int MAX_FACT_COUNT = 20_000;
 
   private final IntArrayList shardSizes;
   private final Map<Integer, ArchiveProgress> progressBySettler = new TreeMap<>();
-  private final List<RulesetEntry> rulesets = new ArrayList<>();
-  private final RulesetTimeline rulesetTimeline = new RulesetTimeline();
   private final List<String> revokedSerialNumbers;
   private final LinkedHashMap<String, Fact> factBySubject = new LinkedHashMap<>();
   private int epoch;
 
-  /** The latest entry about a subject, such as the system price of one period. */
+  /** The latest entry about a subject, such as the ruleset from one period. */
   record Fact(String subject, long index, Digest payloadHash) {}
 
   record Snapshot(
@@ -63,12 +58,12 @@ final class Registry {
     snapshot
         .archiveProgress()
         .forEach(progress -> progressBySettler.put(progress.settlerIndex(), progress));
-    snapshot.rulesets().forEach(this::addRuleset);
+
     revokedSerialNumbers = new ArrayList<>(snapshot.revokedSerialNumbers());
     snapshot.facts().forEach(fact -> factBySubject.put(fact.subject(), fact));
   }
 
-  Snapshot captureSnapshot() {
+  Snapshot captureSnapshot(List<RulesetEntry> rulesets) {
     return new Snapshot(
         epoch,
         copyShardSizes(),
@@ -83,7 +78,7 @@ final class Registry {
     Optional<Object> key =
         switch (entry) {
           case RulesetEntry ruleset -> Optional.of(ruleset.effectivePeriod());
-          case Baseline _, BidOfferPrices _, SystemPrice _ -> Optional.of(entry.getHeaderPeriod());
+          case RulesetWithdrawal withdrawal -> Optional.of(withdrawal.effectivePeriod());
           case StatementDigest statement ->
               Optional.of(statement.period() + "/" + statement.revision());
           case ArchiveProgress progress -> Optional.of(progress.settlerIndex());
@@ -107,7 +102,12 @@ final class Registry {
       case ShardAddition _ -> shardSizes.add(0);
       case Enrolment enrolment ->
           enrolment.batteries().forEach(battery -> shardSizes.elements()[battery.shard()]++);
-      case RulesetEntry ruleset -> addRuleset(ruleset);
+      case RulesetWithdrawal withdrawal ->
+          factBySubject.remove(
+              DispatchEntryType.RULESET.getNumber() + "/" + withdrawal.effectivePeriod());
+      case RulesetEntry ruleset ->
+          factBySubject.remove(
+              DispatchEntryType.RULESET_WITHDRAWAL.getNumber() + "/" + ruleset.effectivePeriod());
       case Revocation revocation -> revokedSerialNumbers.add(revocation.serialNumber());
       case ArchiveProgress progress ->
           progressBySettler.merge(
@@ -126,14 +126,13 @@ final class Registry {
     }
   }
 
-  private void addRuleset(RulesetEntry entry) {
-    rulesets.add(entry);
-    rulesetTimeline.addRuleset(
-        entry.effectivePeriod(), Ruleset.parseCanonical(entry.canonicalJson()));
-  }
-
-  RulesetTimeline getRulesetTimeline() {
-    return rulesetTimeline;
+  /** Returns the periods for which the first release recorded bid and offer prices. */
+  List<Long> listPricedPeriods() {
+    String prefix = DispatchEntryType.BID_OFFER_PRICES.getNumber() + "/";
+    return factBySubject.keySet().stream()
+        .filter(subject -> subject.startsWith(prefix))
+        .map(subject -> Long.valueOf(subject.substring(prefix.length())))
+        .toList();
   }
 
   int getEpoch() {
@@ -163,10 +162,6 @@ final class Registry {
         .skip(quorumSize - 1L)
         .findFirst()
         .orElse(0L);
-  }
-
-  List<RulesetEntry> getRulesets() {
-    return Collections.unmodifiableList(rulesets);
   }
 
   List<String> getRevokedSerialNumbers() {

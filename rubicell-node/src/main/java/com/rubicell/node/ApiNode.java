@@ -74,7 +74,7 @@ public final class ApiNode {
               AdministrationRoutes.register(router, access, context);
               statementRoutes.register(router);
               new RulesetRoutes(access, context.getSettings().periodSeconds()).register(router);
-              new MarketRoutes(context, client, access).register(router);
+              new MarketRoutes(context.getSettings(), access).register(router);
             });
     context.setStatusSource(
         () ->

@@ -1,5 +1,8 @@
 package com.rubicell.settlement;
 
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -24,6 +27,25 @@ public final class RulesetTimeline {
 
   public Optional<Ruleset> findRuleset(long period) {
     return Optional.ofNullable(rulesetByPeriod.floorEntry(period)).map(Map.Entry::getValue);
+  }
+
+  /**
+   * Returns whether a period from {@code firstPeriod} to {@code lastPeriod} has {@code
+   * gb-balancing}.
+   */
+  public boolean usesMarketInputs(long firstPeriod, long lastPeriod) {
+    for (var entry = rulesetByPeriod.floorEntry(lastPeriod);
+        entry != null;
+        entry = rulesetByPeriod.lowerEntry(entry.getKey())) {
+      if (entry.getValue() instanceof Ruleset.GbBalancing || entry.getKey() <= firstPeriod) {
+        return entry.getValue() instanceof Ruleset.GbBalancing;
+      }
+    }
+    return false;
+  }
+
+  public boolean usesMarketInputs(long period) {
+    return usesMarketInputs(period, period);
   }
 
   /** Returns the first period with a version 2 algorithm, or {@link Long#MAX_VALUE}. */
@@ -61,6 +83,18 @@ public final class RulesetTimeline {
           "no ruleset after the first has the effective period " + effectivePeriod);
     }
     checkSpanRuleFrom(firstSpanRulePeriod);
+  }
+
+  /**
+   * Applies a {@link RulesetEntry} or a {@link RulesetWithdrawal}, and throws like {@link
+   * #addRuleset}.
+   */
+  public void applyEntry(DispatchEntry entry) {
+    if (entry instanceof RulesetEntry ruleset) {
+      addRuleset(ruleset.effectivePeriod(), Ruleset.parseCanonical(ruleset.canonicalJson()));
+    } else {
+      removeRuleset(((RulesetWithdrawal) entry).effectivePeriod());
+    }
   }
 
   private void checkSpanRuleFrom(long firstPeriod) {

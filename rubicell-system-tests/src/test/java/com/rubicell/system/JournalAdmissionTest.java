@@ -7,20 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
-import com.rubicell.client.statement.StatementClient;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.settlement.statement.Statement.AppliedSystemPrice;
 import com.rubicell.simulator.bench.Polling;
 import com.rubicell.testkit.ExampleBattery;
 import com.rubicell.transport.AccessRole;
@@ -95,25 +92,6 @@ final class JournalAdmissionTest {
         runCommand(cluster, "ruleset", "publish", writeRuleset(), "--from=" + periodStart);
     assertNotEquals(0, result.exitStatus());
     assertTrue(result.standardError().contains("HTTP 422"), result.standardError());
-  }
-
-  @Test
-  void correctsAProvisionalSystemPrice() throws Exception {
-    runCommand(cluster, "ruleset", "publish", writeRuleset()).requireSuccess();
-    assertTrue(runCommand(cluster, "ruleset", "list").requireSuccess().contains("gb-balancing/1"));
-    JsonNode published = client.getJson("/v1/rulesets").at("/rulesets/1");
-    long period = published.path("effective_period").asLong();
-    assertEquals(
-        new AppliedSystemPrice(9_550_000, true), waitForStatement(period, 0).systemPrice());
-
-    importFile(
-        "system-prices",
-        "Settlement Date,Settlement Period,System Sell Price(£/MWh)\n"
-            + formatHalfHour(period * 5)
-            + ",-10.5");
-    Statement correction = waitForStatement(period, 1);
-    assertEquals(new AppliedSystemPrice(-1_050_000, false), correction.systemPrice());
-    assertEquals(published.path("sha256").asText(), correction.ruleset().digest().toHex());
   }
 
   @Test
@@ -232,18 +210,11 @@ final class JournalAdmissionTest {
         + LondonCalendar.computeSettlementPeriod(second, 1_800);
   }
 
-  private static Statement waitForStatement(long period, int revision) throws Exception {
-    return Statement.parse(
-        Polling.waitForValue(
-            "revision " + revision,
-            () -> Optional.of(new StatementClient(client).getStatement(period, revision))));
-  }
-
   private static Path writeRuleset() throws Exception {
     return Files.writeString(
         directory.resolve("ruleset.json"),
         """
-        {"algorithm": "gb-balancing/1",
+        {"algorithm": "gb-balancing/2",
          "parameters": {"provisional_system_price": 9550000, "attribution_grace_s": 30}}
         """);
   }

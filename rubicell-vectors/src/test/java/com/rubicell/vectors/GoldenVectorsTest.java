@@ -18,12 +18,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Fails if a released format or algorithm changes. The archive is never regenerated. */
+/** Fails if a released format or algorithm changes. The archives are never regenerated. */
 class GoldenVectorsTest {
   @Test
-  void verifiesTheBundlesOfTheFirstRelease(@TempDir Path directory) throws IOException {
-    List<Path> bundles = extractGoldenBundles(directory);
-    assertEquals(12, bundles.size());
+  void verifiesTheBundlesOfEveryAlgorithmVersion(@TempDir Path directory) throws IOException {
+    var bundles = new ArrayList<>(extractGoldenBundles("bundles.zip", directory));
+    bundles.addAll(extractGoldenBundles("bundles-2.zip", directory));
+    assertEquals(22, bundles.size());
     var digests = new ArrayList<String>();
     for (Path bundle : bundles) {
       Path trustFile = bundle.getParent().resolveSibling("trusted-keys.pem");
@@ -37,13 +38,14 @@ class GoldenVectorsTest {
             .results()
             .map(MatchResult::group)
             .toList();
-    assertEquals(6, documentedDigests.size());
+    assertEquals(10, documentedDigests.size());
     assertTrue(digests.containsAll(documentedDigests), documentedDigests.toString());
   }
 
-  static List<Path> extractGoldenBundles(Path directory) throws IOException {
+  private static List<Path> extractGoldenBundles(String archiveName, Path directory)
+      throws IOException {
     var bundles = new ArrayList<Path>();
-    try (FileSystem archive = FileSystems.newFileSystem(Path.of("golden/bundles.zip"));
+    try (FileSystem archive = FileSystems.newFileSystem(Path.of("golden", archiveName));
         Stream<Path> files = Files.walk(archive.getPath(""))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         Path target = directory.resolve(file.toString());

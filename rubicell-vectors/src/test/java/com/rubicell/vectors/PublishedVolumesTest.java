@@ -109,7 +109,7 @@ class PublishedVolumesTest {
     market
         .parseSystemPrices("sspsbpniv.csv", readFile("../gb-system-prices/sspsbpniv.csv"))
         .stream()
-        .filter(price -> price.period() < END_PERIOD)
+        .filter(price -> price.getHeaderPeriod() < END_PERIOD)
         .forEach(journals::appendEntry);
     int next = 0;
     for (long period = FIRST_PERIOD; period < END_PERIOD; period++) {

@@ -3,6 +3,7 @@ package com.rubicell.dispatch.request;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import java.util.List;
@@ -40,12 +41,13 @@ public sealed interface DispatchRequest
 
   /**
    * Journals an entry, unless the same one is already in force. An api node may send a ruleset
-   * (with {@link #NEXT_PERIOD} if it likes), a market entry, a revocation, a shard addition, a
-   * revision request, a fleet import part or refused attempts. A settler may send a statement
-   * digest or archive progress. Both may announce a key.
+   * (with {@link #NEXT_PERIOD} if it likes), its withdrawal, market values (answered with {@link
+   * MarketImport}), a revocation, a shard addition, a revision request, a fleet import part or
+   * refused attempts. A settler may send a statement digest or archive progress. Both may announce
+   * a key.
    */
   record Append(DispatchEntry entry) implements Command {
-    /** As a ruleset's effective period, stands for the next period to begin. */
+    /** As a ruleset's effective period, stands for the first period from which it can apply. */
     public static final long NEXT_PERIOD = -1;
   }
 
@@ -74,6 +76,7 @@ public sealed interface DispatchRequest
           GetSchedule,
           FindBatteries,
           ListRulesets,
+          ListMarketValues,
           FindImportConflicts {}
 
   /** Answered with {@link DispatchReply.Events} that holds the id's outcome, or nothing. */
@@ -119,6 +122,18 @@ public sealed interface DispatchRequest
 
   /** Answered with {@link DispatchReply.Rulesets}. */
   record ListRulesets() implements Query {}
+
+  /**
+   * Answered with {@link MarketValues}, from {@code firstPeriod} or, if that has ended, from now.
+   */
+  record ListMarketValues(String regionId, long firstPeriod, int periodCount) implements Query {
+    public static final int MAX_PERIOD_COUNT = 200;
+
+    public ListMarketValues {
+      Fields.requireRange("first_period", firstPeriod, 0, Instruction.MAX_TIME_MILLIS / 1000);
+      Fields.requireRange("period_count", periodCount, 1, MAX_PERIOD_COUNT);
+    }
+  }
 
   /** Answered with {@link DispatchReply.Rejected}, whose errors are empty if no row conflicts. */
   record FindImportConflicts(FleetImportPart part) implements Query {}

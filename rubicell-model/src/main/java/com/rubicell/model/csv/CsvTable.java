@@ -2,11 +2,13 @@ package com.rubicell.model.csv;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
@@ -55,9 +57,7 @@ final class CsvTable {
         while (records.hasNext()) {
           CsvTable table = new CsvTable(text, separator, records.next());
           List<String> missing =
-              requiredColumns.stream()
-                  .filter(column -> !table.columnNames.contains(normalizeName(column)))
-                  .toList();
+              requiredColumns.stream().filter(column -> table.findName(column).isEmpty()).toList();
           if (missing.isEmpty()) {
             return table;
           }
@@ -105,7 +105,10 @@ final class CsvTable {
     return columnIndexes.computeIfAbsent(
         column,
         _ -> {
-          String name = normalizeName(column);
+          String name = findName(column).orElse(null);
+          if (name == null) {
+            return -1;
+          }
           if (columnNames.indexOf(name) != columnNames.lastIndexOf(name)) {
             throw new IllegalArgumentException("the header names " + column + " more than once");
           }
@@ -122,6 +125,14 @@ final class CsvTable {
 
   long computeLineNumber(CSVRecord record) {
     return countLines(text, (int) record.getCharacterPosition());
+  }
+
+  /** Returns the first alternative in {@code column}, such as "a or b", that the header has. */
+  private Optional<String> findName(String column) {
+    return Arrays.stream(column.split(" or "))
+        .map(CsvTable::normalizeName)
+        .filter(columnNames::contains)
+        .findFirst();
   }
 
   private static long countLines(String text, int lastCharacterIndex) {

@@ -19,7 +19,9 @@ public enum RefusalReason {
   /** A cancellation names an id that has no outcome. */
   UNKNOWN_INSTRUCTION(true),
   /** The ruleset in force cannot settle a cancellation. */
-  UNSUPPORTED_BY_RULESET(true);
+  UNSUPPORTED_BY_RULESET(true),
+  /** A region has no bid and offer prices for a period under {@code gb-balancing}. */
+  MISSING_PRICES(true);
 
   private final boolean isFinal;
 

@@ -1,20 +1,24 @@
 package com.rubicell.settlement.market;
 
-import com.rubicell.model.csv.CsvReader;
+import com.rubicell.model.dispatch.Fields;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * Converts GB bid-offer acceptances to instruction profiles.
  *
- * <p>An acceptance overrides only its own span, while an instruction replaces everything from its
- * start. Each profile therefore continues with the remainder of the unit's previous schedule.
+ * <p>An acceptance overrides only its own span, while an instruction that it interrupts never
+ * resumes. Each profile therefore continues with the remainder of the unit's previous schedule.
  */
 public final class AcceptanceCsv {
+  private static final String ISSUE_TIME = "Accept Time or acceptanceTime";
+  private static final String NUMBER = "Accept ID or acceptanceNumber";
+
   /** The power at a Unix second. Two points with the same second make a step. */
   public record Point(long second, long watts) {}
 
@@ -37,22 +41,24 @@ public final class AcceptanceCsv {
             Comparator.comparingLong(Key::issuedSecond)
                 .thenComparingLong(Key::number)
                 .thenComparing(Key::unit));
-    CsvReader.parse(
+    MarketFile.readRows(
         "acceptances",
         acceptances,
-        Stream.concat(LevelSegment.COLUMNS.stream(), Stream.of("Accept Time", "Accept ID"))
-            .toList(),
+        Stream.concat(LevelSegment.COLUMNS.stream(), Stream.of(ISSUE_TIME, NUMBER)).toList(),
         row ->
             segmentsByKey
                 .computeIfAbsent(
                     new Key(
-                        row.getInstant("Accept Time").getEpochSecond(),
-                        row.getLong("Accept ID"),
+                        row.getInstant(ISSUE_TIME).getEpochSecond(),
+                        row.getLong(NUMBER),
                         row.getIdentifier(LevelSegment.UNIT)),
                     _ -> new ArrayList<>())
                 .add(LevelSegment.parseRow(row)));
     Map<String, List<LevelSegment>> schedulesByUnit =
-        LevelSegment.parseBaselines("baselines", baselines);
+        LevelSegment.parseBaselines(
+            "baselines",
+            baselines,
+            row -> Optional.of(row.getText(LevelSegment.UNIT)).filter(Fields::isIdentifier));
     Map<String, Long> endSecondsByUnit = new TreeMap<>();
     List<Acceptance> result = new ArrayList<>();
     segmentsByKey.forEach(
@@ -63,16 +69,9 @@ public final class AcceptanceCsv {
           if (segments.isEmpty()) {
             return;
           }
-          List<LevelSegment> schedule = schedulesByUnit.getOrDefault(key.unit(), List.of());
-          for (LevelSegment segment : segments) {
-            schedule =
-                Stream.of(
-                        clipSchedule(schedule, Long.MIN_VALUE, segment.startSecond()),
-                        List.of(segment),
-                        clipSchedule(schedule, segment.endSecond(), Long.MAX_VALUE))
-                    .flatMap(List::stream)
-                    .toList();
-          }
+          List<LevelSegment> schedule =
+              LevelSegment.overlaySegments(
+                  schedulesByUnit.getOrDefault(key.unit(), List.of()), segments);
           schedulesByUnit.put(key.unit(), schedule);
           long endSecond =
               endSecondsByUnit.merge(key.unit(), segments.getLast().endSecond(), Math::max);

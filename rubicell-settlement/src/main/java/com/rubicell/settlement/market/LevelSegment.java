@@ -1,6 +1,5 @@
 package com.rubicell.settlement.market;
 
-import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.settlement.Rounding;
@@ -12,10 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Power that is linear between two Unix seconds, as baselines and acceptances give it. */
 record LevelSegment(long startSecond, long startWatts, long endSecond, long endWatts) {
-  static final String UNIT = "ngcBMUnitName";
+  static final String UNIT = "ngcBMUnitName or nationalGridBmUnit";
   static final List<String> COLUMNS = List.of(UNIT, "timeFrom", "levelFrom", "timeTo", "levelTo");
 
   private static final int MEGAWATT_SCALE = 6;
@@ -33,17 +33,24 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
     return segment;
   }
 
-  /** Returns each unit's baseline in order of time. */
-  static Map<String, List<LevelSegment>> parseBaselines(String sourceName, byte[] content) {
+  /**
+   * Returns, in order of time, the baseline of each unit to which {@code unitFinder} assigns rows.
+   */
+  static Map<String, List<LevelSegment>> parseBaselines(
+      String sourceName, byte[] content, Function<CsvRow, Optional<String>> unitFinder) {
     Map<String, List<LevelSegment>> segmentsByUnit = new TreeMap<>();
-    CsvReader.parse(
+    MarketFile.readRows(
         sourceName,
         content,
         COLUMNS,
         row ->
-            segmentsByUnit
-                .computeIfAbsent(row.getIdentifier(UNIT), _ -> new ArrayList<>())
-                .add(parseRow(row)));
+            unitFinder
+                .apply(row)
+                .ifPresent(
+                    unit ->
+                        segmentsByUnit
+                            .computeIfAbsent(unit, _ -> new ArrayList<>())
+                            .add(parseRow(row))));
     segmentsByUnit.replaceAll((unit, segments) -> sortSegments(sourceName + ": " + unit, segments));
     return segmentsByUnit;
   }
@@ -67,6 +74,27 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
     return sorted;
   }
 
+  /** Returns {@code newer}, and the parts of {@code older} in its gaps. All three lists ascend. */
+  static List<LevelSegment> overlaySegments(List<LevelSegment> older, List<LevelSegment> newer) {
+    var result = new ArrayList<>(newer);
+    int firstNewer = 0;
+    for (LevelSegment segment : older) {
+      while (firstNewer < newer.size() && newer.get(firstNewer).endSecond <= segment.startSecond) {
+        firstNewer++;
+      }
+      long gapStartSecond = segment.startSecond;
+      for (int i = firstNewer;
+          i < newer.size() && newer.get(i).startSecond < segment.endSecond;
+          i++) {
+        segment.clipSegment(gapStartSecond, newer.get(i).startSecond).ifPresent(result::add);
+        gapStartSecond = newer.get(i).endSecond;
+      }
+      segment.clipSegment(gapStartSecond, segment.endSecond).ifPresent(result::add);
+    }
+    result.sort(Comparator.comparingLong(LevelSegment::startSecond));
+    return result;
+  }
+
   /** Returns the part between two seconds, unless it is empty. */
   Optional<LevelSegment> clipSegment(long fromSecond, long toSecond) {
     long start = Math.max(startSecond, fromSecond);
@@ -85,7 +113,7 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
   }
 
   private static long parseWatts(CsvRow row, String column) {
-    long watts = row.getScaledDecimal(column, MEGAWATT_SCALE);
+    long watts = MarketFile.getScaledDecimal(row, column, MEGAWATT_SCALE);
     if (watts < -InstructionRequest.MAX_WATTS || watts > InstructionRequest.MAX_WATTS) {
       throw row.createError(column, "must be from -1000000 to 1000000 MW");
     }

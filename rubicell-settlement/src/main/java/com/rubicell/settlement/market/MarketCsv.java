@@ -1,11 +1,13 @@
 package com.rubicell.settlement.market;
 
-import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Money;
 import java.time.Instant;
@@ -13,45 +15,91 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /**
  * Converts market files, with the column names of Elexon's reports, to journal entries in ascending
- * order of period. A unit name is a region id. Periods before {@code firstPeriod} yield no entry.
- *
- * @param regionIds the cluster's regions, by region index
+ * order of period. A unit name is a region id, in any letter case. Other units, and periods before
+ * {@code firstPeriod}, yield no entry.
  */
-public record MarketCsv(
-    String caller, int periodSeconds, long firstPeriod, List<String> regionIds) {
+public final class MarketCsv {
   /** Bounds the memory and the journal space of one file: over ten years of half hours. */
   private static final int MAX_VALUE_COUNT = 200_000;
 
   private static final int HALF_HOUR_SECONDS = 1_800;
   private static final String DATE = "Settlement Date";
   private static final String PERIOD = "Settlement Period";
-  private static final String SELL_PRICE = "System Sell Price(£/MWh)";
-  private static final String BUY_PRICE = "System Buy Price(£/MWh)";
-  private static final String PAIR = "bidOfferPairNumber";
+  private static final String SELL_PRICE = "System Sell Price(£/MWh) or systemSellPrice";
+  private static final String BUY_PRICE = "System Buy Price(£/MWh) or systemBuyPrice";
+  private static final String CREATION_TIME = "createdDateTime";
+  private static final String PAIR = "bidOfferPairNumber or pairId";
+  private static final String BID_PRICE = "bidPrice or bid";
+  private static final String OFFER_PRICE = "offerPrice or offer";
+  private static final long NO_CREATION_TIME = Long.MIN_VALUE;
 
-  public List<SystemPrice> parseSystemPrices(String sourceName, byte[] content) {
-    Map<Long, Long> pricesByStart = new TreeMap<>();
-    CsvReader.parse(
+  private final String caller;
+  private final int periodSeconds;
+  private final long firstPeriod;
+  private final List<String> regionIds;
+  private final Map<String, Integer> regionIndexById = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Set<String> skippedUnits = new TreeSet<>();
+
+  /** {@code regionIds} are the cluster's regions, by region index. */
+  public MarketCsv(String caller, int periodSeconds, long firstPeriod, List<String> regionIds) {
+    this.caller = caller;
+    this.periodSeconds = periodSeconds;
+    this.firstPeriod = firstPeriod;
+    this.regionIds = regionIds;
+    for (int regionIndex = 0; regionIndex < regionIds.size(); regionIndex++) {
+      regionIndexById.put(regionIds.get(regionIndex), regionIndex);
+    }
+  }
+
+  /** Returns the units of the parsed files that are not regions. */
+  public List<String> listSkippedUnits() {
+    return List.copyOf(skippedUnits);
+  }
+
+  /**
+   * Returns a {@link SystemPriceVersion} for the newest row of each period, or a {@link
+   * SystemPrice} if the row has no creation time.
+   */
+  public List<DispatchEntry> parseSystemPrices(String sourceName, byte[] content) {
+    Map<Long, NavigableMap<Long, Long>> versionsByStart = new TreeMap<>();
+    MarketFile.readRows(
         sourceName,
         content,
         List.of(DATE, PERIOD, SELL_PRICE),
         row -> {
-          long price = parsePrice(row, SELL_PRICE);
-          if (row.hasValue(BUY_PRICE) && parsePrice(row, BUY_PRICE) != price) {
+          if (row.hasValue(BUY_PRICE)
+              && parsePrice(row, SELL_PRICE) != parsePrice(row, BUY_PRICE)) {
             throw row.createError(BUY_PRICE, "must equal the sell price");
           }
-          return putPrice(pricesByStart, parseStartSecond(row), row, SELL_PRICE);
+          putPrice(
+              versionsByStart.computeIfAbsent(parseStartSecond(row), _ -> new TreeMap<>()),
+              row.hasValue(CREATION_TIME)
+                  ? row.getInstant(CREATION_TIME).toEpochMilli()
+                  : NO_CREATION_TIME,
+              row,
+              SELL_PRICE);
         });
-    List<SystemPrice> entries = new ArrayList<>();
-    pricesByStart.forEach(
-        (startSecond, price) -> {
+    List<DispatchEntry> entries = new ArrayList<>();
+    versionsByStart.forEach(
+        (startSecond, priceByCreationMillis) -> {
+          Map.Entry<Long, Long> newest = priceByCreationMillis.lastEntry();
           streamPeriods(startSecond, startSecond + HALF_HOUR_SECONDS)
-              .forEach(period -> entries.add(new SystemPrice(caller, period, price)));
+              .mapToObj(period -> new SystemPrice(caller, period, newest.getValue()))
+              .forEach(
+                  price ->
+                      entries.add(
+                          newest.getKey() == NO_CREATION_TIME
+                              ? price
+                              : new SystemPriceVersion(price, newest.getKey())));
           checkValueCount(sourceName, entries.size());
         });
     return entries;
@@ -60,22 +108,21 @@ public record MarketCsv(
   /** Takes the offer price of pair 1 and the bid price of pair -1, and ignores other pairs. */
   public List<BidOfferPrices> parseBidOfferPrices(String sourceName, byte[] content) {
     Map<Long, Map<Integer, Map<Integer, Long>>> pricesByStart = new TreeMap<>();
-    CsvReader.parse(
+    MarketFile.readRows(
         sourceName,
         content,
-        List.of(LevelSegment.UNIT, DATE, PERIOD, PAIR, "bidPrice", "offerPrice"),
-        row -> {
-          Map<Integer, Long> pricesByPair =
-              pricesByStart
-                  .computeIfAbsent(parseStartSecond(row), _ -> new TreeMap<>())
-                  .computeIfAbsent(
-                      findRegionIndex(row.getIdentifier(LevelSegment.UNIT)), _ -> new TreeMap<>());
-          return putPrice(
-              pricesByPair,
-              row.getInt(PAIR),
-              row,
-              row.getInt(PAIR) > 0 ? "offerPrice" : "bidPrice");
-        });
+        List.of(LevelSegment.UNIT, DATE, PERIOD, PAIR, BID_PRICE, OFFER_PRICE),
+        row ->
+            findRegionIndex(row)
+                .ifPresent(
+                    regionIndex -> {
+                      Map<Integer, Long> pricesByPair =
+                          pricesByStart
+                              .computeIfAbsent(parseStartSecond(row), _ -> new TreeMap<>())
+                              .computeIfAbsent(regionIndex, _ -> new TreeMap<>());
+                      int pair = row.getInt(PAIR);
+                      putPrice(pricesByPair, pair, row, pair > 0 ? OFFER_PRICE : BID_PRICE);
+                    }));
     List<BidOfferPrices> entries = new ArrayList<>();
     pricesByStart.forEach(
         (startSecond, pricesByRegion) -> {
@@ -108,8 +155,10 @@ public record MarketCsv(
     Map<Long, List<Baseline.Segment>> segmentsByPeriod = new TreeMap<>();
     long segmentCount = 0;
     for (Map.Entry<String, List<LevelSegment>> unit :
-        LevelSegment.parseBaselines(sourceName, content).entrySet()) {
-      int regionIndex = findRegionIndex(unit.getKey());
+        LevelSegment.parseBaselines(
+                sourceName, content, row -> findRegionIndex(row).map(regionIds::get))
+            .entrySet()) {
+      int regionIndex = regionIds.indexOf(unit.getKey());
       for (LevelSegment segment : unit.getValue()) {
         segmentCount += streamPeriods(segment.startSecond(), segment.endSecond()).count();
         checkValueCount(sourceName, segmentCount);
@@ -124,12 +173,8 @@ public record MarketCsv(
                               segmentsByPeriod
                                   .computeIfAbsent(period, _ -> new ArrayList<>())
                                   .add(
-                                      new Baseline.Segment(
-                                          regionIndex,
-                                          (int) (part.startSecond() - startSecond),
-                                          (int) (part.endSecond() - startSecond),
-                                          part.startWatts(),
-                                          part.endWatts())));
+                                      BaselineSegments.createSegment(
+                                          regionIndex, part, startSecond)));
                 });
       }
     }
@@ -144,13 +189,13 @@ public record MarketCsv(
         Math.ceilDiv(endSecond, periodSeconds));
   }
 
-  private int findRegionIndex(String regionId) {
-    int regionIndex = regionIds.indexOf(regionId);
-    if (regionIndex < 0) {
-      throw new IllegalArgumentException(
-          LevelSegment.UNIT + " must be a region of the fleet, but was \"" + regionId + "\"");
+  private Optional<Integer> findRegionIndex(CsvRow row) {
+    String unit = row.getText(LevelSegment.UNIT);
+    Integer regionIndex = regionIndexById.get(unit);
+    if (regionIndex == null) {
+      skippedUnits.add(Fields.abbreviateText(unit));
     }
-    return regionIndex;
+    return Optional.ofNullable(regionIndex);
   }
 
   private static long parseStartSecond(CsvRow row) {
@@ -162,16 +207,15 @@ public record MarketCsv(
     return dayStartSecond + (row.getInt(PERIOD, 1, halfHourCount) - 1L) * HALF_HOUR_SECONDS;
   }
 
-  private static <K> long putPrice(Map<K, Long> prices, K key, CsvRow row, String column) {
+  private static <K> void putPrice(Map<K, Long> prices, K key, CsvRow row, String column) {
     long price = parsePrice(row, column);
     if (prices.computeIfAbsent(key, _ -> price) != price) {
       throw row.createError(column, "must equal that of an earlier row for the same period");
     }
-    return price;
   }
 
   private static long parsePrice(CsvRow row, String column) {
-    long price = row.getScaledDecimal(column, Money.PRICE_SCALE);
+    long price = MarketFile.getScaledDecimal(row, column, Money.PRICE_SCALE);
     if (price < -Money.MAX_PRICE || price > Money.MAX_PRICE) {
       throw row.createError(column, "must be from -1000000 to 1000000");
     }

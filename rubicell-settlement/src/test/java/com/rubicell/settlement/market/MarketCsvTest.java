@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.market.AcceptanceCsv.Acceptance;
 import com.rubicell.settlement.market.AcceptanceCsv.Point;
@@ -21,8 +22,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MarketCsvTest {
   private static final MarketCsv CSV = new MarketCsv("test", 1_800, 0, List.of("A", "B"));
@@ -57,9 +61,73 @@ final class MarketCsvTest {
         List.of(new BidOfferPrices("test", 1, List.of(new RegionPrices(1, 200_000, 300_000)))),
         CSV.parseBidOfferPrices("f", encode(rows + "B,1970-01-01,2,-1,3,4")));
     assertError("needs pairs 1 and -1", () -> CSV.parseBidOfferPrices("f", encode(rows)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+      SettlementDate,SettlementPeriod,CreatedDateTime,SystemSellPrice,SystemBuyPrice
+      1970-01-01,2,1970-01-02T00:00:00Z,-66.150000000000005684,-66.15
+      1970-01-01,2,1970-01-01T01:00:00Z,70,70
+      """,
+        """
+      {"metadata": {"datasets": ["DISEBSP"]}, "data": [{"settlementDate": "1970-01-01", "settlementPeriod": 2,
+        "createdDateTime": "1970-01-02T00:00:00Z", "systemSellPrice": -66.14999999999999, "replacementPrice": null}]}
+      """
+      })
+  void readsTheNewestSystemPriceFromInsights(String file) {
+    assertEquals(
+        List.of(new SystemPriceVersion(new SystemPrice("test", 1, -6_615_000), 86_400_000)),
+        CSV.parseSystemPrices("f", encode(file)));
+  }
+
+  @Test
+  void refusesAPriceThatItWouldHaveToRoundAndMalformedJson() {
     assertError(
-        "region of the fleet",
-        () -> CSV.parseBidOfferPrices("f", encode(rows + "C,1970-01-01,2,-1,3,4")));
+        "at most 5 decimals",
+        () -> CSV.parseSystemPrices("f", encode(PRICES + "27/03/2022,1,1.123456")));
+    assertError(
+        "malformed JSON", () -> CSV.parseSystemPrices("f", encode("{\"data\": [{\"a\": 1},")));
+    assertError("array of records", () -> CSV.parseSystemPrices("f", encode("{\"error\": 1}")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+      Dataset,SettlementDate,SettlementPeriod,PairId,Offer,Bid,NationalGridBmUnit
+      BOD,1970-01-01,2,1,2,1,b
+      BOD,1970-01-01,2,-1,4,3,B
+      BOD,1970-01-01,2,1,9,9,OTHER-1
+      BOD,1970-01-01,2,1,9,9,
+      """,
+        """
+      [{"settlementDate": "1970-01-01", "settlementPeriod": 2, "pairId": 1, "offer": 2, "bid": 1, "nationalGridBmUnit": "B"},
+       {"settlementDate": "1970-01-01", "settlementPeriod": 2, "pairId": -1, "bid": 3.0, "offer": 4, "nationalGridBmUnit": "B"},
+       {"nationalGridBmUnit": "OTHER-1"}, {"pairId": 1, "nationalGridBmUnit": null}]
+      """
+      })
+  void skipsUnitsOutsideTheFleetInInsightsPrices(String file) {
+    var csv = new MarketCsv("test", 1_800, 0, List.of("A", "B"));
+    assertEquals(
+        List.of(new BidOfferPrices("test", 1, List.of(new RegionPrices(1, 200_000, 300_000)))),
+        csv.parseBidOfferPrices("f", encode(file)));
+    assertEquals(List.of("", "OTHER-1"), csv.listSkippedUnits());
+  }
+
+  @Test
+  void readsAcceptancesFromInsights() {
+    String header =
+        "nationalGridBmUnit,timeFrom,levelFrom,timeTo,levelTo,acceptanceTime,acceptanceNumber\n";
+    assertEquals(
+        List.of(
+            new Acceptance(
+                "A-8", "A", 0, List.of(new Point(60, 2_000_000), new Point(120, 2_000_000)))),
+        AcceptanceCsv.parseAcceptances(
+            encode(
+                header + "A,1970-01-01T00:01:00Z,2,1970-01-01T00:02:00Z,2,1970-01-01T00:00:00Z,8"),
+            encode(header)));
   }
 
   @Test
@@ -101,7 +169,9 @@ final class MarketCsvTest {
   @Test
   void importsRealSystemPricesWithSixClockChanges() throws IOException {
     List<SystemPrice> prices =
-        CSV.parseSystemPrices("f", readSharedFile("gb-system-prices/sspsbpniv.csv"));
+        CSV.parseSystemPrices("f", readSharedFile("gb-system-prices/sspsbpniv.csv")).stream()
+            .map(SystemPrice.class::cast)
+            .toList();
     assertEquals(54_912, prices.size());
     assertEquals(
         54_911, prices.getLast().period() - prices.getFirst().period(), "periods must have no gap");
@@ -136,7 +206,13 @@ final class MarketCsvTest {
     byte[] baselines = readSharedFile("gb-2022-01-01/fpn.csv");
     var csv =
         new MarketCsv(
-            "test", 1_800, 0, List.copyOf(LevelSegment.parseBaselines("f", baselines).keySet()));
+            "test",
+            1_800,
+            0,
+            List.copyOf(
+                LevelSegment.parseBaselines(
+                        "f", baselines, row -> Optional.of(row.getText(LevelSegment.UNIT)))
+                    .keySet()));
     assertEquals(
         3_089,
         AcceptanceCsv.parseAcceptances(readSharedFile("gb-2022-01-01/boal.csv"), baselines).size());

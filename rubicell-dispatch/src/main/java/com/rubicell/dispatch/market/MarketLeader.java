@@ -1,0 +1,114 @@
+package com.rubicell.dispatch.market;
+
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/**
+ * Makes sure that every period of an accepted instruction has journaled prices, during one
+ * leadership. Its ledger includes the entries that are appended but not yet applied.
+ */
+public final class MarketLeader {
+  private final MarketLedger ledger;
+  private final Appender appender;
+  private long firstRetainedPeriod;
+
+  /** Appends an entry that was decided at {@code timeMillis}, and returns its index. */
+  public interface Appender {
+    long appendEntry(DispatchEntry entry, long timeMillis);
+  }
+
+  public MarketLeader(MarketLedger appliedLedger, Appender appender) {
+    ledger = appliedLedger.copy();
+    this.appender = appender;
+  }
+
+  /** Appends a ruleset, a withdrawal or a market entry, and returns its index. */
+  public long appendEntry(DispatchEntry entry, long timeMillis) {
+    ledger.applyEntry(entry);
+    return appender.appendEntry(entry, timeMillis);
+  }
+
+  /** Decides which values of a proposed market entry can be journaled. */
+  public ImportPlan planImport(DispatchEntry proposal, long timeMillis) {
+    return new ImportPlan(ledger, proposal, ledger.getPeriod(timeMillis));
+  }
+
+  /** Returns why an instruction over {@code span} must be refused, if a region lacks prices. */
+  public Optional<String> findMissingPrices(
+      int[] regionIndexes, Span span, long timeMillis, IntFunction<String> regionIdFinder) {
+    for (long period : ledger.listMarketPeriods(span)) {
+      for (int regionIndex : regionIndexes) {
+        if (ledger.findPrices(regionIndex, period, ledger.getPeriod(timeMillis)).isEmpty()
+            && !ledger.hasUnknownPrices(period)) {
+          return Optional.of(
+              "region "
+                  + regionIdFinder.apply(regionIndex)
+                  + " has no bid and offer prices for the period from "
+                  + ledger.getPeriodStart(period)
+                  + "; an administrator imports them with 'rubicell market bid-offer-prices'");
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Journals and fixes the prices that {@code decision} needs. Its own entry must follow at once.
+   */
+  public void prepareDecision(DispatchEntry decision, long timeMillis) {
+    Instruction instruction = MarketLedger.findPricedInstruction(decision).orElse(null);
+    if (instruction != null) {
+      for (long period : ledger.listMarketPeriods(instruction.getSpan())) {
+        if (instruction.regions().stream()
+            .anyMatch(
+                split ->
+                    findUnjournaledPrices(split.regionIndex(), period, timeMillis).isPresent())) {
+          carryPricesForward(period, timeMillis);
+        }
+      }
+      ledger.applyEntry(decision);
+    }
+  }
+
+  /**
+   * Journals the last prices for the next period, because version 1 ignores them once it begins.
+   */
+  public void prepareNextPeriod(long timeMillis) {
+    long currentPeriod = ledger.getPeriod(timeMillis);
+    if (currentPeriod > firstRetainedPeriod) {
+      firstRetainedPeriod = currentPeriod;
+      ledger.removePeriodsBefore(currentPeriod);
+    }
+    if (ledger.getTimeline().usesMarketInputs(currentPeriod + 1)) {
+      carryPricesForward(currentPeriod + 1, timeMillis);
+    }
+  }
+
+  private Optional<RegionPrices> findUnjournaledPrices(
+      int regionIndex, long period, long timeMillis) {
+    Optional<RegionPrices> prices =
+        ledger.findPrices(regionIndex, period, ledger.getPeriod(timeMillis));
+    return prices.equals(ledger.getRegion(regionIndex).findJournaledPrices(period))
+        ? Optional.empty()
+        : prices;
+  }
+
+  /** Covers every region, so that a burst of instructions needs one entry for each period. */
+  private void carryPricesForward(long period, long timeMillis) {
+    List<RegionPrices> regions = new ArrayList<>();
+    for (int regionIndex : ledger.getRegionIndexes()) {
+      findUnjournaledPrices(regionIndex, period, timeMillis).ifPresent(regions::add);
+    }
+    if (!regions.isEmpty()) {
+      appendEntry(
+          new BidOfferPrices(MarketLedger.CARRY_FORWARD_CALLER, period, regions), timeMillis);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.Committed;
+import com.rubicell.dispatch.request.DispatchReply.Rejected;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.MarketImport;
+import com.rubicell.dispatch.request.MarketImport.Result;
+import com.rubicell.dispatch.request.MarketValues;
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
+import com.rubicell.settlement.Ruleset;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** The leader's rules for rulesets and prices, with unapplied entries and across failover. */
+class MarketInputTest {
+  private static final String CALLER = "administrator:test";
+  private static final Ruleset GB_BALANCING = new Ruleset.GbBalancing(2, 0, 30);
+
+  private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
+
+  @Test
+  void anInstructionFixesPricesBeforeItIsAppliedAndAfterFailover() {
+    startGbBalancing();
+    long period = getCurrentPeriod() + 5;
+    for (int i = 0; i < 20; i++, period += 25) {
+      var request =
+          new InstructionRequest(
+              "booking-" + i,
+              fixture.simulation.getTimeMillis(),
+              List.of("north"),
+              0,
+              Optional.of(period * DispatchFixture.PERIOD_SECONDS * 1000),
+              new int[] {0, 2000},
+              new long[] {1000, 1000});
+      var change =
+          fixture.startCommand(
+              fixture.client, new DispatchRequest.Append(createPrices(period, 1000 + i)));
+      fixture.simulation.runFor(Duration.ofNanos(200_000L * i));
+      assertInstanceOf(DispatchReply.Accepted.class, fixture.submitRequest(request));
+      Result result = getResult(fixture.awaitResult(change).orElseThrow());
+      assertEquals(result == Result.ADDED, findOfferPrice(period) == 1000 + i);
+      assertTrue(
+          i > 0 || result == Result.FIXED_BY_INSTRUCTION,
+          "a command first confirms the leadership");
+    }
+    fixture.getReplicas().forEach(fixture::restartReplica);
+    assertEquals(
+        Result.FIXED_BY_INSTRUCTION, getResult(fixture.appendEntry(createPrices(period - 25, 1))));
+  }
+
+  @Test
+  void pricesThatWereCarriedForwardDoNotOutlastANewerImport() {
+    startGbBalancing();
+    fixture.requireAccepted(fixture.createRequest("twenty-periods", 1000, "south"));
+    long period = getCurrentPeriod() + 2;
+    assertEquals(Result.ADDED, getResult(fixture.appendEntry(createPrices(period, 150))));
+    fixture.requireAccepted(fixture.createRequest("north", 1000, "north"));
+    assertEquals(
+        List.of(120L, 150L), List.of(findOfferPrice(period - 1), findOfferPrice(period + 9)));
+  }
+
+  @Test
+  void aChangeOfAlgorithmWaitsForTheAcceptedInstructions() {
+    long endMillis = fixture.requireAccepted(fixture.createRequest("a", 1000, "north")).endMillis();
+    long freePeriod = Math.ceilDiv(endMillis, DispatchFixture.PERIOD_SECONDS * 1000);
+    assertRejected(
+        "cannot change once an accepted instruction covers it",
+        publishRuleset(freePeriod - 1, GB_BALANCING));
+    Committed committed =
+        assertInstanceOf(
+            Committed.class, publishRuleset(DispatchRequest.Append.NEXT_PERIOD, GB_BALANCING));
+    assertEquals(Optional.of(freePeriod), committed.effectivePeriod());
+  }
+
+  @Test
+  void aWithdrawalIsIdempotentAndTheRulesetCanBePublishedAgain() {
+    startGbBalancing();
+    long period = getCurrentPeriod() + 3;
+    var withdrawal = new RulesetWithdrawal(CALLER, period);
+    assertRejected("no ruleset after the first", fixture.appendEntry(withdrawal));
+    for (int i = 0; i < 2; i++) {
+      int rulesetCount = countRulesets();
+      publishRuleset(period, Ruleset.createDefault(2, 10));
+      assertEquals(rulesetCount + 1, countRulesets());
+      assertEquals(
+          assertInstanceOf(Committed.class, fixture.appendEntry(withdrawal)),
+          fixture.appendEntry(withdrawal));
+      assertEquals(rulesetCount, countRulesets());
+    }
+    assertRejected(
+        "has already begun",
+        fixture.appendEntry(new RulesetWithdrawal(CALLER, getCurrentPeriod())));
+    assertRejected(
+        "cannot return to a /1 algorithm", publishRuleset(period, Ruleset.createDefault(1, 10)));
+  }
+
+  private void startGbBalancing() {
+    long period = getCurrentPeriod() + 1;
+    assertInstanceOf(Committed.class, publishRuleset(period, GB_BALANCING));
+    fixture.appendEntry(
+        new BidOfferPrices(
+            CALLER, period, List.of(new RegionPrices(0, 120, 0), new RegionPrices(1, 120, 0))));
+    fixture.runForMillis(DispatchFixture.PERIOD_SECONDS * 1000);
+  }
+
+  private DispatchReply publishRuleset(long period, Ruleset ruleset) {
+    return fixture.appendEntry(new RulesetEntry(CALLER, period, ruleset.toCanonicalJson()));
+  }
+
+  private int countRulesets() {
+    return fixture
+        .runQuery(new DispatchRequest.ListRulesets(), DispatchReply.Rulesets.class)
+        .rulesets()
+        .size();
+  }
+
+  private long findOfferPrice(long period) {
+    return fixture
+        .runQuery(new DispatchRequest.ListMarketValues("north", period, 1), MarketValues.class)
+        .periods()
+        .getFirst()
+        .prices()
+        .orElseThrow()
+        .offerPrice();
+  }
+
+  private long getCurrentPeriod() {
+    return fixture.simulation.getTimeMillis() / 1000 / DispatchFixture.PERIOD_SECONDS;
+  }
+
+  private static BidOfferPrices createPrices(long period, long offerPrice) {
+    return new BidOfferPrices(CALLER, period, List.of(new RegionPrices(0, offerPrice, 0)));
+  }
+
+  private static Result getResult(DispatchReply reply) {
+    return assertInstanceOf(MarketImport.class, reply).values().getFirst().result();
+  }
+
+  private static void assertRejected(String expectedDetail, DispatchReply reply) {
+    assertTrue(
+        assertInstanceOf(Rejected.class, reply).detail().contains(expectedDetail), reply::toString);
+  }
+}

@@ -1,0 +1,258 @@
+package com.rubicell.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.settlement.LondonCalendar;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.statement.GbBalancingResult;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.transport.AccessRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * An administrator moves one running cluster from the default ruleset to {@code gb-balancing/2}.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class MarketInputsTest {
+  private static final int PERIOD_SECONDS = SettlingCluster.PERIOD_SECONDS;
+  private static final int HALF_HOUR_SECONDS = 1_800;
+
+  @TempDir private static Path directory;
+  private static SettlingCluster fixture;
+  private static ApiClient administrator;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new SettlingCluster(directory);
+    administrator = fixture.cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR);
+    fixture.startFleet();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    administrator.close();
+    fixture.close();
+  }
+
+  @Test
+  @Order(1)
+  void aSystemPriceCorrectsNoPeriodThatDoesNotUseIt() throws Exception {
+    StatementSummary summary = fixture.dispatchAndWaitForDelivery();
+    JsonNode result = importSystemPrice(summary.period(), "2020-01-01T00:00:00Z", "1");
+    assertEquals("unused_by_ruleset", result.at("/refused/0/reason").asText(), result::toString);
+    waitForStatement(getCurrentPeriod() + 1, _ -> true);
+    Path bundle = fixture.exportBundles("--period", summary.period());
+    try (Stream<Path> files = Files.walk(bundle)) {
+      assertEquals(
+          List.of(), files.filter(file -> file.toString().contains("journal-0-period-")).toList());
+    }
+  }
+
+  @Test
+  @Order(2)
+  void aPendingRulesetIsShownAndCanBeWithdrawn() throws Exception {
+    Instant mistakeStart = getPeriodStart(getCurrentPeriod() + 300);
+    publishRuleset(new Ruleset.GbBalancing(2, 999, 30), "--from=" + mistakeStart).requireSuccess();
+    assertContains(
+        "Pending from " + mistakeStart,
+        publishRuleset(new Ruleset.GbBalancing(2, 0, 30)).requireSuccess());
+    assertContains(mistakeStart + " (pending)", runCommand("ruleset", "list"));
+
+    runCommand("ruleset", "withdraw", "--from=" + mistakeStart);
+    assertFalse(runCommand("ruleset", "list").contains(mistakeStart.toString()));
+    assertContains(
+        "cannot return to a /1", publishRuleset(new Ruleset.GbBalancing(1, 0, 30)).standardError());
+  }
+
+  @Test
+  @Order(3)
+  void aRegionWithoutPricesAcceptsOnlyACease() throws Exception {
+    TestCluster.waitUntil(
+        "gb-balancing/2 is in force",
+        () -> fetchValues(0).path("algorithm").asText().equals("gb-balancing/2"));
+    assertEquals(
+        "missing_prices",
+        submitInstruction("\"power_w\":3000,\"duration_s\":2").path("reason").asText());
+    assertEquals("accepted", submitInstruction("\"cease\":true").path("outcome").asText());
+
+    importPrices(getCurrentPeriod(), "12000");
+    assertContains("12000.00000", runCommand("market", "show", "north"));
+    assertEquals(
+        "accepted",
+        submitInstruction("\"power_w\":3000,\"duration_s\":2").path("outcome").asText());
+  }
+
+  @Test
+  @Order(4)
+  void anAcceptedBookingKeepsItsPricesAndBothHalvesOfItsBaseline() throws Exception {
+    long period = getCurrentPeriod() + 4;
+    Instant start = getPeriodStart(period);
+    importBaseline(start, "0.001");
+    importBaseline(start.plusSeconds(1), "0.002");
+    assertFalse(fetchValues(period).path("fixed").asBoolean());
+    JsonNode outcome =
+        submitInstruction("\"power_w\":6000,\"duration_s\":2,\"start_at\":\"" + start + "\"");
+    assertEquals("accepted", outcome.path("outcome").asText(), outcome::toString);
+
+    assertTrue(fetchValues(period).path("fixed").asBoolean());
+    assertEquals(
+        "fixed_by_instruction", importBaseline(start, "-100").at("/refused/0/reason").asText());
+    JsonNode result = importPrices(period, "99999");
+    assertEquals(
+        List.of(start.toString()),
+        result
+            .path("refused")
+            .valueStream()
+            .filter(range -> range.path("reason").asText().equals("fixed_by_instruction"))
+            .map(range -> range.path("from").asText())
+            .filter(start.toString()::equals)
+            .toList(),
+        result::toString);
+
+    GbBalancingResult settled =
+        waitForStatement(period, _ -> true).regions().getFirst().gbBalancing();
+    assertEquals(
+        List.of(3000L, 9000L, 3L),
+        List.of(settled.baselineJ(), settled.offerJ(), settled.offerPence()));
+    fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
+  }
+
+  @Test
+  @Order(5)
+  void anOlderFileDoesNotUndoARevisedSystemPrice() throws Exception {
+    long period = getCurrentPeriod() - 1;
+    Statement first = waitForStatement(period, _ -> true);
+    assertEquals(0, first.revision());
+    importSystemPrice(period, "2020-01-02T00:00:00Z", "66.150000000000005684");
+    JsonNode revision = importSystemPrice(period, "2020-01-03T00:00:00Z", "70");
+    assertEquals("66.15000", revision.at("/changed/0/previous/system_price_per_mwh").asText());
+    JsonNode repetition = importSystemPrice(period, "2020-01-02T00:00:00Z", "66.15");
+    assertEquals(0, repetition.path("changed_count").asInt(-1));
+    assertContains("newer_revision_exists", repetition.path("refused").toString());
+
+    waitForStatement(getCurrentPeriod() + 1, _ -> true);
+    Statement correction =
+        waitForStatement(period, statement -> statement.systemPrice().price() == 7_000_000);
+    assertFalse(correction.systemPrice().provisional());
+    assertEquals(first.ruleset(), correction.ruleset());
+    fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
+  }
+
+  private static CommandResult publishRuleset(Ruleset ruleset, String... options) throws Exception {
+    Path file = Files.write(directory.resolve("ruleset.json"), ruleset.toCanonicalJson());
+    return TestCluster.runCommand(
+        fixture.cluster,
+        Stream.concat(Stream.of("ruleset", "publish", file), Stream.of(options)).toArray());
+  }
+
+  private static String runCommand(Object... arguments) throws Exception {
+    return TestCluster.runCommand(fixture.cluster, arguments).requireSuccess();
+  }
+
+  private static JsonNode submitInstruction(String members) throws IOException {
+    String json =
+        """
+        {"instruction_id":"i-%d","issued_at":"%s","regions":["north"],"price_per_mwh":0,%s}"""
+            .formatted(
+                System.nanoTime(), Instant.ofEpochMilli(System.currentTimeMillis()), members);
+    return fixture
+        .apiClient
+        .send("POST", "/v1/instructions", "application/json", json.getBytes(UTF_8))
+        .parseJson();
+  }
+
+  private static JsonNode fetchValues(long period) throws IOException {
+    return fixture
+        .apiClient
+        .getJson("/v1/regions/north/market-inputs?first_period=" + period)
+        .at("/periods/0");
+  }
+
+  private static JsonNode importSystemPrice(long period, String creationTime, String price)
+      throws IOException {
+    return importFile(
+        "system-prices",
+        "settlementDate,settlementPeriod,createdDateTime,systemSellPrice\n%s,%s,%s"
+            .formatted(formatHalfHour(period * PERIOD_SECONDS), creationTime, price));
+  }
+
+  /** Includes the next half hour, which may begin meanwhile. */
+  private static JsonNode importPrices(long period, String offerPrice) throws IOException {
+    var csv =
+        new StringBuilder("nationalGridBmUnit,settlementDate,settlementPeriod,pairId,bid,offer\n");
+    for (long second : List.of(period * PERIOD_SECONDS, period * PERIOD_SECONDS + 60)) {
+      csv.append(
+          "north,%1$s,1,0,%2$s\nnorth,%1$s,-1,0,%2$s\n"
+              .formatted(formatHalfHour(second), offerPrice));
+    }
+    return importFile("bid-offer-prices", csv.toString());
+  }
+
+  private static JsonNode importBaseline(Instant start, String megawatts) throws IOException {
+    return importFile(
+        "baselines",
+        """
+        [{"nationalGridBmUnit":"north","timeFrom":"%s","timeTo":"%s","levelFrom":%3$s,"levelTo":%3$s}]"""
+            .formatted(start, start.plusSeconds(1), megawatts));
+  }
+
+  private static JsonNode importFile(String inputName, String content) throws IOException {
+    return administrator
+        .send("POST", "/v1/market/" + inputName, "text/csv", content.getBytes(UTF_8))
+        .requireSuccess()
+        .parseJson();
+  }
+
+  private static Statement waitForStatement(long period, Predicate<Statement> condition)
+      throws Exception {
+    return SettlingCluster.waitForValue(
+        "a statement of period " + period,
+        () ->
+            Optional.of(
+                    Statement.parse(
+                        fixture
+                            .apiClient
+                            .get("/v1/statements/" + period + "/latest")
+                            .requireSuccess()
+                            .body()))
+                .filter(condition));
+  }
+
+  private static String formatHalfHour(long second) {
+    return LondonCalendar.computeSettlementDate(second)
+        + ","
+        + LondonCalendar.computeSettlementPeriod(second, HALF_HOUR_SECONDS);
+  }
+
+  private static long getCurrentPeriod() {
+    return Instant.now().getEpochSecond() / PERIOD_SECONDS;
+  }
+
+  private static Instant getPeriodStart(long period) {
+    return Instant.ofEpochSecond(period * PERIOD_SECONDS);
+  }
+
+  private static void assertContains(String expectedPart, String text) {
+    assertTrue(text.contains(expectedPart), text);
+  }
+}

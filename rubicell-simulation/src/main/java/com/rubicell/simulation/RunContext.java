@@ -10,7 +10,11 @@ import java.util.random.RandomGenerator;
 
 /** What all parts of one seeded run share. */
 record RunContext(
-    Simulation simulation, ClusterSettings settings, Statistics statistics, boolean printsTrace) {
+    Scenario scenario,
+    Simulation simulation,
+    ClusterSettings settings,
+    Statistics statistics,
+    boolean printsTrace) {
   /** The barrier assumes that two monotonic clocks differ by at most 1/512. */
   private static final int MAX_DRIFT_PPM = 900;
 

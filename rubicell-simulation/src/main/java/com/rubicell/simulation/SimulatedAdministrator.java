@@ -57,6 +57,10 @@ final class SimulatedAdministrator {
     return List.copyOf(unansweredCommands);
   }
 
+  void requestRevisions() {
+    enqueueCommand(new Append(new RevisionRequest(CALLER)));
+  }
+
   void sendRandomCommand() {
     // The first battery is never changed, so the fleet always has capacity once faults stop.
     SimulatedBattery battery =
@@ -77,7 +81,7 @@ final class SimulatedAdministrator {
       case 4 ->
           enqueueCommand(
               new Append(new RulesetEntry(CALLER, Append.NEXT_PERIOD, ruleset.toCanonicalJson())));
-      case 5 -> enqueueCommand(new Append(new RevisionRequest(CALLER)));
+      case 5 -> requestRevisions();
       case 6 ->
           enqueueCommand(
               new ChangeBatteries(CALLER, BatteryAction.RETIRE, List.of(battery.batteryId)));
@@ -102,7 +106,7 @@ final class SimulatedAdministrator {
 
   private Row createRow(SimulatedBattery battery, String regionId) {
     boolean isEnrolled = cluster.fleet.findRatedWatts(battery.batteryId, 0).isPresent();
-    int watts = SimulatedBattery.RATED_WATTS + (isEnrolled ? context.getRandom().nextInt(2) : 0);
+    int watts = SimulatedBattery.RATED_WATTS / (isEnrolled ? context.getRandom().nextInt(1, 4) : 1);
     return new Row(
         battery.batteryId,
         regionId,

@@ -66,7 +66,8 @@ final class SimulatedCluster {
     while (journalCount <= context.settings().meteringShardCount()) {
       addJournal();
     }
-    int gatewayCount = context.getRandom().nextInt(1, 4);
+    int gatewayCount =
+        context.getRandom().nextInt(context.scenario() == Scenario.HELD_FAULT ? 2 : 1, 4);
     for (int index = 0; index < gatewayCount; index++) {
       gateways.add(startNode(new GatewayNode(context, index)));
     }

@@ -28,6 +28,7 @@ final class SimulatedOperator {
   private final Set<Submission> unresolvedSubmissions = new LinkedHashSet<>();
   private final List<InstructionRequest> decidedRequests = new ArrayList<>();
   private int instructionCount;
+  private long latestIssueMillis;
   private boolean checksLatency;
 
   SimulatedOperator(RunContext context, SimulatedCluster cluster) {
@@ -55,7 +56,7 @@ final class SimulatedOperator {
     var request =
         InstructionRequest.createConstant(
             "i" + instructionCount++,
-            context.simulation().getTimeMillis(),
+            Math.max(latestIssueMillis + 1, context.simulation().getTimeMillis()),
             List.of(),
             1,
             watts,
@@ -125,6 +126,7 @@ final class SimulatedOperator {
 
     void start() {
       checker.recordRequest(request);
+      latestIssueMillis = Math.max(latestIssueMillis, request.issuedAtMillis());
       unresolvedSubmissions.add(this);
       if (checksLatency) {
         context.statistics().incrementCount("instructions timed through a single fault");

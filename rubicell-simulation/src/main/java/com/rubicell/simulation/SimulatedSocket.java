@@ -1,6 +1,8 @@
 package com.rubicell.simulation;
 
 import com.rubicell.transport.mqtt.ByteStream;
+import com.rubicell.transport.mqtt.MqttProtocolException;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -87,9 +89,23 @@ final class SimulatedSocket implements ByteStream {
     }
   }
 
-  /** Both ends follow the protocol, so an exception in the receiver fails the run. */
   private void sendSegment(byte[] segment) {
-    sendPacket(() -> getPeer().getReceiver().receiveBytes(segment, segment.length));
+    sendPacket(() -> getPeer().receiveSegment(segment));
+  }
+
+  /**
+   * Both ends follow the protocol, so an exception fails the run, unless input piled up during a
+   * pause.
+   */
+  private void receiveSegment(byte[] segment) {
+    try {
+      getReceiver().receiveBytes(segment, segment.length);
+    } catch (MqttProtocolException e) {
+      if (e.getReason() != Disconnect.MESSAGE_RATE_TOO_HIGH) {
+        throw e;
+      }
+      getReceiver().handleFailure(e);
+    }
   }
 
   private void sendPacket(Runnable delivery) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -30,6 +31,12 @@ public final class SimulationMain implements Callable<Integer> {
   @Option(names = "--seeds", description = "The number of seeds.")
   long seedCount = 1000;
 
+  @Option(
+      names = "--scenario",
+      description = "Skips the seeds of other scenarios. One of ${COMPLETION-CANDIDATES}.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  Optional<Scenario> scenario = Optional.empty();
+
   @Option(names = "--threads", description = "The number of seeds that run at once.")
   int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -48,7 +55,10 @@ public final class SimulationMain implements Callable<Integer> {
   private long cpuNanos;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new SimulationMain()).execute(arguments));
+    System.exit(
+        new CommandLine(new SimulationMain())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
@@ -78,7 +88,9 @@ public final class SimulationMain implements Callable<Integer> {
       if (offset >= seedCount) {
         return;
       }
-      runSeed(firstSeed + offset);
+      if (scenario.isEmpty() || scenario.get() == Scenario.forSeed(firstSeed + offset)) {
+        runSeed(firstSeed + offset);
+      }
     }
   }
 

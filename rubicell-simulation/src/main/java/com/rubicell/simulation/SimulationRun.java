@@ -24,7 +24,16 @@ final class SimulationRun {
   SimulationRun(long seed, boolean printsTrace) {
     var simulation = new Simulation(seed);
     RandomGenerator random = simulation.getRandom();
-    int periodSeconds = random.nextInt(2, 4);
+    Scenario scenario = Scenario.forSeed(seed);
+    int periodSeconds =
+        switch (scenario) {
+          case RANDOM_FAULTS, CLOCK_STEP -> random.nextInt(2, 4);
+          case HELD_FAULT -> 30;
+          case LONG_OUTAGE ->
+              random.nextInt(3) == 0
+                  ? LongOutage.LONG_PERIOD_SECONDS
+                  : LongOutage.SHORT_PERIOD_SECONDS;
+        };
     var settings =
         new ClusterSettings(
             "simulation",
@@ -41,7 +50,7 @@ final class SimulationRun {
             /* electionTimeoutMillis= */ random.nextBoolean()
                 ? DEFAULT_ELECTION_TIMEOUT_MILLIS
                 : 120);
-    context = new RunContext(simulation, settings, new Statistics(), printsTrace);
+    context = new RunContext(scenario, simulation, settings, new Statistics(), printsTrace);
   }
 
   RunContext getContext() {
@@ -54,6 +63,36 @@ final class SimulationRun {
     var administrator = new SimulatedAdministrator(context, cluster);
     var operator = new SimulatedOperator(context, cluster);
     var faults = new FaultInjector(context, cluster, operator);
+    var liveness = new LivenessChecker(context, cluster, operator);
+    if (context.scenario() != Scenario.RANDOM_FAULTS) {
+      waitForAcknowledgements(cluster, faults, context.simulation().getTimeMillis() / 1000 + 3);
+      liveness.runUncheckedLoad(Duration.ofSeconds(2));
+    }
+    switch (context.scenario()) {
+      case RANDOM_FAULTS -> runRandomFaults(administrator, operator, faults);
+      case HELD_FAULT -> new HeldFault(context, cluster, faults).runScenario(liveness);
+      case CLOCK_STEP -> ClockStep.runScenario(context, cluster, liveness);
+      case LONG_OUTAGE -> {
+        if (hasLongPeriods()) {
+          // An outcome is not kept for days.
+          waitUntilEmpty(faults, "unresolved instructions", operator::listUnresolvedIds);
+          new LongOutage(context, cluster).runTotalOutage();
+        } else {
+          new LongOutage(context, cluster).runPartialOutage(liveness);
+        }
+      }
+    }
+    faults.stopFaults();
+    waitUntilEmpty(faults, "unanswered commands", administrator::listUnansweredCommands);
+    waitUntilEmpty(faults, "unresolved instructions", operator::listUnresolvedIds);
+    waitUntilEmpty(
+        faults, "fleet changes that have not taken effect", cluster.fleet::listPendingMoves);
+    checkProgress(cluster, administrator, operator, faults);
+    new StatementChecker(context, cluster).checkStatements();
+  }
+
+  private void runRandomFaults(
+      SimulatedAdministrator administrator, SimulatedOperator operator, FaultInjector faults) {
     if (context.drawBoolean(0.8)) {
       context.simulation().runFor(Duration.ofMillis(2500));
       if (context.settings().electionTimeoutMillis() == DEFAULT_ELECTION_TIMEOUT_MILLIS
@@ -70,13 +109,6 @@ final class SimulationRun {
       scheduleInStep(0.005, administrator::sendRandomCommand);
       runStep(faults);
     }
-    faults.stopFaults();
-    waitUntilEmpty(faults, "unanswered commands", administrator::listUnansweredCommands);
-    waitUntilEmpty(faults, "unresolved instructions", operator::listUnresolvedIds);
-    waitUntilEmpty(
-        faults, "fleet changes that have not taken effect", cluster.fleet::listPendingMoves);
-    checkProgress(cluster, operator, faults);
-    new StatementChecker(context, cluster).checkStatements();
   }
 
   private void checkLatencyThroughSingleFault(SimulatedOperator operator, FaultInjector faults) {
@@ -91,7 +123,10 @@ final class SimulationRun {
   }
 
   private void checkProgress(
-      SimulatedCluster cluster, SimulatedOperator operator, FaultInjector faults) {
+      SimulatedCluster cluster,
+      SimulatedAdministrator administrator,
+      SimulatedOperator operator,
+      FaultInjector faults) {
     long endSecond = context.simulation().getTimeMillis() / 1000;
     List<Long> finalIndexes = new ArrayList<>();
     waitUntilEmpty(
@@ -105,14 +140,7 @@ final class SimulationRun {
           }
           return finalIndexes.isEmpty() ? List.of(FINAL_WATTS + " W") : List.of();
         });
-    waitUntilEmpty(
-        faults,
-        "batteries with unacknowledged readings",
-        () ->
-            cluster.batteries.stream()
-                .filter(battery -> battery.hasBufferedReadingBefore(endSecond))
-                .map(battery -> battery.batteryId)
-                .toList());
+    waitForAcknowledgements(cluster, faults, endSecond);
     int[] lastIndexes =
         IntStream.range(0, cluster.getJournalCount())
             .map(journalId -> cluster.journals.getEntries(journalId).size())
@@ -148,6 +176,11 @@ final class SimulationRun {
                         !status.isReady()
                             || status.appliedIndex() < lastIndexes[status.journalId()])
                 .toList());
+    if (hasLongPeriods()) {
+      administrator.requestRevisions();
+      waitUntilEmpty(faults, "unanswered commands", administrator::listUnansweredCommands);
+      new LongOutage(context, cluster).skipToPeriodEnd();
+    }
     waitUntilEmpty(
         faults,
         "journals with entries that are unsealed or unknown to the settler",
@@ -161,6 +194,22 @@ final class SimulationRun {
                             < lastIndexes[journalId])
                 .boxed()
                 .toList());
+  }
+
+  private void waitForAcknowledgements(
+      SimulatedCluster cluster, FaultInjector faults, long endSecond) {
+    waitUntilEmpty(
+        faults,
+        "batteries with unacknowledged readings",
+        () ->
+            cluster.batteries.stream()
+                .filter(battery -> battery.hasBufferedReadingBefore(endSecond))
+                .map(battery -> battery.batteryId)
+                .toList());
+  }
+
+  private boolean hasLongPeriods() {
+    return context.settings().periodSeconds() == LongOutage.LONG_PERIOD_SECONDS;
   }
 
   /** Schedules {@code task} at random times in the next step, a geometric number of times. */

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -104,6 +105,12 @@ final class StatementChecker {
     }
     latestByPeriod.forEach(
         (period, latest) -> {
+          long ageSeconds = (seal.lastClosedPeriod() - period) * context.settings().periodSeconds();
+          if (ageSeconds >= TimeUnit.DAYS.toSeconds(1)
+              && seal.number() < cluster.sealChecker.getSeals().size()) {
+            return; // Its revision may be deferred. A run with such periods requests it for the
+            // last seal.
+          }
           Totals expected = sealedTotalsByPeriod.getOrDefault(period, Totals.ZERO);
           var actual =
               new Totals(

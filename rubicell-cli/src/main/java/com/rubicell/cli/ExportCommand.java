@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,12 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(names = "--all", description = "Every revision of every period.")
   private boolean exportsAll;
+
+  @Option(
+      names = "--entry",
+      paramLabel = "INDEX",
+      description = "The bundle that holds this dispatch entry, such as the index in a receipt.")
+  private @Nullable Long entryIndex;
 
   @Option(
       names = "--skip-intermediate",
@@ -58,22 +65,31 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (exportsAll == (selection.isSinglePeriod() || selection.isSpan())) {
-      throw new IllegalArgumentException("give either --period, or --from and --to, or --all");
+    if (Stream.of(exportsAll, entryIndex != null, selection.isSinglePeriod() || selection.isSpan())
+            .filter(isGiven -> isGiven)
+            .count()
+        != 1) {
+      throw new IllegalArgumentException(
+          "give either --period, or --from and --to, or --all, or --entry");
+    }
+    if (entryIndex != null && entryIndex < 1) {
+      throw new IllegalArgumentException("--entry must be at least 1, but was " + entryIndex);
     }
     Optional<Checkpoint> storedCheckpoint =
         Optional.ofNullable(checkpointFile).map(ExportCommand::readCheckpoint);
     try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
       var client = new StatementClient(apiClient);
       List<StatementSummary> statements =
-          selection.selectStatements(client).stream()
-              .filter(
-                  listed ->
-                      !skipsIntermediate
-                          || !listed.superseded()
-                          || listed.summary().revision() == 0)
-              .map(ListedStatement::summary)
-              .toList();
+          entryIndex != null
+              ? List.of(client.getStatementOfEntry(entryIndex))
+              : selection.selectStatements(client).stream()
+                  .filter(
+                      listed ->
+                          !skipsIntermediate
+                              || !listed.superseded()
+                              || listed.summary().revision() == 0)
+                  .map(ListedStatement::summary)
+                  .toList();
       if (statements.isEmpty()) {
         throw new IOException("no statement is published for the selected periods");
       }
@@ -112,7 +128,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private static Checkpoint readCheckpoint(Path file) {
+  static Checkpoint readCheckpoint(Path file) {
     try {
       return TrustInputs.parseFile(file, SignedCheckpoint::parse).checkpoint();
     } catch (AttestationException e) {

@@ -42,6 +42,7 @@ public final class Main {
           "ruleset",
           "market",
           "statement",
+          "invoice",
           "export",
           "verify",
           "explain",

@@ -88,6 +88,41 @@ class StatementPublicationTest {
   }
 
   @Test
+  void accountsForEveryPeriodAndInstruction(@TempDir Path output) throws Exception {
+    long entryIndex = TrustInputs.readReceipts(fixture.receiptsFile).getFirst().index();
+    StatementSummary holder = fixture.statements.getStatementOfEntry(entryIndex);
+    fixture.waitForSeal(holder.seal() + 2);
+    Path nextBundle = fixture.exportBundles("--period", holder.period() + 1, "--revision", 0);
+    String text =
+        fixture.verifyBundles(nextBundle, "--receipts", fixture.receiptsFile).requireSuccess();
+    assertTrue(text.contains("rubicell export --entry " + entryIndex), text);
+
+    Path bundles = fixture.exportBundles("--entry", entryIndex);
+    text = fixture.verifyBundles(bundles, "--receipts", fixture.receiptsFile).requireSuccess();
+    assertTrue(text.contains("Receipts: 1 found"), text);
+    CommandResult result =
+        fixture.verifyBundles(
+            bundles, "--receipts", Files.createFile(output.resolve("empty.jsonl")));
+    assertEquals(1, result.exitStatus());
+    assertTrue(result.standardOutput().contains("was sent by operator:"), result.toString());
+
+    Path laterBundle = fixture.exportBundles("--period", holder.period() + 2, "--revision", 0);
+    result = fixture.verifyBundles(bundles, laterBundle);
+    assertTrue(
+        result.standardError().contains("no bundle of period " + (holder.period() + 1)),
+        result.toString());
+    Path checkpoint = laterBundle.resolve("checkpoint.txt");
+    text =
+        fixture
+            .verifyBundles(
+                fixture.exportBundles("--entry", entryIndex, "--checkpoint", checkpoint),
+                "--checkpoint",
+                checkpoint)
+            .requireSuccess();
+    assertTrue(text.contains("Later seals exist"), text);
+  }
+
+  @Test
   void signsAttestationsThatCosignVerifies() throws Exception {
     assumeTrue(ExternalPrograms.isInstalled("cosign"), "cosign is not on PATH");
     Path bundle =
@@ -167,6 +202,7 @@ class StatementPublicationTest {
     assertTrue(correction.revision() > 0);
     assertOnlyChangesAreStored(correction, "old,south,1,2,250,250,0");
     assertEarlierRevisionsAreSuperseded(period);
+    assertVerifiersReproduceTheInvoice(period);
     fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
     fixture.waitForStatus(
         NodeId.parse("gateway-0"),
@@ -309,6 +345,27 @@ class StatementPublicationTest {
         TestCluster.runCommand(cluster, "statement", "--from", period, "--to", period)
             .requireSuccess();
     assertTrue(table.matches(".*STATUS\n(.* superseded\n)+.* latest\n"), table);
+  }
+
+  private static void assertVerifiersReproduceTheInvoice(long lastPeriod) throws Exception {
+    Path checkpoint =
+        fixture.exportBundles("--period", lastPeriod, "--revision", 0).resolve("checkpoint.txt");
+    List<Object> span = List.of("--from", 0, "--to", lastPeriod, "--checkpoint", checkpoint);
+    Path bundles =
+        fixture.exportBundles(
+            Stream.concat(span.stream(), Stream.of("--skip-intermediate")).toArray());
+    Path invoiceFile = directory.resolve("invoice.csv");
+    fixture
+        .verifyBundles(bundles, "--checkpoint", checkpoint, "--invoice", invoiceFile)
+        .requireSuccess();
+
+    String csv =
+        TestCluster.runCommand(
+                cluster, Stream.concat(Stream.of("invoice", "--csv"), span.stream()).toArray())
+            .requireSuccess();
+
+    assertEquals(Files.readString(invoiceFile), csv);
+    assertTrue(csv.contains(",north,") && csv.contains(",south,"), csv);
   }
 
   private static int countKeysThatCosignAccepts(Path bundle) throws Exception {

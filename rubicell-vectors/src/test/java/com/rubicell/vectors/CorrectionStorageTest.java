@@ -79,8 +79,10 @@ class CorrectionStorageTest {
     SettledStatement third = correctFirstPeriod(1, 58, 60);
 
     assertEquals(
-        List.of(2, 5, 2),
-        Stream.of(first, second, third).map(settled -> settled.files().size()).toList());
+        List.of(false, true, false),
+        Stream.of(first, second, third)
+            .map(settled -> settled.files().getFirst().endsWith("statement.json"))
+            .toList());
     assertEquals(1, third.statement().readings().duplicates());
     assertVerified(settler.writeBundle(third, directory));
   }

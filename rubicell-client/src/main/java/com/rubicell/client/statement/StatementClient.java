@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 
@@ -76,6 +77,31 @@ public final class StatementClient {
     return getBody("/v1/statements/" + period + "/" + revision);
   }
 
+  /** Returns a small file by its path in the archive, or empty if none is published there. */
+  public Optional<byte[]> findPublishedFile(String source) throws IOException {
+    return findBody("/v1/statement-files?source=" + source);
+  }
+
+  /**
+   * Returns revision 0 of the first period whose closing range holds the dispatch entry {@code
+   * entryIndex}.
+   */
+  public StatementSummary getStatementOfEntry(long entryIndex) throws IOException {
+    List<StatementSummary> firstPage =
+        StatementJson.decodeValue(getBody("/v1/statements"), StatementPage.class).statements();
+    long earlierPeriod = firstPage.isEmpty() ? 0 : firstPage.getFirst().period() - 1;
+    long step = 1;
+    for (; isClosedBeforeEntry(earlierPeriod + step, entryIndex); step *= 2) {
+      earlierPeriod += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      earlierPeriod += isClosedBeforeEntry(earlierPeriod + step, entryIndex) ? step : 0;
+    }
+    return listStatements(earlierPeriod + 1, earlierPeriod + 1).stream()
+        .findFirst()
+        .orElseThrow(() -> new IOException("no published statement covers entry " + entryIndex));
+  }
+
   public BundleListing getBundleListing(long period, int revision) throws IOException {
     return StatementJson.decodeValue(
         getBody("/v1/statements/" + period + "/" + revision + "/bundle"), BundleListing.class);
@@ -112,14 +138,32 @@ public final class StatementClient {
                 + Math.max(treeSize, storedCheckpoint.treeSize())));
   }
 
+  private boolean isClosedBeforeEntry(long period, long entryIndex) throws IOException {
+    return findBody("/v1/statements/" + period + "/0/bundle/" + SignedCheckpoint.FILE_NAME)
+        .map(bytes -> SignedCheckpoint.parse(new String(bytes, StandardCharsets.UTF_8)))
+        .filter(signed -> signed.checkpoint().treeSize() < entryIndex)
+        .isPresent();
+  }
+
   private byte[] getBody(String path) throws IOException {
+    return sendRequest(path).requireSuccess().body();
+  }
+
+  private Optional<byte[]> findBody(String path) throws IOException {
+    ApiResponse response = sendRequest(path);
+    return response.status() == 404
+        ? Optional.empty()
+        : Optional.of(response.requireSuccess().body());
+  }
+
+  private ApiResponse sendRequest(String path) throws IOException {
     ApiResponse response = apiClient.get(path);
     // A bundle of many small files can exceed the caller's request rate, which resets each second.
     for (int retryCount = 0; response.status() == 429 && retryCount < MAX_RETRIES; retryCount++) {
       LockSupport.parkNanos(RETRY_DELAY_NANOS);
       response = apiClient.get(path);
     }
-    return response.requireSuccess().body();
+    return response;
   }
 
   private static String encodeParameter(String value) {

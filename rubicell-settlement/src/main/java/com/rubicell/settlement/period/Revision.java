@@ -27,7 +27,7 @@ public record Revision(
         statement.regions().stream().map(Revision::extractTotals).toList());
   }
 
-  static RegionTotals extractTotals(Statement.Region region) {
+  public static RegionTotals extractTotals(Statement.Region region) {
     return new RegionTotals(
         region.regionId(), region.readingsCounted(), region.energy().meteredJ(), region.netPence());
   }

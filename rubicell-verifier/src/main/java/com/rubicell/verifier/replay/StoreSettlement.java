@@ -9,6 +9,7 @@ import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.period.Revision;
+import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.bundle.FileResolver;
 import com.rubicell.verifier.bundle.SealFiles;
@@ -38,6 +39,12 @@ import java.util.TreeSet;
 public final class StoreSettlement {
   /** The rows of {@code batteries.csv} that a correction added or changed. */
   public static final String CHANGED_ROWS_FILE = "changed-batteries.csv";
+
+  /**
+   * A JSON array of a revision's {@link Statement.RegionTotals}, so that an invoice needs no whole
+   * statement.
+   */
+  public static final String REGION_TOTALS_FILE = "regions.json";
 
   private static final String SCHEDULE_FILE = "schedule.state";
   private static final String CLOSING_INPUTS_FILE = "closing.state";
@@ -194,6 +201,10 @@ public final class StoreSettlement {
                   result.totals(),
                   result.additions().previousReadingCounts())));
     }
+    files.add(
+        writer.writeFile(
+            directory + REGION_TOTALS_FILE,
+            CanonicalJson.encodeValue(revision.createSummary().regions())));
     files.add(writer.writeFile(directory + RevisionHistory.FILE_NAME, stored.encode()));
     return new SettledStatement(
         revision.statement(),

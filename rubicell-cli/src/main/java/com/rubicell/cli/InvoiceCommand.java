@@ -1,0 +1,120 @@
+package com.rubicell.cli;
+
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.ListedStatement;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.settlement.period.Revision;
+import com.rubicell.settlement.statement.CanonicalJson;
+import com.rubicell.settlement.statement.Invoice;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.settlement.statement.Statement.RegionTotals;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.verifier.command.InvoiceFormat;
+import com.rubicell.verifier.replay.StoreSettlement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code invoice} command. */
+@Command(description = "Total the latest revisions of a span by day and region.")
+public final class InvoiceCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "PERIOD",
+      description = "First period: an index, a time or a settlement date.")
+  private String from = "";
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "PERIOD",
+      description = "Last period, inclusive.")
+  private String to = "";
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "FILE",
+      description = "The checkpoint of an earlier invoice. Also gives the adjustments since then.")
+  private @Nullable Path checkpointFile;
+
+  @Option(names = "--csv", description = "Print CSV.")
+  private boolean printsCsv;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean printsJson;
+
+  @Override
+  public Integer call() throws IOException {
+    if (printsCsv && printsJson) {
+      throw new IllegalArgumentException("--csv cannot be combined with --json");
+    }
+    long checkpointSeal =
+        checkpointFile == null ? 0 : ExportCommand.readCheckpoint(checkpointFile).sealNumber();
+    var periods = new ArrayList<Invoice.Period>();
+    try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
+      var client = new StatementClient(apiClient);
+      var previousByPeriod = new HashMap<Long, StatementSummary>();
+      for (ListedStatement listed :
+          ListedStatement.markSuperseded(client.listStatements(from, to))) {
+        StatementSummary statement = listed.summary();
+        if (statement.seal() <= checkpointSeal) {
+          previousByPeriod.put(statement.period(), statement);
+        }
+        if (!listed.superseded()) {
+          periods.add(fetchPeriod(client, statement, previousByPeriod.remove(statement.period())));
+        }
+      }
+    }
+    if (periods.isEmpty()) {
+      throw new IOException("no statement is published from " + from + " to " + to);
+    }
+    InvoiceFormat format =
+        printsCsv ? InvoiceFormat.CSV : printsJson ? InvoiceFormat.JSON : InvoiceFormat.TABLE;
+    format.printInvoice(Invoice.sumPeriods(periods), spec.commandLine().getOut());
+    return 0;
+  }
+
+  private static Invoice.Period fetchPeriod(
+      StatementClient client, StatementSummary latest, @Nullable StatementSummary previous)
+      throws IOException {
+    List<RegionTotals> regions = fetchRegions(client, latest);
+    return new Invoice.Period(
+        latest.settlementDate(),
+        regions,
+        previous == null
+            ? Optional.empty()
+            : Optional.of(previous.equals(latest) ? regions : fetchRegions(client, previous)));
+  }
+
+  /** A revision that format version 1 stored has no file of totals. */
+  private static List<RegionTotals> fetchRegions(StatementClient client, StatementSummary statement)
+      throws IOException {
+    Optional<byte[]> json =
+        client.findPublishedFile(
+            SealFiles.getRevisionPath(
+                statement.seal(), statement.period(), StoreSettlement.REGION_TOTALS_FILE));
+    return json.isPresent()
+        ? List.of(CanonicalJson.decodeValue(json.get(), RegionTotals[].class))
+        : Statement.parse(client.getStatement(statement.period(), statement.revision()))
+            .regions()
+            .stream()
+            .map(Revision::extractTotals)
+            .toList();
+  }
+}

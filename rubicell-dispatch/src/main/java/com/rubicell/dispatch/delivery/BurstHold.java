@@ -3,21 +3,21 @@ package com.rubicell.dispatch.delivery;
 /**
  * Decides which links wait while instructions arrive in a burst. A setpoint that is sent into a
  * burst is likely to be superseded in flight, and then delays that acknowledgement by its window.
- * So a link waits while many instructions are expected within its window. See
+ * So a link waits while another instruction is expected within its window. See
  * journal/burst-hold.md.
  */
 final class BurstHold {
-  /** No setpoint is held for longer. */
+  /** No setpoint that changes a battery's power is held for longer. */
   static final int MAX_HOLD_MILLIS = 200;
 
-  /** The estimate of the instruction rate loses 1/32 in each millisecond. */
-  private static final int DECAY_MILLIS = Integer.getInteger("decay", 32);
+  /** Holding one that changes nothing but the instruction costs no energy. */
+  static final int MAX_UNCHANGED_HOLD_MILLIS = Integer.getInteger("uh", 400);
 
-  /** A link waits while more instructions than this are expected within its window. */
-  private static final int MAX_EXPECTED_COUNT = Integer.getInteger("expected", 4);
+  /** The estimate of the instruction rate loses 1/16 in each millisecond. */
+  private static final int DECAY_MILLIS = 16;
 
   /** A burst is over after this many mean gaps, which one in 3,000 gaps within it exceeds. */
-  private static final long END_GAP_COUNT = Integer.getInteger("gaps", 8);
+  private static final long END_GAP_COUNT = 8;
 
   private static final int SCALE = 1024;
 
@@ -46,8 +46,7 @@ final class BurstHold {
   /** Returns the lowest link class that may get setpoints now. The highest class always may. */
   int computeMinLinkClass(long nowMillis) {
     decayWeights(nowMillis);
-    long maxWindowMillis =
-        (long) MAX_EXPECTED_COUNT * DECAY_MILLIS * SCALE / Math.max(1, earlierWeight);
+    long maxWindowMillis = DECAY_MILLIS * SCALE / Math.max(1, earlierWeight);
     return maxWindowMillis >= windowMillis || nowMillis >= burstEndMillis
         ? 0
         : BatteryLink.classifyWindow((int) maxWindowMillis * 1000 / windowMillis);

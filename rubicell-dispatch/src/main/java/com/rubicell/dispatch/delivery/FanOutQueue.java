@@ -33,6 +33,12 @@ final class FanOutQueue {
   private long dueMillis;
   private boolean hasHadTurn;
 
+  /** Since when a deferred row has needed a setpoint, because its firmware has no continuations. */
+  private long deferredSinceMillis = Long.MAX_VALUE;
+
+  /** During a burst, rows that were deferred after this time stay so. */
+  private long deferralLimitMillis = Long.MAX_VALUE;
+
   /** Makes {@code rows} the due ones, and drops all others. */
   void replaceRows(
       BitSet rows, IntUnaryOperator linkClassByRow, long nowMillis, long newDueMillis) {
@@ -65,7 +71,9 @@ final class FanOutQueue {
   }
 
   boolean hasRows(boolean isDeferred) {
-    return !(isDeferred ? deferredRows : dueRows).isEmpty();
+    boolean isDeferralHeld =
+        deferredSinceMillis != Long.MAX_VALUE && deferredSinceMillis > deferralLimitMillis;
+    return isDeferred ? !deferredRows.isEmpty() && !isDeferralHeld : !dueRows.isEmpty();
   }
 
   boolean containsRow(int row) {
@@ -79,23 +87,24 @@ final class FanOutQueue {
 
   /** Removes and returns the next due or deferred row, or {@link #NO_ROW}. */
   int pollRow(boolean isDeferred) {
+    BitSet rows = isDeferred ? deferredRows : dueRows;
+    deferredSinceMillis = isDeferred ? Long.MAX_VALUE : deferredSinceMillis;
     for (int row = longRows.nextSetBit(nextLongRow);
         row != NO_ROW;
         row = longRows.nextSetBit(nextLongRow)) {
-
       nextLongRow = row + 1;
-      if (dueRows.get(row)) {
-        dueRows.clear(row);
+      if (rows.get(row)) {
+        rows.clear(row);
         return row;
       }
     }
     nextLongRow = Integer.MAX_VALUE;
-    BitSet rows = isDeferred ? deferredRows : dueRows;
     int row = rows.nextSetBit(nextRow);
     row = row == NO_ROW ? rows.nextSetBit(0) : row;
     if (row != NO_ROW) {
       rows.clear(row);
       nextRow = row + 1;
+      nextLongRow = rows.isEmpty() ? 0 : nextLongRow;
     }
     return row;
   }
@@ -110,7 +119,9 @@ final class FanOutQueue {
     hasHadTurn = true;
   }
 
-  void deferRow(int row) {
+  void deferRow(int row, boolean needsSetpoint, long nowMillis) {
+    deferredSinceMillis =
+        needsSetpoint ? Math.min(deferredSinceMillis, nowMillis) : deferredSinceMillis;
     deferredRows.set(row);
   }
 
@@ -134,6 +145,8 @@ final class FanOutQueue {
 
   /** Makes the held rows due again if any of them may be sent. */
   void releaseHeldRows(int minLinkClass, long nowMillis) {
+    deferralLimitMillis =
+        minLinkClass == 0 ? Long.MAX_VALUE : nowMillis - BurstHold.MAX_UNCHANGED_HOLD_MILLIS;
     if (!heldRows.isEmpty() && (maxHeldLinkClass >= minLinkClass || isHoldOver(nowMillis))) {
       dueRows.or(heldRows);
       nextLongRow = 0;

@@ -319,7 +319,7 @@ final class SetpointSender {
           return false;
         }
       } else if (mayDefer && !isRepeated) {
-        session.region.queue.deferRow(row);
+        session.region.queue.deferRow(row, needsSetpoint, nowMillis);
         return false;
       } else if (!needsSetpoint) {
         session.servedIndex = batch.key.setpointIndex();

@@ -11,15 +11,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Rotation {
   static final long INTERVAL_MILLIS = 60_000;
 
-  /**
-   * A rotation moves at most 1/32 of the level, which replaces every battery in about half an hour.
-   */
-  private static final int MAX_SHARE_DIVISOR = Integer.getInteger("share", 32);
+  /** A rotation moves at most 1/16 of the level. Twice that evens out wear no better. */
+  private static final int MAX_SHARE_DIVISOR = 16;
 
   private static final int CHARGE_LEVEL_SCORE =
-      Integer.getInteger("charge", 2)
-          * WearLedger.FULL_CAPACITY_WEAR
-          / RegionAvailability.CHARGE_LEVEL_COUNT;
+      2 * WearLedger.FULL_CAPACITY_WEAR / RegionAvailability.CHARGE_LEVEL_COUNT;
 
   /**
    * More than one charge level, whose boundary two equally charged batteries may lie on both sides

@@ -24,8 +24,8 @@ record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
   /** Above this load of a region, full power responds hardly later than an equal share. */
   private static final int EMERGENCY_LOAD = 750;
 
-  /** The load that a split which must use long links moves to them from the shortest. */
-  private static final int HEADROOM_LOAD = Integer.getInteger("headroom", 160);
+  /** The load that an emergency split which must use long links moves to them from the shortest. */
+  private static final int HEADROOM_LOAD = 160;
 
   SetpointColumn keepSetpoints(Capacity capacity, int[] presentWatts) {
     // A battery that cannot be reached holds its setpoint, but would never learn of a new level.
@@ -49,7 +49,7 @@ record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
           levelWatts,
           capacity.computeTargets(
               MIN_PREFERRED_LINK_CLASS, isNewLevel ? Math.max(STEADY_LOAD, load) : STEADY_LOAD));
-    } else if (load >= (column.getTotalWatts() > 0 ? STEADY_LOAD : EMERGENCY_LOAD)
+    } else if (load >= EMERGENCY_LOAD
         && needsLongLinks(column, capacity, wattsByLinkClass, levelWatts)) {
       column.approachLevel(
           levelWatts + preferredWatts * HEADROOM_LOAD / FULL_LOAD,

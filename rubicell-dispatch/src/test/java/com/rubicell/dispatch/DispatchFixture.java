@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -234,26 +235,57 @@ final class DispatchFixture implements BatterySink {
     return result.join();
   }
 
+  /** Connects a battery that has just started, and sends no readings. */
   void connectBattery(String batteryId, int chargeWattHours) {
+    connectBattery(
+        batteryId,
+        new BatteryState(simulation.getRandom().nextLong()),
+        200,
+        (session, state) ->
+            gateway.recordStatus(
+                session,
+                state.getBootId(),
+                getUptimeMillis(),
+                chargeWattHours,
+                StatusExtension.NONE));
+  }
+
+  /** Connects a half-charged battery that reports its output each second. */
+  void connectInverter(String batteryId, TestInverter inverter) {
+    connectBattery(
+        batteryId,
+        inverter.state,
+        1000,
+        (session, state) -> {
+          gateway.recordStatus(
+              session, state.getBootId(), getUptimeMillis(), 8_000, inverter.extension);
+          int joules = inverter.advanceSecond(getUptimeMillis());
+          if (inverter.sendsReadings) {
+            gateway.recordReading(
+                session,
+                simulation.getTimeMillis() / 1000 - 1,
+                joules,
+                state.getInstructionIndex(getUptimeMillis()));
+          }
+        });
+  }
+
+  private void connectBattery(
+      String batteryId,
+      BatteryState state,
+      int reportIntervalMillis,
+      BiConsumer<BatterySession, BatteryState> reporter) {
     disconnectBattery(batteryId);
     gateway.lookUpBattery(
         batteryId,
         enrolment -> {
-          var state = new BatteryState(simulation.getRandom().nextLong());
           BatterySession session = gateway.attach(enrolment.orElseThrow(), batteries.size());
           var battery =
               new AttachedBattery(
                   state,
                   session,
                   gatewayEnvironment.scheduleRepeating(
-                      200_000_000,
-                      () ->
-                          gateway.recordStatus(
-                              session,
-                              state.getBootId(),
-                              getUptimeMillis(),
-                              chargeWattHours,
-                              StatusExtension.NONE)));
+                      reportIntervalMillis * 1_000_000L, () -> reporter.accept(session, state)));
           batteries.add(battery);
           batteryById.put(batteryId, battery);
         });

@@ -7,11 +7,8 @@ package com.rubicell.dispatch.delivery;
  * journal/burst-hold.md.
  */
 final class BurstHold {
-  /** No setpoint that changes a battery's power is held for longer. */
+  /** No setpoint is held for longer. */
   static final int MAX_HOLD_MILLIS = 200;
-
-  /** Holding one that changes nothing but the instruction costs no energy. */
-  static final int MAX_UNCHANGED_HOLD_MILLIS = Integer.getInteger("uh", 400);
 
   /** The estimate of the instruction rate loses 1/16 in each millisecond. */
   private static final int DECAY_MILLIS = 16;
@@ -20,6 +17,16 @@ final class BurstHold {
   private static final long END_GAP_COUNT = 8;
 
   private static final int SCALE = 1024;
+
+  /**
+   * A rate of 300 instructions a second, which independent arrivals at the peak rate do not reach.
+   */
+  private static final int BURST_WEIGHT = 5 * SCALE;
+
+  /**
+   * For this long after such a rate, a single instruction is taken for the start of the next burst.
+   */
+  private static final int BURST_MEMORY_MILLIS = 10_000;
 
   private final int windowMillis;
 
@@ -31,6 +38,7 @@ final class BurstHold {
   private long latestWeight;
   private long updateMillis;
   private long burstEndMillis;
+  private long burstsExpectedUntilMillis;
 
   BurstHold(int windowMillis) {
     this.windowMillis = windowMillis;
@@ -40,6 +48,12 @@ final class BurstHold {
     decayWeights(nowMillis);
     earlierWeight += latestWeight + (instructionCount - 1L) * SCALE;
     latestWeight = SCALE;
+    if (earlierWeight >= BURST_WEIGHT) {
+      burstsExpectedUntilMillis = nowMillis + BURST_MEMORY_MILLIS;
+    }
+    if (nowMillis < burstsExpectedUntilMillis) {
+      earlierWeight = Math.max(earlierWeight, SCALE);
+    }
     burstEndMillis = nowMillis + END_GAP_COUNT * DECAY_MILLIS * SCALE / Math.max(1, earlierWeight);
   }
 

@@ -33,12 +33,6 @@ final class FanOutQueue {
   private long dueMillis;
   private boolean hasHadTurn;
 
-  /** Since when a deferred row has needed a setpoint, because its firmware has no continuations. */
-  private long deferredSinceMillis = Long.MAX_VALUE;
-
-  /** During a burst, rows that were deferred after this time stay so. */
-  private long deferralLimitMillis = Long.MAX_VALUE;
-
   /** Makes {@code rows} the due ones, and drops all others. */
   void replaceRows(
       BitSet rows, IntUnaryOperator linkClassByRow, long nowMillis, long newDueMillis) {
@@ -48,10 +42,11 @@ final class FanOutQueue {
     // A region that has had a turn queues again; otherwise frequent instructions for it would
     // starve the others.
     dueMillis = isEmpty() || hasHadTurn ? newDueMillis : Math.min(dueMillis, newDueMillis);
+    // Long links go first once in each pass over the region, or they could starve the others.
+    nextLongRow = dueRows.isEmpty() ? 0 : nextLongRow;
     hasHadTurn = false;
     clear();
     dueRows.or(rows);
-    nextLongRow = 0;
     for (int row = rows.nextSetBit(0); row != NO_ROW; row = rows.nextSetBit(row + 1)) {
       if (linkClassByRow.applyAsInt(row) <= MAX_LONG_LINK_CLASS) {
         longRows.set(row);
@@ -71,9 +66,7 @@ final class FanOutQueue {
   }
 
   boolean hasRows(boolean isDeferred) {
-    boolean isDeferralHeld =
-        deferredSinceMillis != Long.MAX_VALUE && deferredSinceMillis > deferralLimitMillis;
-    return isDeferred ? !deferredRows.isEmpty() && !isDeferralHeld : !dueRows.isEmpty();
+    return !(isDeferred ? deferredRows : dueRows).isEmpty();
   }
 
   boolean containsRow(int row) {
@@ -87,24 +80,23 @@ final class FanOutQueue {
 
   /** Removes and returns the next due or deferred row, or {@link #NO_ROW}. */
   int pollRow(boolean isDeferred) {
-    BitSet rows = isDeferred ? deferredRows : dueRows;
-    deferredSinceMillis = isDeferred ? Long.MAX_VALUE : deferredSinceMillis;
     for (int row = longRows.nextSetBit(nextLongRow);
         row != NO_ROW;
         row = longRows.nextSetBit(nextLongRow)) {
+
       nextLongRow = row + 1;
-      if (rows.get(row)) {
-        rows.clear(row);
+      if (dueRows.get(row)) {
+        dueRows.clear(row);
         return row;
       }
     }
     nextLongRow = Integer.MAX_VALUE;
+    BitSet rows = isDeferred ? deferredRows : dueRows;
     int row = rows.nextSetBit(nextRow);
     row = row == NO_ROW ? rows.nextSetBit(0) : row;
     if (row != NO_ROW) {
       rows.clear(row);
       nextRow = row + 1;
-      nextLongRow = rows.isEmpty() ? 0 : nextLongRow;
     }
     return row;
   }
@@ -119,9 +111,7 @@ final class FanOutQueue {
     hasHadTurn = true;
   }
 
-  void deferRow(int row, boolean needsSetpoint, long nowMillis) {
-    deferredSinceMillis =
-        needsSetpoint ? Math.min(deferredSinceMillis, nowMillis) : deferredSinceMillis;
+  void deferRow(int row) {
     deferredRows.set(row);
   }
 
@@ -145,8 +135,6 @@ final class FanOutQueue {
 
   /** Makes the held rows due again if any of them may be sent. */
   void releaseHeldRows(int minLinkClass, long nowMillis) {
-    deferralLimitMillis =
-        minLinkClass == 0 ? Long.MAX_VALUE : nowMillis - BurstHold.MAX_UNCHANGED_HOLD_MILLIS;
     if (!heldRows.isEmpty() && (maxHeldLinkClass >= minLinkClass || isHoldOver(nowMillis))) {
       dueRows.or(heldRows);
       nextLongRow = 0;

@@ -29,6 +29,9 @@ final class ResponseMonitor {
    */
   private static final int ORDINARY_RATIO = 942;
 
+  /** A failure is reported for this long after its last evidence, which covers a failover. */
+  private static final int FAILURE_REPORT_SECONDS = 5;
+
   private static final int RATIO_SCALE = 1024;
   private static final long NO_STEP = Long.MIN_VALUE;
 
@@ -53,6 +56,8 @@ final class ResponseMonitor {
   private int failedSeconds;
 
   private boolean hasEarlierFailure;
+  private int failedSign;
+  private long failedSecond;
 
   /**
    * Records a live reading.
@@ -79,6 +84,7 @@ final class ResponseMonitor {
             && Math.abs((long) joules - setpointWatts)
                 < Math.abs((long) outputWatts - setpointWatts);
     lastSecond = second;
+    failedSecond = Math.min(failedSecond, second);
     outputWatts = joules;
     if (magnitude == 0) {
       isSettled = Math.abs((long) joules) < MIN_WATTS;
@@ -87,6 +93,10 @@ final class ResponseMonitor {
     boolean hasOutput = 10 * deliveredWatts >= magnitude;
     failedSeconds = hasOutput || magnitude < MIN_WATTS ? 0 : failedSeconds + 1;
     hasEarlierFailure &= !hasOutput;
+    if (failedSeconds >= MAX_RESPONSE_SECONDS / (hasEarlierFailure ? 2 : 1)) {
+      failedSign = sign;
+      failedSecond = second;
+    }
     long ageSeconds = second - commandSecond;
     // An inverter may take longer to start than to change its power.
     boolean isDelayKnown = hasOutput && delaySeconds < MAX_RESPONSE_SECONDS;
@@ -113,9 +123,16 @@ final class ResponseMonitor {
     }
   }
 
-  /** Notes that the battery came to this session with a setpoint, of which it delivered nothing. */
+  /**
+   * Notes that the battery began a session with a setpoint of which it delivered nothing. Half of
+   * its time may have passed on another gateway.
+   */
   void recordEarlierFailure() {
     hasEarlierFailure = true;
+    if (failedSeconds >= MAX_RESPONSE_SECONDS / 2) {
+      failedSign = Integer.signum(commandWatts);
+      failedSecond = Long.MAX_VALUE;
+    }
   }
 
   /**
@@ -141,9 +158,7 @@ final class ResponseMonitor {
 
   /** Returns the sign of the direction in which the battery has proved to deliver nothing, or 0. */
   int getFailedSign() {
-    return failedSeconds >= MAX_RESPONSE_SECONDS / (hasEarlierFailure ? 2 : 1)
-        ? Integer.signum(commandWatts)
-        : 0;
+    return lastSecond - failedSecond < FAILURE_REPORT_SECONDS ? failedSign : 0;
   }
 
   private void changeCommand(int setpointWatts, long second) {

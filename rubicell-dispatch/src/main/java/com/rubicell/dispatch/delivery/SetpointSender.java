@@ -319,7 +319,7 @@ final class SetpointSender {
           return false;
         }
       } else if (mayDefer && !isRepeated) {
-        session.region.queue.deferRow(row, needsSetpoint, nowMillis);
+        session.region.queue.deferRow(row);
         return false;
       } else if (!needsSetpoint) {
         session.servedIndex = batch.key.setpointIndex();

@@ -32,9 +32,7 @@ final class BarrierTest {
   @Test
   void sendsNewSetpointsBeforeTheBarrierPasses() {
     startFanOut();
-    cluster.submitInstruction(0, 2000);
-    cluster.runForMillis(50);
-
+    assertTrue(cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000)) <= 80);
     cluster.assertRegionFollows(0, 2000);
   }
 

@@ -1,0 +1,192 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each battery can export 5 kW and import 4 kW. */
+class ControlLoopTest {
+  private final DispatchFixture fixture = new DispatchFixture(1);
+  private final List<TestInverter> inverters = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"10, 14, 18", "18, 18, 18", "1, 12, 30", "30, 30, 30"})
+  void reachesAndHoldsLevelWithLateBatteries(
+      int firstSeconds, int secondSeconds, int thirdSeconds) {
+    connectFleet(3);
+    inverters.get(0).delaySeconds = firstSeconds;
+    inverters.get(1).delaySeconds = secondSeconds;
+    inverters.get(2).delaySeconds = thirdSeconds;
+    instructPower(9_000);
+    assertOutputHolds(9_000, thirdSeconds + 2);
+  }
+
+  @Test
+  void reversesBatteriesThatRampSlowly() {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.rampWattsPerSecond = 500);
+    instructPower(-15_000);
+    assertOutputHolds(-15_000, 11);
+    instructPower(18_000);
+    assertOutputHolds(18_000, 21);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"92, 1, 35", "60, 1, 35", "60, 12, 35", "80, 30, 70"})
+  void coversBatteriesThatDeliverPartOfTheirSetpoints(
+      int percent, int delaySeconds, int expectedSeconds) {
+    connectFleet(4);
+    for (TestInverter inverter : inverters) {
+      inverter.response = watts -> watts * percent / 100;
+      inverter.delaySeconds = delaySeconds;
+    }
+    instructPower(10_000);
+    assertOutputHolds(10_000, expectedSeconds);
+    assertEquals(0, fixture.listEvents().getFirst().maxShortfallWatts());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {92, 60})
+  void coversLossWithBatteriesThatWereIdle(int percent) {
+    connectFleet(20);
+    inverters.forEach(inverter -> inverter.response = watts -> watts * percent / 100);
+    instructPower(10_000);
+    assertOutputHolds(10_000, 35);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void coversBatteryWithUndeclaredLimit(int index) {
+    connectFleet(3);
+    inverters.get(index).response = watts -> Math.min(1_800, watts);
+    instructPower(9_000);
+    assertOutputHolds(9_000, 35);
+  }
+
+  @Test
+  void splitsWithinDeclaredLimit() {
+    connectFleet(3);
+    inverters.getFirst().extension = new StatusExtension(4_000, 1_800, 0);
+    inverters.getFirst().response = watts -> Math.min(1_800, watts);
+    fixture.runForMillis(4_000);
+    instructPower(9_000);
+    assertOutputHolds(9_000, 3);
+  }
+
+  @Test
+  void showsLossThatCannotBeCoveredAsShortfall() {
+    connectFleet(3);
+    inverters.forEach(inverter -> inverter.response = watts -> watts * 3 / 5);
+    instructPower(12_000);
+    assertOutputHolds(9_000, 35);
+    assertEquals(3_000, fixture.listRegions().getFirst().shortfallWatts());
+  }
+
+  @Test
+  void keepsTrimThroughFailover() {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.response = watts -> watts * 4 / 5);
+    instructPower(10_000);
+    fixture.runForMillis(35_000);
+    fixture.awaitLeader().environment().crash();
+    assertOutputHolds(10_000, 0);
+  }
+
+  @Test
+  void takesMissingReadingsAsUnknown() {
+    connectFleet(3);
+    inverters.getFirst().sendsReadings = false;
+    instructPower(9_000);
+    assertOutputHolds(9_000, 3);
+    assertEquals(0, fixture.listRegions().getFirst().shortfallWatts());
+  }
+
+  @Test
+  void chargesBatteryThatCannotExport() {
+    connectFleet(1);
+    inverters.getFirst().response = watts -> Math.min(0, watts);
+    instructPower(3_000);
+    fixture.runForMillis(60_000);
+    assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
+    assertEquals(3_000, fixture.listRegions().getFirst().shortfallWatts());
+    instructPower(-3_000);
+    assertOutputHolds(-3_000, 3);
+  }
+
+  @Test
+  void keepsFailedBatteryOutAcrossReconnectionAndFailoverUntilItsRetry() {
+    connectFleet(3);
+    TestInverter failed = inverters.getFirst();
+    failed.response = _ -> 0;
+    instructPower(9_000);
+    for (int seconds = 30; seconds <= 240; seconds += 30) {
+      fixture.runForMillis(30_000);
+      assertEquals(seconds < 60 ? 0 : 1, fixture.listRegions().getFirst().notDeliveringCount());
+      fixture.connectInverter("north-0", failed);
+    }
+    fixture.awaitLeader().environment().crash();
+    assertOutputHolds(9_000, 0);
+    assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
+
+    fixture.runForMillis(200_000);
+    assertEquals(0, fixture.listRegions().getFirst().notDeliveringCount());
+  }
+
+  @Test
+  void rotatesSteadyLevelToIdleBatteries() {
+    connectFleet(8);
+    instructPower(5_000);
+    fixture.runForMillis(3_000);
+    Set<TestInverter> used = new HashSet<>();
+    for (int minute = 0; minute < 90; minute++) {
+      inverters.stream().filter(inverter -> inverter.outputWatts > 0).forEach(used::add);
+      assertTrue(minute > 0 || used.size() == 3);
+      fixture.runForMillis(60_000);
+      assertEquals(5_000, fixture.sumPowerWatts("north"));
+    }
+    assertTrue(used.size() >= 5, used.size() + " batteries were used");
+  }
+
+  private void connectFleet(int batteryCount) {
+    fixture.importRows(DispatchFixture.createRows("north", batteryCount), false);
+    for (int index = 0; index < batteryCount; index++) {
+      inverters.add(new TestInverter());
+      fixture.connectInverter("north-" + index, inverters.getLast());
+    }
+    fixture.runForMillis(5_000);
+  }
+
+  private void instructPower(long watts) {
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "power" + watts,
+            fixture.simulation.getTimeMillis(),
+            List.of("north"),
+            0,
+            watts,
+            inverters.size() > 4 ? 6_000 : 1_200));
+  }
+
+  /** Requires the output to be within 1% for two minutes, from {@code delaySeconds} on. */
+  private void assertOutputHolds(int expectedWatts, int delaySeconds) {
+    fixture.runForMillis(delaySeconds * 1000L);
+    for (int second = delaySeconds; second < delaySeconds + 120; second++) {
+      assertEquals(
+          expectedWatts,
+          inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum(),
+          Math.abs(expectedWatts) / 100.0,
+          "second " + second);
+      fixture.runForMillis(1000);
+    }
+  }
+}

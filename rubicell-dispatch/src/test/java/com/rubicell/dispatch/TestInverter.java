@@ -1,0 +1,28 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.model.battery.BatteryState;
+import com.rubicell.model.battery.StatusExtension;
+import java.util.ArrayDeque;
+import java.util.function.IntUnaryOperator;
+
+/** A battery whose output follows its setpoint late, gradually, partly or not at all. */
+final class TestInverter {
+  final BatteryState state = new BatteryState(1);
+  int delaySeconds = 1;
+  int rampWattsPerSecond = 10_000;
+  IntUnaryOperator response = watts -> watts;
+  StatusExtension extension = StatusExtension.NONE;
+  boolean sendsReadings = true;
+  int outputWatts;
+
+  private final ArrayDeque<Integer> delayedWatts = new ArrayDeque<>();
+
+  int advanceSecond(long uptimeMillis) {
+    delayedWatts.addLast(state.getPowerWatts(uptimeMillis));
+    int targetWatts =
+        delayedWatts.size() > delaySeconds ? response.applyAsInt(delayedWatts.removeFirst()) : 0;
+    outputWatts +=
+        Math.clamp((long) targetWatts - outputWatts, -rampWattsPerSecond, rampWattsPerSecond);
+    return outputWatts;
+  }
+}

@@ -1,0 +1,98 @@
+package com.rubicell.dispatch.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.model.battery.StatusExtension;
+import org.junit.jupiter.api.Test;
+
+/** The batteries' round trip is 80 ms. The first battery gets 0 W of a base power of 0. */
+final class SparseDeliveryTest {
+  private final DeliveryCluster cluster = new DeliveryCluster(1, 10, 40);
+  private final TestBattery battery = cluster.batteries.getFirst();
+
+  @Test
+  void idleBatteryGetsNothingEvenAfterReconnecting() {
+    long index = cluster.submitInstruction(0, 0);
+    cluster.runForMillis(1000);
+    battery.connectTo(cluster.gateways.get(1));
+    cluster.runForMillis(5000);
+
+    assertEquals(0, battery.receivedSetpointCount);
+    assertEquals(new DeliveryCounts(9, 0, 0, 0, 0, 1, 0), cluster.awaitLeader().getDelivery(index));
+  }
+
+  @Test
+  void stopsBatteryThatArrivesWithTheLeaseOfAnotherGateway() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(1000);
+    battery.disconnect();
+    cluster.submitInstruction(0, 0);
+    cluster.runForMillis(100);
+    battery.connectTo(cluster.gateways.get(1));
+    cluster.runForMillis(1300);
+
+    assertEquals(0, battery.getPowerWatts());
+  }
+
+  @Test
+  void continuationDelaysNoAcknowledgementAndKeepsTheLease() {
+    startWithContinuations();
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(20);
+    long index = cluster.submitInstruction(0, 1000);
+    assertTrue(cluster.awaitAcknowledgement(index) <= 1);
+    cluster.runForMillis(30_000);
+
+    cluster.assertRegionFollows(0, 1000);
+    assertEquals(index, battery.getInstructionIndex());
+    assertEquals(1, battery.receivedSetpointCount);
+    assertEquals(10, cluster.awaitLeader().getDelivery(index).continued());
+  }
+
+  @Test
+  void refusedContinuationIsFollowedBySetpoint() {
+    startWithContinuations();
+    battery.isReachable = false;
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(200);
+    battery.isReachable = true;
+    long index = cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(200);
+
+    assertEquals(index, battery.getInstructionIndex());
+    assertEquals(2, battery.receivedSetpointCount);
+  }
+
+  @Test
+  void releasedFirmwareAndInstructionThatEndsWithinALeaseGetSetpoints() {
+    startWithContinuations();
+    battery.extension = StatusExtension.NONE;
+    cluster.runForMillis(1100);
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(500);
+    cluster.awaitLeader().appendCommand(new TestReplica.Instruct(0, 1000, 10_000));
+    cluster.runForMillis(500);
+
+    assertEquals(3, battery.receivedSetpointCount);
+    assertEquals(2, cluster.batteries.get(1).receivedSetpointCount);
+  }
+
+  @Test
+  void latePacketLeavesLaterWindowsShort() {
+    var link = new BatteryLink();
+    for (int sample = 0; sample < 20; sample++) {
+      link.recordAnswer(BatteryLink.Answer.APPLIED, 40 + sample % 5, 0, sample, 250);
+    }
+    long windowMillis = link.computeWindowMillis(250);
+    link.recordAnswer(BatteryLink.Answer.EXPIRED, 280, 0, 300, 250);
+
+    assertTrue(link.computeWindowMillis(250) <= windowMillis + 3);
+  }
+
+  private void startWithContinuations() {
+    cluster.batteries.forEach(each -> each.extension = StatusExtension.CONTINUATIONS_ONLY);
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(2000);
+  }
+}

@@ -53,6 +53,7 @@ public final class Gateway {
   final ReadingUploader uploader;
 
   private final Environment environment;
+  private final LeaderTracker leaderTracker;
   private final long originNanos;
   private final Int2ObjectOpenHashMap<DeviceConnection> connectionsById =
       new Int2ObjectOpenHashMap<>();
@@ -71,7 +72,7 @@ public final class Gateway {
     credits = new CreditScheduler();
     reports = new ReportProcessor(this);
     submitter = new ReadingSubmitter(this);
-    var leaderTracker = new LeaderTracker(environment, settings);
+    leaderTracker = new LeaderTracker(environment, settings);
     delivery = new GatewayDelivery(environment, settings, leaderTracker, writes);
     uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, submitter);
     clocks = new BatteryClocks(delivery);
@@ -106,9 +107,14 @@ public final class Gateway {
     for (int count = Math.ceilDiv(sweepQueue.size(), partCount); count > 0; count--) {
       sweepQueue
           .removeFirst()
-          .terminate(Disconnect.SERVER_SHUTTING_DOWN, "the gateway is stopping");
+          .terminate(
+              Disconnect.SERVER_SHUTTING_DOWN, "the gateway is stopping its service; use another");
     }
     return !sweepQueue.isEmpty();
+  }
+
+  public LeaderTracker getLeaderTracker() {
+    return leaderTracker;
   }
 
   public GatewayDelivery getDelivery() {

@@ -6,6 +6,7 @@ import com.rubicell.transport.mqtt.HandshakeThreads;
 import com.rubicell.transport.mqtt.StreamHandoff;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts connections and completes their TLS handshakes, then gives them to the node thread. */
 public final class MqttListener implements AutoCloseable {
@@ -35,6 +37,8 @@ public final class MqttListener implements AutoCloseable {
   private final Optional<Supplier<SslContext>> tlsContext;
   private final int maxConnectionCount;
   private final EventLoopGroup handshakeGroup;
+  private final ServerBootstrap bootstrap = new ServerBootstrap();
+  private @Nullable ChannelFuture binding;
 
   /** {@code tlsContext} is empty for plaintext. */
   public MqttListener(
@@ -51,13 +55,39 @@ public final class MqttListener implements AutoCloseable {
 
   /** Starts to accept connections and returns the bound address. */
   public InetSocketAddress bindAddress(InetSocketAddress address) throws IOException {
-    var bootstrap =
-        new ServerBootstrap()
-            .group(handshakeGroup)
-            .handler(new LimitHandler())
-            .option(ChannelOption.SO_BACKLOG, maxConnectionCount);
-    return (InetSocketAddress)
-        NettyTransport.listen(bootstrap, address, this::acceptChannel).localAddress();
+    bootstrap
+        .group(handshakeGroup)
+        .handler(
+            NettyTransport.createInitializer(
+                channel -> channel.pipeline().addLast(new LimitHandler())))
+        .option(ChannelOption.SO_BACKLOG, maxConnectionCount);
+    Channel channel = NettyTransport.listen(bootstrap, address, this::acceptChannel);
+    bootstrap.localAddress(channel.localAddress());
+    binding = channel.newSucceededFuture();
+    return (InetSocketAddress) channel.localAddress();
+  }
+
+  /**
+   * Closes or reopens the port without blocking, so that clients and TCP health checks fail at
+   * once. Each call on the node thread retries a binding that has failed.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // A later call sees whether the port has closed.
+  public void setListening(boolean isRequested) {
+    if (binding == null
+        || !binding.isDone()
+        || handshakeGroup.isShuttingDown()
+        || isRequested == isListening()) {
+      return;
+    }
+    if (isRequested) {
+      binding = bootstrap.bind();
+    } else {
+      binding.channel().close();
+    }
+  }
+
+  public boolean isListening() {
+    return binding != null && binding.channel().isActive();
   }
 
   /** Returns the number of open connections, including those in a handshake. Thread-safe. */

@@ -2,12 +2,14 @@ package com.rubicell.node;
 
 import com.rubicell.dispatch.delivery.DeliveryStatistics;
 import com.rubicell.gateway.BatteryClocks;
+import com.rubicell.gateway.ConnectionShedder;
 import com.rubicell.gateway.Gateway;
 import com.rubicell.gateway.GatewayCounter;
 import com.rubicell.gateway.GatewayOptions;
 import com.rubicell.gateway.MqttListener;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadStatistics;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -26,8 +28,10 @@ import java.util.function.LongSupplier;
 final class GatewayNode {
   private static final int DRAIN_STEP_COUNT = 300;
   private static final int DRAIN_STEP_MILLIS = 20;
+  private static final long LISTENER_INTERVAL_NANOS = 20_000_000;
 
   private final Gateway gateway;
+  private final ConnectionShedder shedder;
   private final MeterRegistry registry;
   private final long startNanos = System.nanoTime();
 
@@ -40,8 +44,9 @@ final class GatewayNode {
   private volatile long skewedReadingCount;
   private volatile boolean hasGrant;
 
-  private GatewayNode(Gateway gateway, MeterRegistry registry) {
+  private GatewayNode(Gateway gateway, ConnectionShedder shedder, MeterRegistry registry) {
     this.gateway = gateway;
+    this.shedder = shedder;
     this.registry = registry;
     copyStatistics();
   }
@@ -58,11 +63,23 @@ final class GatewayNode {
             options);
     listener.bindAddress(context.getServiceAddress());
 
-    var node = new GatewayNode(gateway, context.getMeterRegistry());
+    var shedder =
+        new ConnectionShedder(
+            context.getEnvironment(),
+            context.getSettings(),
+            gateway,
+            () -> context.getConfiguration().getTopology().getNodes(NodeRole.GATEWAY),
+            options.maxConnections());
+    context
+        .getEnvironment()
+        .scheduleRepeating(
+            LISTENER_INTERVAL_NANOS, () -> listener.setListening(shedder.acceptsConnections()));
+    var node = new GatewayNode(gateway, shedder, context.getMeterRegistry());
     node.registerValues(listener);
     node.registerGauge("max_connections", options::maxConnections);
     context.getEnvironment().scheduleRepeating(TimeUnit.SECONDS.toNanos(1), node::copyStatistics);
-    context.setStatusSource(node::getStatus);
+    context.setStatusSource(() -> node.getStatus(listener));
+    LinkHealthReporter.registerSource(context, gateway.getLeaderTracker()::listLinkHealth);
     context.addShutdownTask(
         () -> {
           listener.close();
@@ -121,7 +138,7 @@ final class GatewayNode {
         .register(registry);
   }
 
-  private NodeStatus getStatus() {
+  private NodeStatus getStatus(MqttListener listener) {
     copyStatistics();
     Map<String, Object> details = new LinkedHashMap<>();
     details.put("uptime_s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
@@ -133,7 +150,8 @@ final class GatewayNode {
         gateway.getBatteryClocks().listSkewedBatteries().stream()
             .map(GatewayNode::describeSkew)
             .toList());
-    return new NodeStatus(hasGrant, details);
+    details.put("shedding", shedder.isShedding());
+    return new NodeStatus(hasGrant && listener.isListening(), details);
   }
 
   private static List<?> describeCounts(List<UploadStatistics.BatteryCount> counts) {

@@ -1,8 +1,11 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.dispatch.delivery.GatewayFeed.RegionRoster;
+import com.rubicell.dispatch.delivery.GatewayFeed.Service;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,6 +34,29 @@ final class AvailabilityCollector {
    */
   private record MergedRosters(byte[] states, BitSet sharedOffsets) {}
 
+  /** What becomes of a battery that no roster lists as online. */
+  private enum AbsenceRule {
+    /** A gateway's first roster is on its way. */
+    KEEP,
+    /** A gateway whose roster is unknown cannot send. */
+    AVOID,
+    /** The previous leader may have just deregistered the battery's gateway. */
+    OFFLINE_UNLESS_AVOIDED,
+    OFFLINE;
+
+    byte computeState(byte journaledState) {
+      return switch (this) {
+        case KEEP -> journaledState;
+        case AVOID -> RegionAvailability.markAvoided(journaledState);
+        case OFFLINE_UNLESS_AVOIDED ->
+            RegionAvailability.getLinkClass(journaledState) == RegionAvailability.AVOIDED_LINK_CLASS
+                ? journaledState
+                : RegionAvailability.OFFLINE;
+        case OFFLINE -> RegionAvailability.OFFLINE;
+      };
+    }
+  }
+
   private final DeliveryHost host;
   private final BitSet changedRegions = new BitSet();
 
@@ -44,10 +70,13 @@ final class AvailabilityCollector {
     invalidateAllRegions();
   }
 
-  void handleRosterChange(int regionIndex, RegionRoster previous, RegionRoster current) {
+  void handleRosterChange(
+      int regionIndex, RegionRoster previous, RegionRoster current, Service service) {
     changedRegions.set(regionIndex);
     MergedRosters merged = mergedByRegion.get(regionIndex);
-    if (merged == null || !Arrays.equals(previous.packedOffsets(), current.packedOffsets())) {
+    if (merged == null
+        || service != Service.NORMAL
+        || !Arrays.equals(previous.packedOffsets(), current.packedOffsets())) {
       mergedByRegion.remove(regionIndex);
       return;
     }
@@ -74,8 +103,8 @@ final class AvailabilityCollector {
   }
 
   /** Returns the next changes to journal. The previous entry must have been applied. */
-  Optional<AvailabilityEntry> createEntry(Collection<GatewayFeed> feeds) {
-    boolean areRostersComplete = feeds.stream().allMatch(GatewayFeed::hasReported);
+  Optional<AvailabilityEntry> createEntry(Collection<GatewayFeed> feeds, long leadershipMillis) {
+    AbsenceRule rule = selectAbsenceRule(feeds, leadershipMillis);
     List<RegionAvailability> changes = new ArrayList<>();
     int regionCount = host.getRegionCount();
     int comparedCount = 0;
@@ -83,15 +112,14 @@ final class AvailabilityCollector {
       int regionIndex = nextRegionIndex;
       nextRegionIndex = (regionIndex + 1) % regionCount;
       if (changedRegions.get(regionIndex)) {
-        changedRegions.set(regionIndex, !areRostersComplete);
+        changedRegions.set(regionIndex, rule != AbsenceRule.OFFLINE);
         MergedRosters merged = mergedByRegion.get(regionIndex);
         if (merged == null) {
           merged = mergeRosters(regionIndex, feeds);
           mergedByRegion.put(regionIndex, merged);
           comparedCount += merged.states().length;
         }
-        Optional<RegionAvailability> change =
-            findChanges(regionIndex, merged.states(), areRostersComplete);
+        Optional<RegionAvailability> change = findChanges(regionIndex, merged.states(), rule);
         change.ifPresent(changes::add);
         comparedCount += change.map(found -> found.offsets().length).orElse(0);
       }
@@ -99,11 +127,30 @@ final class AvailabilityCollector {
     return changes.isEmpty() ? Optional.empty() : Optional.of(new AvailabilityEntry(changes));
   }
 
+  private static AbsenceRule selectAbsenceRule(
+      Collection<GatewayFeed> feeds, long leadershipMillis) {
+    List<Service> unreported =
+        feeds.stream().filter(feed -> !feed.hasReported()).map(GatewayFeed::getService).toList();
+    if (unreported.contains(Service.NORMAL)) {
+      return AbsenceRule.KEEP;
+    }
+    if (unreported.contains(Service.AVOIDED)) {
+      return AbsenceRule.AVOID;
+    }
+    return leadershipMillis < DeliveryTiming.AVOIDANCE_MILLIS
+        ? AbsenceRule.OFFLINE_UNLESS_AVOIDED
+        : AbsenceRule.OFFLINE;
+  }
+
   private MergedRosters mergeRosters(int regionIndex, Collection<GatewayFeed> feeds) {
     byte[] states = new byte[host.getBatteryCount(regionIndex)];
     boolean[] isListed = new boolean[states.length];
     BitSet sharedOffsets = new BitSet();
     for (GatewayFeed feed : feeds) {
+      if (feed.getService() == Service.FAILED) {
+        continue;
+      }
+      boolean isAvoided = feed.getService() == Service.AVOIDED;
       RegionRoster roster = feed.getRoster(regionIndex);
       int[] offsets = roster.offsets();
       for (int i = 0; i < offsets.length && offsets[i] < states.length; i++) {
@@ -112,17 +159,22 @@ final class AvailabilityCollector {
           sharedOffsets.set(offset);
         }
         isListed[offset] = true;
-        states[offset] = RegionAvailability.selectBetter(states[offset], roster.states()[i]);
+        states[offset] =
+            RegionAvailability.selectBetter(
+                states[offset],
+                isAvoided
+                    ? RegionAvailability.markAvoided(roster.states()[i])
+                    : roster.states()[i]);
       }
     }
     return new MergedRosters(states, sharedOffsets);
   }
 
-  /** A battery that no roster lists is offline only if every gateway's roster is known. */
   private Optional<RegionAvailability> findChanges(
-      int regionIndex, byte[] states, boolean areRostersComplete) {
+      int regionIndex, byte[] states, AbsenceRule rule) {
     byte[] journaledStates = host.getAvailability(regionIndex);
-    BitSet changed = new BitSet();
+    var offsets = new IntArrayList();
+    var changedStates = new ByteArrayOutputStream();
     for (int offset = 0; offset < states.length; offset++) {
       int equalCount =
           Arrays.mismatch(states, offset, states.length, journaledStates, offset, states.length);
@@ -130,17 +182,18 @@ final class AvailabilityCollector {
         break;
       }
       offset += equalCount;
-      if (areRostersComplete || states[offset] != RegionAvailability.OFFLINE) {
-        changed.set(offset);
+      byte state =
+          states[offset] == RegionAvailability.OFFLINE
+              ? rule.computeState(journaledStates[offset])
+              : states[offset];
+      if (state != journaledStates[offset]) {
+        offsets.add(offset);
+        changedStates.write(state);
       }
     }
-    int[] offsets = changed.stream().toArray();
-    byte[] changedStates = new byte[offsets.length];
-    for (int i = 0; i < offsets.length; i++) {
-      changedStates[i] = states[offsets[i]];
-    }
-    return offsets.length == 0
+    return offsets.isEmpty()
         ? Optional.empty()
-        : Optional.of(new RegionAvailability(regionIndex, offsets, changedStates));
+        : Optional.of(
+            new RegionAvailability(regionIndex, offsets.toIntArray(), changedStates.toByteArray()));
   }
 }

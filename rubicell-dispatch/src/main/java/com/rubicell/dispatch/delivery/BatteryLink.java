@@ -129,6 +129,13 @@ final class BatteryLink {
         : Math.min(maxMillis, roundTrip.getWindowMillis());
   }
 
+  /** Returns the part of a grant that a setpoint needs, or 0 if the link is unmeasured. */
+  int getLeastWindowMillis(int windowMillis) {
+    return roundTrip.getSampleCount() == 0
+        ? 0
+        : Math.min(computeMaxWindowMillis(windowMillis), roundTrip.getMinMillis());
+  }
+
   int getLinkClass() {
     return linkClass;
   }

@@ -21,6 +21,13 @@ public final class BatterySession {
   /** A battery that has sent no status for this long is offline. */
   private static final int SILENCE_TIMEOUT_MILLIS = 5000;
 
+  private static final int STATUS_INTERVAL_MILLIS = 1000;
+
+  /**
+   * A status is overdue once it is later than one TCP retransmission on the longest link explains.
+   */
+  private static final int STATUS_DELAY_MILLIS = 400;
+
   /** A battery sends a reading each second, at most a second after that second ends. */
   private static final int READING_DELAY_MILLIS = 2000;
 
@@ -65,6 +72,7 @@ public final class BatterySession {
   private final int handle;
   private final Attempt firstAttempt = new Attempt();
   private int attemptCount;
+  private int statusIntervalMillis;
 
   // These are values of statusMillis, because a battery without a status is offline anyway.
   private long onTimeUntilMillis;
@@ -123,6 +131,15 @@ public final class BatterySession {
 
   void recordStatus(int chargeWattHours, StatusExtension extension, long nowMillis) {
     firstStatusMillis = statusMillis == NO_TIME ? nowMillis : firstStatusMillis;
+    // The interval follows a longer gap at once, and a shorter one slowly.
+    statusIntervalMillis =
+        Math.clamp(
+            Math.max(
+                statusMillis == NO_TIME ? 0 : nowMillis - statusMillis,
+                statusIntervalMillis * 7 / 8),
+            STATUS_INTERVAL_MILLIS,
+            SILENCE_TIMEOUT_MILLIS);
+    region.setStatusDeadline(offset, nowMillis + statusIntervalMillis + STATUS_DELAY_MILLIS);
     statusMillis = nowMillis;
     stateOfChargeWattHours = chargeWattHours;
     acceptsContinuations = extension.acceptsContinuations();

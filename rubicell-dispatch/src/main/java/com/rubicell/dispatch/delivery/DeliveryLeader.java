@@ -24,14 +24,6 @@ import java.util.concurrent.TimeUnit;
  */
 final class DeliveryLeader {
   private static final int TICK_MILLIS = 100;
-  private static final int MIN_SILENCE_TIMEOUT_MILLIS = 500;
-
-  /**
-   * A silent gateway's batteries stay available this long after its deregistration. They keep their
-   * leases, and most reconnect elsewhere sooner, so a gateway failure causes no refusal or
-   * re-split.
-   */
-  private static final int ROSTER_RETENTION_TICKS = 5500 / TICK_MILLIS;
 
   /** Grant requests that arrive within this time share one round of leadership confirmation. */
   private static final long GRANT_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -50,6 +42,7 @@ final class DeliveryLeader {
       long commitIndex, Map<GatewayKey, Long> requestMillisByGateway) {}
 
   private final Environment environment;
+  private final ClusterSettings settings;
   private final ReplicatedJournal journal;
   private final DeliveryHost host;
   private final FeedState state;
@@ -63,6 +56,8 @@ final class DeliveryLeader {
   private final ArrayDeque<ConfirmedRequests> confirmedRequests = new ArrayDeque<>();
   private final LinkedHashMap<GatewayKey, GatewayReport> queuedReports = new LinkedHashMap<>();
   private Map<GatewayKey, Long> unconfirmedRequests = new TreeMap<>();
+  private int bestGrantAgeMillis = Integer.MAX_VALUE;
+  private long tickCount;
   private long lastAppendedIndex;
   private long nextUpdateNanos;
   private boolean isUpdateScheduled;
@@ -77,6 +72,7 @@ final class DeliveryLeader {
       FeedState state,
       DeliveryLedger ledger) {
     this.environment = environment;
+    this.settings = settings;
     this.journal = journal;
     this.host = host;
     this.state = state;
@@ -84,8 +80,7 @@ final class DeliveryLeader {
     this.deliveryCollector = new DeliveryCollector(host, ledger);
     this.availabilityCollector = new AvailabilityCollector(host);
     this.limitCollector = new PowerLimitCollector(host);
-    this.silenceTimeoutTicks =
-        Math.max(MIN_SILENCE_TIMEOUT_MILLIS, 2 * settings.deliveryWindowMillis()) / TICK_MILLIS + 1;
+    this.silenceTimeoutTicks = OutageDetector.getTimeoutMillis(settings) / TICK_MILLIS + 1;
     this.nextUpdateNanos = environment.getMonotonicNanos();
     this.tickTimer =
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
@@ -125,6 +120,7 @@ final class DeliveryLeader {
   void handleGrantRequest(GatewayKey key, GrantRequest request) {
     GatewayFeed feed = getFeed(key);
     feed.silentTickCount = 0;
+    feed.recordGrantAge(request.grantAgeMillis(), bestGrantAgeMillis);
     if (request.hasGap()) {
       feed.rewindTo(request.appliedIndex());
       scheduleUpdates();
@@ -217,7 +213,8 @@ final class DeliveryLeader {
   }
 
   private GatewayFeed getFeed(GatewayKey key) {
-    return feeds.computeIfAbsent(key, _ -> new GatewayFeed(key, state, host, environment));
+    return feeds.computeIfAbsent(
+        key, _ -> new GatewayFeed(key, state, host, environment, settings));
   }
 
   private void sendUpdates() {
@@ -258,7 +255,14 @@ final class DeliveryLeader {
   }
 
   private void handleTick() {
-    feeds.values().forEach(feed -> feed.silentTickCount++);
+    tickCount++;
+    bestGrantAgeMillis = Integer.MAX_VALUE;
+    for (GatewayFeed feed : feeds.values()) {
+      if (feed.recordTick(TICK_MILLIS)) {
+        availabilityCollector.invalidateAllRegions();
+      }
+      bestGrantAgeMillis = Math.min(bestGrantAgeMillis, feed.getGrantAgeMillis());
+    }
     // The collectors compare with committed state, so their previous entries must be applied first.
     if (!canAppend() || lastAppendedIndex > state.getAppliedIndex()) {
       return;
@@ -283,7 +287,9 @@ final class DeliveryLeader {
       feed.registration = GatewayFeed.Registration.DEREGISTERING;
       appendEntry(new GatewayRegistration(feed.key.gatewayIndex(), feed.key.incarnation(), false));
     }
-    availabilityCollector.createEntry(feeds.values()).ifPresent(this::appendEntry);
+    availabilityCollector
+        .createEntry(feeds.values(), tickCount * TICK_MILLIS)
+        .ifPresent(this::appendEntry);
     limitCollector
         .createEntry(feeds.values(), journal.getNextEntryTimeMillis())
         .ifPresent(this::appendEntry);
@@ -291,7 +297,7 @@ final class DeliveryLeader {
 
   private boolean isRosterExpired(GatewayFeed feed) {
     return feed.registration == GatewayFeed.Registration.DEREGISTERED
-        && feed.silentTickCount >= silenceTimeoutTicks + ROSTER_RETENTION_TICKS;
+        && feed.silentTickCount >= DeliveryTiming.AVOIDANCE_MILLIS / TICK_MILLIS;
   }
 
   private boolean canAppend() {

@@ -2,11 +2,17 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
+import java.util.Arrays;
 
 /**
  * A gateway's monotonic time in whole milliseconds, its grant, and its estimates of journal time.
  */
 final class GatewayClock {
+  /** Grants' round trips are kept by interval, for {@link DeliveryTiming#AVOIDANCE_MILLIS}. */
+  private static final int INTERVAL_MILLIS = 500;
+
+  private final int[] minRoundTripsMillis =
+      new int[DeliveryTiming.AVOIDANCE_MILLIS / INTERVAL_MILLIS];
   private final Environment environment;
   private final long originNanos;
   private final int windowMillis;
@@ -16,6 +22,8 @@ final class GatewayClock {
   private long receiveMillis;
   private long journalTimeMillis;
   private long inputLagMillis;
+  private int intervalMinMillis;
+  private int lastingRoundTripMillis;
 
   GatewayClock(Environment environment, ClusterSettings settings) {
     this.environment = environment;
@@ -50,7 +58,9 @@ final class GatewayClock {
    */
   void acceptGrant(GatewayUpdate.Grant grant) {
     long nowMillis = getNowMillis();
-    if (grant.requestMillis() >= Math.max(requestMillis, nowMillis - windowMillis / 2)) {
+    if (grant.requestMillis()
+        >= Math.max(requestMillis, nowMillis - DeliveryTiming.getMaxGrantAgeMillis(windowMillis))) {
+      recordRoundTrip((int) (nowMillis - grant.requestMillis()), nowMillis);
       hasReceivedGrant = true;
       requestMillis = grant.requestMillis();
       receiveMillis = nowMillis;
@@ -63,9 +73,27 @@ final class GatewayClock {
     return hasReceivedGrant;
   }
 
-  /** Returns whether enough of the grant remains for a setpoint to be likely to arrive in time. */
+  /** Returns whether enough of the grant remains for a setpoint on a short link. */
   boolean canSend(long nowMillis) {
-    return hasReceivedGrant && nowMillis - requestMillis <= windowMillis / 2;
+    return hasReceivedGrant
+        && nowMillis - requestMillis <= DeliveryTiming.getMaxGrantAgeMillis(windowMillis);
+  }
+
+  /** Returns the time since the latest grant was requested, or the largest int without one. */
+  int getGrantAgeMillis() {
+    return hasReceivedGrant
+        ? Math.clamp(getNowMillis() - requestMillis, 0, Integer.MAX_VALUE)
+        : Integer.MAX_VALUE;
+  }
+
+  /** Returns the longest window that any grant of the last complete interval allowed. */
+  int getRecentWindowMillis() {
+    return windowMillis - minRoundTripsMillis[0];
+  }
+
+  /** As {@link #getRecentWindowMillis}, over {@link DeliveryTiming#AVOIDANCE_MILLIS}. */
+  int getLastingWindowMillis() {
+    return windowMillis - lastingRoundTripMillis;
   }
 
   /** Returns the time at which the latest grant was requested. */
@@ -95,5 +123,16 @@ final class GatewayClock {
   /** Returns a gateway time that is no later than the journal time {@code timeMillis}. */
   long toGatewayMillis(long timeMillis) {
     return requestMillis + timeMillis - journalTimeMillis - 1;
+  }
+
+  private void recordRoundTrip(int roundTripMillis, long nowMillis) {
+    if (nowMillis / INTERVAL_MILLIS != receiveMillis / INTERVAL_MILLIS) {
+      System.arraycopy(
+          minRoundTripsMillis, 0, minRoundTripsMillis, 1, minRoundTripsMillis.length - 1);
+      minRoundTripsMillis[0] = intervalMinMillis;
+      lastingRoundTripMillis = Arrays.stream(minRoundTripsMillis).min().orElseThrow();
+      intervalMinMillis = roundTripMillis;
+    }
+    intervalMinMillis = Math.min(intervalMinMillis, roundTripMillis);
   }
 }

@@ -102,6 +102,11 @@ public final class GatewayDelivery implements EnrolmentView {
     return clock.canSend(clock.getNowMillis());
   }
 
+  /** Returns the time since the latest grant was requested, or the largest int without one. */
+  public int getGrantAgeMillis() {
+    return clock.getGrantAgeMillis();
+  }
+
   /** Returns the current journal time. Valid once {@link #isReady}. */
   @Override
   public long getJournalTimeMillis() {
@@ -250,7 +255,12 @@ public final class GatewayDelivery implements EnrolmentView {
   private void requestGrant(NodeId leader) {
     environment.send(
         leader,
-        new GrantRequest(clock.getNowMillis(), appliedIndex, hasGap, barrierReporter.getReport()));
+        new GrantRequest(
+            clock.getNowMillis(),
+            clock.getGrantAgeMillis(),
+            appliedIndex,
+            hasGap,
+            barrierReporter.getReport()));
   }
 
   private void handleFence(SetpointFence fence) {

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
 import com.rubicell.model.column.ColumnSelector;
+import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -19,6 +20,15 @@ final class GatewayFeed {
     REGISTERED,
     DEREGISTERING,
     DEREGISTERED
+  }
+
+  /** What the gateway's roster counts for. */
+  enum Service {
+    NORMAL,
+    /** It has no grants, or much later ones than another gateway. Splits prefer other batteries. */
+    AVOIDED,
+    /** It has been unable to send for so long that its batteries are no capacity. */
+    FAILED
   }
 
   /** The gateway's batteries in one region, by ascending offset. */
@@ -44,6 +54,9 @@ final class GatewayFeed {
   /** Travels with the next update, which is at the latest the next grant. */
   Optional<GatewayUpdate.ReportReceipt> unsentReceipt = Optional.empty();
 
+  private final OutageDetector usableGrants;
+  private final OutageDetector promptGrants;
+  private final int windowMillis;
   private final long feedId;
   private final FeedState state;
   private final DeliveryHost host;
@@ -51,18 +64,61 @@ final class GatewayFeed {
   private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
   private final Map<Integer, GatewayReport.Limits> limitsByRegion = new TreeMap<>();
+  private int grantAgeMillis = Integer.MAX_VALUE;
   private long sentIndex;
   private long updateSequence;
   private long reportSequence;
   private long reportedIndex;
   private List<GatewayReport.RegionSummary> summaries = List.of();
 
-  GatewayFeed(GatewayKey key, FeedState state, DeliveryHost host, Environment environment) {
+  GatewayFeed(
+      GatewayKey key,
+      FeedState state,
+      DeliveryHost host,
+      Environment environment,
+      ClusterSettings settings) {
+    usableGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
+    promptGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
+    windowMillis = settings.deliveryWindowMillis();
     this.key = key;
     this.state = state;
     this.host = host;
     this.environment = environment;
     this.feedId = state.getAppliedIndex();
+  }
+
+  /** {@code bestAgeMillis} is the least grant age of any gateway. */
+  void recordGrantAge(int ageMillis, int bestAgeMillis) {
+    grantAgeMillis = ageMillis;
+    if (ageMillis <= DeliveryTiming.getMaxGrantAgeMillis(windowMillis)) {
+      usableGrants.recordService();
+      if (ageMillis <= Math.max(windowMillis / 2, 2L * bestAgeMillis)) {
+        promptGrants.recordService();
+      }
+    }
+  }
+
+  /**
+   * Returns the grant age in the latest request, or the largest int unless the service is normal.
+   */
+  int getGrantAgeMillis() {
+    return getService() == Service.NORMAL ? grantAgeMillis : Integer.MAX_VALUE;
+  }
+
+  /** Returns whether the tick has changed {@link #getService}. */
+  boolean recordTick(int tickMillis) {
+    Service previous = getService();
+    silentTickCount++;
+    usableGrants.advanceTime(tickMillis);
+    promptGrants.advanceTime(tickMillis);
+    return getService() != previous;
+  }
+
+  Service getService() {
+    if (usableGrants.hasFailed()) {
+      return Service.FAILED;
+    }
+    return promptGrants.hasOutage() ? Service.AVOIDED : Service.NORMAL;
   }
 
   /** Stores the report's rosters and summaries, or returns false if it is outdated. */
@@ -82,7 +138,7 @@ final class GatewayFeed {
       replaceRoster(roster);
       limitsByRegion.put(roster.regionIndex(), roster.limits());
       availability.handleRosterChange(
-          roster.regionIndex(), previous, getRoster(roster.regionIndex()));
+          roster.regionIndex(), previous, getRoster(roster.regionIndex()), getService());
     }
     return true;
   }

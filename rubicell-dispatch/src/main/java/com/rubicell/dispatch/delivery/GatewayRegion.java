@@ -30,6 +30,10 @@ final class GatewayRegion {
 
   private @Nullable BatterySession[] sessionsByOffset = new BatterySession[0];
   private @Nullable ResponseMonitor[] monitorsByOffset = new ResponseMonitor[0];
+
+  /** The low 32 bits of gateway times. Scanning them touches no session. */
+  private int[] statusDeadlinesMillis = {};
+
   private final BitSet attachedOffsets = new BitSet();
   private @Nullable SetpointBatch current;
   private long latestIndex;
@@ -62,6 +66,7 @@ final class GatewayRegion {
     if (session.offset >= sessionsByOffset.length) {
       sessionsByOffset = Arrays.copyOf(sessionsByOffset, session.offset + session.offset / 2 + 1);
       stateByOffset = Arrays.copyOf(stateByOffset, sessionsByOffset.length);
+      statusDeadlinesMillis = Arrays.copyOf(statusDeadlinesMillis, sessionsByOffset.length);
     }
     stateByOffset[session.offset] = RegionAvailability.OFFLINE;
     sessionsByOffset[session.offset] = session;
@@ -69,6 +74,28 @@ final class GatewayRegion {
     idleOffsets.clear(session.offset);
     hasRosterChanged = true;
     hasNewBattery = true;
+  }
+
+  void setStatusDeadline(int offset, long deadlineMillis) {
+    statusDeadlinesMillis[offset] = (int) deadlineMillis;
+  }
+
+  /** {@code inputMillis} is the time up to which the gateway has read its input. */
+  boolean isStatusOverdue(int offset, long inputMillis) {
+    return (int) inputMillis - statusDeadlinesMillis[offset] > 0;
+  }
+
+  /** Makes splits avoid the batteries that have just fallen silent. */
+  void avoidOverdueBatteries(long inputMillis) {
+    for (int offset = attachedOffsets.nextSetBit(0);
+        offset >= 0;
+        offset = attachedOffsets.nextSetBit(offset + 1)) {
+      if (isStatusOverdue(offset, inputMillis)
+          && getLinkClass(offset) > RegionAvailability.AVOIDED_LINK_CLASS) {
+        stateByOffset[offset] = RegionAvailability.markAvoided(stateByOffset[offset]);
+        hasRosterChanged = true;
+      }
+    }
   }
 
   int getLinkClass(int offset) {

@@ -130,6 +130,7 @@ final class GatewayReporter {
 
   private void finishTick() {
     for (GatewayRegion region : regions) {
+      region.avoidOverdueBatteries(clock.getNowMillis() - clock.getInputLagMillis());
       if (isScanDue(region) || region.hasRosterChanged) {
         getScan(region).updateRoster(nextSequence);
       }

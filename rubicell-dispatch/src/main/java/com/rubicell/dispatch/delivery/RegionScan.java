@@ -103,7 +103,20 @@ final class RegionScan {
       session.link.recordAnswer(
           BatteryLink.Answer.EXPIRED, nowMillis - limitMillis, 0, nowMillis, windowMillis);
     }
-    region.stateByOffset[offset] = session.computeAvailability(inputMillis);
+    region.stateByOffset[offset] = computeState(session, inputMillis);
     return session;
+  }
+
+  /** Late grants cost only the links that no longer fit in what remains of their window. */
+  private byte computeState(BatterySession session, long inputMillis) {
+    byte state = session.computeAvailability(inputMillis);
+    int roundTripMillis = session.link.getLeastWindowMillis(windowMillis);
+    if (RegionAvailability.isAvailable(state) && roundTripMillis > clock.getLastingWindowMillis()) {
+      return RegionAvailability.SLOW_LINK;
+    }
+    return roundTripMillis > clock.getRecentWindowMillis()
+            || region.isStatusOverdue(session.offset, inputMillis)
+        ? RegionAvailability.markAvoided(state)
+        : state;
   }
 }

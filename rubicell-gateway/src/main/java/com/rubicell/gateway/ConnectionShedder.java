@@ -1,0 +1,151 @@
+package com.rubicell.gateway;
+
+import com.rubicell.dispatch.delivery.OutageDetector;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a gateway's clients to other gateways when it cannot serve them and those can.
+ *
+ * <p>A gateway cannot tell its own fault from one of the whole cluster, in which disconnecting
+ * would only add a reconnect storm. So it asks its peers, and only a healthy one answers.
+ */
+public final class ConnectionShedder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionShedder.class);
+  private static final int TICK_MILLIS = 20;
+  private static final int PROBE_INTERVAL_MILLIS = 200;
+  private static final int OFFER_LIFETIME_MILLIS = 5 * PROBE_INTERVAL_MILLIS;
+
+  /** Longer than it takes a leader that is slow or cut off to hand over. */
+  private static final int FAILURE_MILLIS = 2000;
+
+  /**
+   * With a second of backoff, every battery moves within the 6 s in which it counts as capacity.
+   */
+  private static final int SHEDDING_MILLIS = 3000;
+
+  /** Gateways that regain service after a common outage do so within this time of each other. */
+  private static final int MIN_HEALTHY_MILLIS = 5000;
+
+  /** Asks another gateway for a {@link ConnectionOffer}. */
+  @MessageId(260)
+  public record ConnectionOfferRequest() implements Message {}
+
+  /** States that the sender is healthy and accepts {@code connectionCount} more connections. */
+  @MessageId(261)
+  public record ConnectionOffer(int connectionCount) implements Message {}
+
+  private record ReceivedOffer(int connectionCount, long receiveMillis) {}
+
+  private final Environment environment;
+  private final Gateway gateway;
+  private final Supplier<List<NodeId>> gatewaySource;
+  private final int windowMillis;
+  private final long originNanos;
+  private final OutageDetector outages;
+  private final Map<NodeId, ReceivedOffer> offerByPeer = new TreeMap<>();
+  private long tickMillis;
+  private long grantMillis;
+  private long probeMillis;
+  private long sheddingEndMillis;
+  private boolean isShedding;
+
+  /** {@code gatewaySource} lists the cluster's gateways. */
+  public ConnectionShedder(
+      Environment environment,
+      ClusterSettings settings,
+      Gateway gateway,
+      Supplier<List<NodeId>> gatewaySource,
+      int maxConnectionCount) {
+    this.environment = environment;
+    this.gateway = gateway;
+    this.gatewaySource = gatewaySource;
+    windowMillis = settings.deliveryWindowMillis();
+    originNanos = environment.getMonotonicNanos();
+    outages = new OutageDetector(settings, FAILURE_MILLIS);
+    environment.registerHandler(
+        ConnectionOfferRequest.class,
+        Set.of(NodeRole.GATEWAY),
+        (peer, _) -> {
+          if (outages.getMillisSinceTimeout() >= MIN_HEALTHY_MILLIS && canServe(windowMillis / 4)) {
+            environment.send(
+                peer, new ConnectionOffer(maxConnectionCount - gateway.connectionCount.get()));
+          }
+        });
+    environment.registerHandler(
+        ConnectionOffer.class,
+        Set.of(NodeRole.GATEWAY),
+        (peer, offer) ->
+            offerByPeer.put(peer, new ReceivedOffer(offer.connectionCount(), getNowMillis())));
+    environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
+  }
+
+  public boolean isShedding() {
+    return isShedding;
+  }
+
+  /** Returns false while the gateway sheds its clients, or has had no grant for seconds. */
+  public boolean acceptsConnections() {
+    return !isShedding && !(outages.hasFailed() && tickMillis - grantMillis >= FAILURE_MILLIS);
+  }
+
+  private boolean canServe(int maxGrantAgeMillis) {
+    return gateway.delivery.getGrantAgeMillis() <= maxGrantAgeMillis
+        && gateway.getLeaderTracker().reachesEveryLeader();
+  }
+
+  private void handleTick() {
+    long nowMillis = getNowMillis();
+    outages.advanceTime(nowMillis - tickMillis);
+    tickMillis = nowMillis;
+    if (canServe(windowMillis / 2)) {
+      outages.recordService();
+    }
+    if (gateway.delivery.hasGrant()) {
+      grantMillis = nowMillis;
+    }
+    if (outages.hasFailed() && nowMillis - probeMillis >= PROBE_INTERVAL_MILLIS) {
+      probeMillis = nowMillis;
+      gatewaySource.get().stream()
+          .filter(peer -> !peer.equals(environment.getNodeId()))
+          .forEach(peer -> environment.send(peer, new ConnectionOfferRequest()));
+    }
+    boolean wasShedding = isShedding;
+    isShedding = outages.hasFailed() && countOfferedConnections() > gateway.connectionCount.get();
+    if (isShedding && !wasShedding && gateway.connectionCount.get() > 0) {
+      sheddingEndMillis = nowMillis + SHEDDING_MILLIS;
+      LOGGER.warn(
+          "Moving {} connections to other gateways, because this one {}",
+          gateway.connectionCount.get(),
+          gateway.getLeaderTracker().reachesEveryLeader()
+              ? "stalls or gets its grants late"
+              : "cannot reach the leader of a journal");
+    }
+    if (isShedding) {
+      gateway.disconnectPart((int) Math.max(1, (sheddingEndMillis - nowMillis) / TICK_MILLIS));
+    }
+  }
+
+  private long countOfferedConnections() {
+    offerByPeer
+        .values()
+        .removeIf(offer -> tickMillis - offer.receiveMillis() > OFFER_LIFETIME_MILLIS);
+    return offerByPeer.values().stream().mapToLong(ReceivedOffer::connectionCount).sum();
+  }
+
+  private long getNowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - originNanos);
+  }
+}

@@ -1,0 +1,74 @@
+# The sparse, incremental split
+
+## Problem
+
+Pro rata gave every battery a new setpoint for every instruction. The barrier waits for the longest window in flight, so
+over links with jitter the acknowledgement p99 was the longest window allowed, 213 ms, plus the commit.
+
+## Method
+
+Policies were compared in a throwaway model: the production replicas, `DispatchClient` and one `GatewayDelivery` in
+simulated time, with the benchmark's workloads, link model and inverters. A write costs the gateway's thread 20 µs at
+18,000 batteries, or 40 µs at 9,000, and a commit takes 2.5 ms. A run takes about 20 s and is exactly repeatable, which
+allowed some 70 runs. It has no TLS, no read cost and no scheduler, so it ranks policies and is optimistic about tails.
+Figures from real processes are in `docs/performance.md`.
+
+## Decisions
+
+**The link class is journaled, in the availability byte.** Soft state on the leader would cost no entries, but a new leader
+would split its first instructions, the slowest ones of all, without it. The class follows the window and not the
+least round trip, because the window is what the barrier waits for.
+
+**No sorting.** A split sums the room in each of 15 classes, finds the class in which the change ends, and makes one more
+pass. Within that class, batteries are taken at even spacing, as in Bresenham's line algorithm. Taking the first offsets would
+put a small level behind one hub. Both passes use masks, since classes are in random order. `DispatchStateBenchmark
+2000000 8`, on a machine with a load average of 24: at best 14.0 ms on one thread and 2.3 in parallel, against pro
+rata's medians of 5.8 and 1.8. Pro rata needed one lookup a battery, and this needs the present setpoint too.
+
+**Base load on long links.** Plain incremental splitting fills from the shortest link up, so in an emergency the
+idle batteries are the longest links, and every new highest level must start some. When a split at 75% or more has to
+reach past the shortest quarter anyway, it now starts a further 16% of capacity and stops as much on the shortest links.
+Acknowledgement p99 in ms, two seeds, 60 s:
+
+| Workload | Without | With |
+|---|---|---|
+| `emergency` | 54, 69 | 34, 35 |
+| `emergency`, Poisson | 105, 61 | 41, 36 |
+| `stress` at utilization 0.8, when the rule began at 50% | 65, 60 | 78, 84 |
+
+The guess that it would help from 50% was wrong: with reversals, every battery that is started must soon be stopped.
+
+**A profile is chosen at its peak and scaled.** Splitting each point incrementally would run the shortest links at full
+power throughout, and capacity assumes that each battery's energy is in proportion to the profile's. Running batteries at
+exactly their capacity also exposed that the profile's duration was rounded down by up to 7 ms; it is now rounded up.
+
+**Readings prove idleness.** A new session must not get a 0 W setpoint with the longest window, or a gateway failure
+undoes the gain for as long as batteries reconnect. The options were a bitmap of recent non-zero setpoints from the leader,
+which a new leader lacks; waiting out a whole lease, which sends stops for 15 s; and the `instruction_index` that every
+released battery already puts in each reading. The last needs no new state, and also catches a battery that a second gateway
+started. It delays the stop of a reconnected battery by up to a second.
+
+**Long links go first.** They take longest, and the barrier ends with them. At first they went first after every
+instruction, and behind a bottleneck 20 long links then took 70% of the capacity from 190 short ones. They now go first once in each pass.
+
+## Wear and capacity
+
+`WearBenchmark` runs a week of 16 units' acceptances with 30 minutes of `stress` a day. Rotation pairs running batteries with
+idle ones at a random shift, and exchanges a pair whose scores differ by more than one charge level. A score is
+throughput less a weight times the charge. Sorting by score was not tried: it would stall the leader for the largest regions.
+
+| Charge weight, share a minute | Worst wear ratio, a cycle a week or more | Worst capacity over pro rata's, p1 |
+|---|---|---|
+| Pro rata | 1.25 | 1 |
+| 0, 1/32 | 1.36 | 0.83 |
+| 1, 1/32 | 1.22 | 0.83 |
+| 1, 1/16 | 1.09 | 0.83 |
+| 1, 1/8 | 1.09 | 0.83 |
+| 2, 1/32 | 1.20 | 0.83 |
+| **2, 1/16** | 1.12 | 0.83, and 0.9 or more in 11 of 16 regions |
+| 4, 1/16 | 1.16 | 0.87 |
+| 4, 1/8 | 1.18 | 0.87 |
+
+The wear target of 1.15 is met. **The capacity target of 0.9 is missed** in five regions, with 4 to 14 cycles a week. Rotating faster
+changes nothing, so the rate is not the limit. The likely one, not proved, is that charge is journaled in sixteenths: pro rata keeps all
+batteries within one level, and rotation acts only on a difference of more than one.

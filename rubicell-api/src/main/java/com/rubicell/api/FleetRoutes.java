@@ -218,6 +218,8 @@ public final class FleetRoutes {
           String availability =
               switch (battery.availability()) {
                 case RegionAvailability.OFFLINE -> "offline";
+                case RegionAvailability.CLOCK_SKEW -> "clock_skew";
+                case RegionAvailability.IDENTITY_CONFLICT -> "identity_conflict";
                 case RegionAvailability.SLOW_LINK -> "slow_link";
                 case RegionAvailability.NOT_DELIVERING -> "not_delivering";
                 default -> "available";
@@ -277,6 +279,8 @@ public final class FleetRoutes {
           .put("offline_count", region.offlineCount())
           .put("slow_link_count", region.slowLinkCount())
           .put("not_delivering_count", region.notDeliveringCount())
+          .put("clock_skew_count", region.clockSkewCount())
+          .put("identity_conflict_count", region.identityConflictCount())
           .put("excluded_count", region.excludedCount())
           .put("export_capacity_w", region.exportCapacityWatts())
           .put("import_capacity_w", region.importCapacityWatts())

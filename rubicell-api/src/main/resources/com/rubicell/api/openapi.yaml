@@ -701,7 +701,7 @@ components:
         sha256: {$ref: "#/components/schemas/Digest"}
     Region:
       type: object
-      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, excluded_count, export_capacity_w, import_capacity_w, instruction_index, instructed_w, shortfall_w, metered_w]
+      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, instruction_index, instructed_w, shortfall_w, metered_w]
       properties:
         region_id: {$ref: "#/components/schemas/Id"}
         battery_count: {type: integer}
@@ -709,6 +709,8 @@ components:
         offline_count: {type: integer}
         slow_link_count: {type: integer}
         not_delivering_count: {type: integer}
+        clock_skew_count: {type: integer}
+        identity_conflict_count: {type: integer}
         excluded_count: {type: integer}
         export_capacity_w: {type: integer, format: int64}
         import_capacity_w: {type: integer, format: int64}
@@ -728,7 +730,7 @@ components:
         capacity_wh: {type: integer}
         hub_id: {type: string}
         enrolled_from: {type: string, format: date-time}
-        availability: {enum: [available, offline, slow_link, not_delivering]}
+        availability: {enum: [available, offline, slow_link, not_delivering, clock_skew, identity_conflict]}
         excluded: {type: boolean}
         retired: {type: boolean}
     Committed:

@@ -240,6 +240,8 @@ final class QueryProcessor {
         counts[RegionAvailability.OFFLINE],
         counts[RegionAvailability.SLOW_LINK],
         counts[RegionAvailability.NOT_DELIVERING],
+        counts[RegionAvailability.CLOCK_SKEW],
+        counts[RegionAvailability.IDENTITY_CONFLICT],
         region.countExcluded(),
         computeCapacityWatts(regionIndex, Direction.EXPORT, query, timeMillis),
         computeCapacityWatts(regionIndex, Direction.IMPORT, query, timeMillis),

@@ -116,7 +116,7 @@ public sealed interface DispatchReply
       implements DispatchReply {}
 
   /**
-   * One region. Each battery that is not retired is in one of the five counts. Capacities are
+   * One region. Each battery that is not retired is in one of the counts. Capacities are
    * magnitudes.
    *
    * @param instructionIndex the instruction in force, or 0
@@ -129,6 +129,8 @@ public sealed interface DispatchReply
       int offlineCount,
       int slowLinkCount,
       int notDeliveringCount,
+      int clockSkewCount,
+      int identityConflictCount,
       int excludedCount,
       long exportCapacityWatts,
       long importCapacityWatts,
@@ -137,7 +139,13 @@ public sealed interface DispatchReply
       long shortfallWatts,
       long meteredWatts) {
     public int countBatteries() {
-      return availableCount + offlineCount + slowLinkCount + notDeliveringCount + excludedCount;
+      return availableCount
+          + offlineCount
+          + slowLinkCount
+          + notDeliveringCount
+          + clockSkewCount
+          + identityConflictCount
+          + excludedCount;
     }
   }
 

@@ -22,7 +22,6 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -105,10 +104,7 @@ final class AdminServer {
       case "GET /healthz", "GET /status" -> sendStatus(channel, false);
       case "GET /readyz" -> sendStatus(channel, true);
       case String _ when allowsFaultInjection && route.equals("PUT /faults") -> {
-        environment.setPartitioned(target.parameters().containsKey("partitioned"));
-        environment.setWallClockOffset(
-            Long.parseLong(
-                target.parameters().getOrDefault("clock_offset_ms", List.of("0")).getFirst()));
+        environment.setFaults(InjectedFaults.parseQuery(target.parameters()));
         sendResponse(channel, HttpResponseStatus.OK, TEXT, "");
       }
       default ->

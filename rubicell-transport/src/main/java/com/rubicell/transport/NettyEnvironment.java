@@ -33,8 +33,8 @@ final class NettyEnvironment implements Environment {
   private final LinkThreads linkThreads;
   private final KeepaliveSender keepaliveSender;
   private final boolean batchesFrames;
-  private volatile boolean isPartitioned;
-  private volatile long wallClockOffsetMillis;
+  private final DelayedSendQueue sendQueue;
+  private volatile InjectedFaults faults = InjectedFaults.NONE;
   private boolean hasFailed;
 
   NettyEnvironment(
@@ -51,15 +51,15 @@ final class NettyEnvironment implements Environment {
     this.batchesFrames = nodeId.role() == NodeRole.DISPATCH || nodeId.role() == NodeRole.API;
     this.links = linksFactory.apply(eventLoop, this::receiveFrame);
     this.linkThreads = new LinkThreads(linkGroup, linksFactory, this::decodeFrame, this::execute);
+    this.sendQueue = new DelayedSendQueue(eventLoop, this::runTask);
+    var keepaliveQueue = new DelayedSendQueue(keepaliveEventLoop, Runnable::run);
     PeerLinks keepaliveLinks = linksFactory.apply(keepaliveEventLoop, (_, _) -> {});
     this.keepaliveSender =
         new KeepaliveSender(
             keepaliveEventLoop,
-            (destination, message) -> {
-              if (!isPartitioned) {
-                keepaliveLinks.send(destination, message);
-              }
-            });
+            (destination, message) ->
+                sendWithFaults(
+                    keepaliveQueue, destination, () -> keepaliveLinks.send(destination, message)));
   }
 
   void acceptChannel(Channel channel) {
@@ -70,14 +70,8 @@ final class NettyEnvironment implements Environment {
     }
   }
 
-  /** Drops all messages to and from other nodes while {@code isPartitioned} is true. */
-  void setPartitioned(boolean isPartitioned) {
-    this.isPartitioned = isPartitioned;
-  }
-
-  /** Makes the wall clock wrong by {@code offsetMillis}. */
-  void setWallClockOffset(long offsetMillis) {
-    wallClockOffsetMillis = offsetMillis;
+  void setFaults(InjectedFaults faults) {
+    this.faults = faults;
   }
 
   @Override
@@ -92,7 +86,7 @@ final class NettyEnvironment implements Environment {
 
   @Override
   public long getWallClockMillis() {
-    return System.currentTimeMillis() + wallClockOffsetMillis;
+    return System.currentTimeMillis() + faults.clockOffsetMillis();
   }
 
   @Override
@@ -107,17 +101,21 @@ final class NettyEnvironment implements Environment {
       ByteBuf frame = MessageRouter.encodeFrame(message);
       execute(router.decodeDelivery(nodeId, frame.skipBytes(Integer.BYTES)));
       frame.release();
-    } else if (!isPartitioned && LinkThreads.servesLink(nodeId, destination, message.getLane())) {
-      linkThreads.send(destination, message.getLane(), () -> message);
-    } else if (!isPartitioned) {
-      links.send(destination, message);
+    } else if (LinkThreads.servesLink(nodeId, destination, message.getLane())) {
+      sendWithFaults(
+          sendQueue,
+          destination,
+          () -> linkThreads.send(destination, message.getLane(), () -> message));
+    } else {
+      sendWithFaults(sendQueue, destination, () -> links.send(destination, message));
     }
   }
 
   @Override
   public void sendDeferred(NodeId destination, Supplier<Message> builder) {
-    if (!isPartitioned && LinkThreads.servesLink(nodeId, destination, Lane.BULK)) {
-      linkThreads.send(destination, Lane.BULK, builder);
+    if (LinkThreads.servesLink(nodeId, destination, Lane.BULK)) {
+      sendWithFaults(
+          sendQueue, destination, () -> linkThreads.send(destination, Lane.BULK, builder));
     } else {
       send(destination, builder.get());
     }
@@ -154,13 +152,20 @@ final class NettyEnvironment implements Environment {
     eventLoop.execute(() -> runTask(task));
   }
 
+  private void sendWithFaults(DelayedSendQueue queue, NodeId destination, Runnable sendAction) {
+    InjectedFaults currentFaults = faults;
+    if (!currentFaults.isPartitionedFrom(destination)) {
+      queue.submitSend(currentFaults.delayMillis(), sendAction);
+    }
+  }
+
   private void receiveFrame(NodeId source, ByteBuf frame) {
     // A malformed frame throws before runTask, and closes its link instead of stopping the node.
     runTask(decodeFrame(source, frame));
   }
 
   private Runnable decodeFrame(NodeId source, ByteBuf frame) {
-    return isPartitioned ? () -> {} : router.decodeDelivery(source, frame);
+    return faults.isPartitionedFrom(source) ? () -> {} : router.decodeDelivery(source, frame);
   }
 
   private void runTask(Runnable task) {

@@ -5,8 +5,10 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.ClusterConfiguration;
+import com.rubicell.transport.InjectedFaults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -153,16 +156,26 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Makes {@code node} drop all messages to and from other nodes. Its clients stay connected. */
   public void partitionNode(NodeId node) throws IOException {
-    setFaults(node, "partitioned");
+    partitionNode(node, Set.of(NodeRole.values()));
+  }
+
+  /** Makes {@code node} drop all messages to and from nodes of {@code peerRoles}. */
+  public void partitionNode(NodeId node, Set<NodeRole> peerRoles) throws IOException {
+    setFaults(node, new InjectedFaults(peerRoles, 0, 0));
+  }
+
+  /** Makes {@code node} hold each message to another node for {@code delayMillis}. */
+  public void delayNode(NodeId node, int delayMillis) throws IOException {
+    setFaults(node, new InjectedFaults(Set.of(), delayMillis, 0));
   }
 
   public void offsetWallClock(NodeId node, long offsetMillis) throws IOException {
-    setFaults(node, "clock_offset_ms=" + offsetMillis);
+    setFaults(node, new InjectedFaults(Set.of(), 0, offsetMillis));
   }
 
-  /** Ends a partition or a clock offset. */
+  /** Ends a partition, a delay or a clock offset. */
   public void healNode(NodeId node) throws IOException {
-    setFaults(node, "");
+    setFaults(node, InjectedFaults.NONE);
   }
 
   @Override
@@ -172,9 +185,13 @@ public final class LocalCluster implements AutoCloseable {
     ports.close();
   }
 
-  private void setFaults(NodeId node, String query) throws IOException {
+  private void setFaults(NodeId node, InjectedFaults faults) throws IOException {
     adminClient
-        .send("PUT", directory.getAdminEndpoint(node) + "/faults?" + query, "", new byte[0])
+        .send(
+            "PUT",
+            directory.getAdminEndpoint(node) + "/faults?" + faults.formatQuery(),
+            "",
+            new byte[0])
         .requireSuccess();
   }
 

@@ -1,6 +1,7 @@
 package com.rubicell.simulator.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.rubicell.journal.JournalIds;
 import com.rubicell.node.cluster.LocalCluster;
@@ -9,6 +10,7 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.simulator.history.HistoryClock;
 import com.rubicell.simulator.workload.WorkloadEvent.Fault;
 import com.rubicell.simulator.workload.WorkloadEvent.FaultKind;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultParameters;
 import com.rubicell.simulator.workload.WorkloadEvent.FaultTarget;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,6 +73,8 @@ final class FaultInjector {
     for (NodeId node : nodes) {
       startFault(fault, node);
     }
+    long fullEffectNanos =
+        fault.kind() == FaultKind.DELAY ? increaseDelay(fault.parameters(), nodes) : startNanos;
     progress.accept(
         "Fault: "
             + fault.getLabel()
@@ -78,7 +82,7 @@ final class FaultInjector {
             + " for "
             + fault.durationMillis()
             + " ms");
-    HistoryClock.sleepUntil(startNanos + MILLISECONDS.toNanos(fault.durationMillis()));
+    HistoryClock.sleepUntil(fullEffectNanos + MILLISECONDS.toNanos(fault.durationMillis()));
     for (NodeId node : nodes) {
       endFault(fault, node);
       faultyNodes.remove(node);
@@ -86,11 +90,28 @@ final class FaultInjector {
     return new InjectedFault(fault, nodes, startNanos, HistoryClock.getEpochNanos());
   }
 
+  /** Adds a step of delay each second, and returns the time at which the last one was added. */
+  private long increaseDelay(FaultParameters parameters, List<NodeId> nodes)
+      throws IOException, InterruptedException {
+    long stepNanos = HistoryClock.getEpochNanos() - SECONDS.toNanos(1);
+    int delayMillis = 0;
+    while (delayMillis < parameters.delayMillis()) {
+      stepNanos += SECONDS.toNanos(1);
+      HistoryClock.sleepUntil(stepNanos);
+      delayMillis = Math.min(parameters.delayMillis(), delayMillis + parameters.delayStepMillis());
+      for (NodeId node : nodes) {
+        cluster.delayNode(node, delayMillis);
+      }
+    }
+    return stepNanos;
+  }
+
   private void startFault(Fault fault, NodeId node) throws IOException, InterruptedException {
     switch (fault.kind()) {
       case PAUSE -> cluster.pauseNode(node);
-      case PARTITION -> cluster.partitionNode(node);
-      case CLOCK_OFFSET -> cluster.offsetWallClock(node, fault.clockOffsetMillis());
+      case PARTITION -> cluster.partitionNode(node, fault.parameters().partitionedRoles());
+      case DELAY -> {} // increaseDelay changes all nodes together.
+      case CLOCK_OFFSET -> cluster.offsetWallClock(node, fault.parameters().clockOffsetMillis());
       case KILL -> cluster.killNode(node);
       case ROLLING_RESTART -> {
         long connectionCount = countConnections();
@@ -137,7 +158,7 @@ final class FaultInjector {
     switch (fault.kind()) {
       case PAUSE -> cluster.resumeNode(node);
       case ROLLING_RESTART -> {}
-      case PARTITION, CLOCK_OFFSET -> cluster.healNode(node);
+      case PARTITION, CLOCK_OFFSET, DELAY -> cluster.healNode(node);
       case KILL, WIPE_DISK, ROLLBACK_DISK, CORRUPT_DISK -> cluster.startNode(node);
     }
   }

@@ -6,8 +6,10 @@ import static java.util.stream.Collectors.joining;
 import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.csv.CsvWriter;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.simulator.workload.WorkloadEvent.Fault;
 import com.rubicell.simulator.workload.WorkloadEvent.FaultKind;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultParameters;
 import com.rubicell.simulator.workload.WorkloadEvent.FaultTarget;
 import com.rubicell.simulator.workload.WorkloadEvent.Outage;
 import com.rubicell.simulator.workload.WorkloadEvent.RulesetChange;
@@ -27,7 +29,7 @@ public final class EventsCsv {
   private static final String OUTAGE = "outage";
   private static final String RULESET_CHANGE = "ruleset_change";
   private static final int MAX_BACKLOG_SECONDS = 31 * 86_400;
-  private static final long DEFAULT_CLOCK_OFFSET_MILLIS = 3_600_000;
+  private static final int MAX_DELAY_MILLIS = 60_000;
 
   private EventsCsv() {}
 
@@ -52,16 +54,14 @@ public final class EventsCsv {
                 formatName(fault.kind()),
                 formatName(fault.target()),
                 fault.durationMillis(),
-                fault.kind() == FaultKind.CLOCK_OFFSET
-                    ? "clock_offset_ms=" + fault.clockOffsetMillis()
-                    : "");
+                formatFaultParameters(fault.kind(), fault.parameters()));
         case Outage outage ->
             writer.writeRow(
                 outage.offsetMillis(),
                 OUTAGE,
                 WorkloadDirectory.formatRegionIds(outage.regionIds()),
                 outage.durationMillis(),
-                formatParameters(
+                ParameterMap.formatPairs(
                     Map.of(
                         "battery_count",
                         outage.batteryCount(),
@@ -77,7 +77,7 @@ public final class EventsCsv {
                 RULESET_CHANGE,
                 "",
                 0,
-                formatParameters(change.parameters()));
+                ParameterMap.formatPairs(change.parameters()));
       }
     }
   }
@@ -86,15 +86,7 @@ public final class EventsCsv {
     int offsetMillis = row.getInt("offset_ms", 0, Integer.MAX_VALUE);
     return switch (row.getText("kind").toLowerCase(Locale.ROOT)) {
       case OUTAGE -> parseOutage(row, offsetMillis, regionIds);
-      case RULESET_CHANGE ->
-          new RulesetChange(
-              offsetMillis,
-              parseParameters(
-                  row,
-                  "assessment_window_s",
-                  "attribution_grace_s",
-                  "non_delivery_price",
-                  "tolerance_bp"));
+      case RULESET_CHANGE -> parseRulesetChange(row, offsetMillis);
       default -> parseFault(row, offsetMillis);
     };
   }
@@ -111,16 +103,89 @@ public final class EventsCsv {
                             + String.join(", ", formatNames(kinds), OUTAGE, RULESET_CHANGE)));
     List<FaultTarget> targets =
         Arrays.stream(FaultTarget.values()).filter(target -> target.supportsFault(kind)).toList();
-    Map<String, Long> parameters = parseParameters(row, "clock_offset_ms");
+
     return new Fault(
         offsetMillis,
         kind,
         findByName(targets, row.getText("target"))
             .orElseThrow(() -> row.createError("target", "must be one of " + formatNames(targets))),
         row.getInt("duration_ms", 0, Integer.MAX_VALUE),
-        kind == FaultKind.CLOCK_OFFSET
-            ? parameters.getOrDefault("clock_offset_ms", DEFAULT_CLOCK_OFFSET_MILLIS)
-            : 0);
+        parseFaultParameters(row, kind));
+  }
+
+  private static FaultParameters parseFaultParameters(CsvRow row, FaultKind kind) {
+    FaultParameters defaults = FaultParameters.DEFAULT;
+    return switch (kind) {
+      case CLOCK_OFFSET ->
+          FaultParameters.forClockOffset(
+              parseParameters(row, "clock_offset_ms")
+                  .getLong("clock_offset_ms", defaults.clockOffsetMillis()));
+      case DELAY -> {
+        ParameterMap parameters = parseParameters(row, "delay_ms", "step_ms");
+        yield FaultParameters.forDelay(
+            parameters.getInt("delay_ms", defaults.delayMillis(), 1, MAX_DELAY_MILLIS),
+            parameters.getInt("step_ms", defaults.delayStepMillis(), 1, MAX_DELAY_MILLIS));
+      }
+      case PARTITION ->
+          parseParameters(row, "from")
+              .findText("from")
+              .map(EventsCsv::parseRoles)
+              .map(FaultParameters::forPartition)
+              .orElse(defaults);
+      case PAUSE, KILL, WIPE_DISK, ROLLBACK_DISK, CORRUPT_DISK, ROLLING_RESTART -> {
+        if (!row.getText("parameters").isBlank()) {
+          throw row.createError("parameters", "must be empty for " + formatName(kind));
+        }
+        yield defaults;
+      }
+    };
+  }
+
+  private static String formatFaultParameters(FaultKind kind, FaultParameters parameters) {
+    return switch (kind) {
+      case CLOCK_OFFSET -> "clock_offset_ms=" + parameters.clockOffsetMillis();
+      case DELAY ->
+          "delay_ms=" + parameters.delayMillis() + ";step_ms=" + parameters.delayStepMillis();
+      case PARTITION ->
+          parameters.equals(FaultParameters.DEFAULT)
+              ? ""
+              : "from="
+                  + parameters.partitionedRoles().stream()
+                      .sorted()
+                      .map(NodeRole::getLabel)
+                      .collect(joining("|"));
+      case PAUSE, KILL, WIPE_DISK, ROLLBACK_DISK, CORRUPT_DISK, ROLLING_RESTART -> "";
+    };
+  }
+
+  private static List<NodeRole> parseRoles(String text) {
+    List<NodeRole> roles = List.of(NodeRole.values());
+    return Arrays.stream(text.split("\\|", -1))
+        .map(
+            name ->
+                findByName(roles, name.strip())
+                    .orElseThrow(
+                        () ->
+                            new IllegalArgumentException(
+                                "from must be roles joined with |, out of "
+                                    + formatNames(roles)
+                                    + ", but was '"
+                                    + text
+                                    + "'")))
+        .toList();
+  }
+
+  private static RulesetChange parseRulesetChange(CsvRow row, int offsetMillis) {
+    ParameterMap parameters =
+        parseParameters(
+            row,
+            "assessment_window_s",
+            "attribution_grace_s",
+            "non_delivery_price",
+            "tolerance_bp");
+    Map<String, Long> values = new TreeMap<>();
+    parameters.values().keySet().forEach(key -> values.put(key, parameters.getLong(key, 0)));
+    return new RulesetChange(offsetMillis, values);
   }
 
   private static Outage parseOutage(CsvRow row, int offsetMillis, List<String> fleetRegionIds) {
@@ -129,53 +194,20 @@ public final class EventsCsv {
       throw row.createError("target", "must name regions of the fleet");
     }
     int durationMillis = row.getInt("duration_ms", 0, Integer.MAX_VALUE);
-    Map<String, Long> parameters =
+    ParameterMap parameters =
         parseParameters(row, "battery_count", "backlog_s", "duplicate_percent", "shuffle");
     return new Outage(
         offsetMillis,
         regionIds,
         durationMillis,
-        getParameter(parameters, "battery_count", Integer.MAX_VALUE, Integer.MAX_VALUE),
-        getParameter(parameters, "backlog_s", durationMillis / 1_000, MAX_BACKLOG_SECONDS),
-        getParameter(parameters, "duplicate_percent", 0, 100),
-        getParameter(parameters, "shuffle", 0, 1) == 1);
+        parameters.getInt("battery_count", Integer.MAX_VALUE, 0, Integer.MAX_VALUE),
+        parameters.getInt("backlog_s", durationMillis / 1_000, 0, MAX_BACKLOG_SECONDS),
+        parameters.getInt("duplicate_percent", 0, 0, 100),
+        parameters.getInt("shuffle", 0, 0, 1) == 1);
   }
 
-  private static Map<String, Long> parseParameters(CsvRow row, String... allowedKeys) {
-    Map<String, Long> parameters = new TreeMap<>();
-    for (String pair : row.getText("parameters").toLowerCase(Locale.ROOT).split(";", -1)) {
-      if (pair.isBlank()) {
-        continue;
-      }
-      String[] parts = pair.strip().split("\\s*=\\s*", -1);
-      if (parts.length != 2
-          || !List.of(allowedKeys).contains(parts[0])
-          || !parts[1].matches("true|false|-?\\d{1,18}")) {
-        throw row.createError(
-            "parameters",
-            "must be key=value pairs joined with ;, with integer or boolean values and keys from "
-                + List.of(allowedKeys));
-      }
-      parameters.put(parts[0], Long.parseLong(parts[1].replace("true", "1").replace("false", "0")));
-    }
-    return parameters;
-  }
-
-  private static int getParameter(
-      Map<String, Long> parameters, String key, long defaultValue, int maximum) {
-    long value = parameters.getOrDefault(key, defaultValue);
-    if (value < 0 || value > maximum) {
-      throw new IllegalArgumentException(
-          key + " must be from 0 to " + maximum + ", but was " + value);
-    }
-    return (int) value;
-  }
-
-  private static String formatParameters(Map<String, ?> parameters) {
-    return parameters.entrySet().stream()
-        .map(entry -> entry.getKey() + "=" + entry.getValue())
-        .sorted()
-        .collect(joining(";"));
+  private static ParameterMap parseParameters(CsvRow row, String... allowedKeys) {
+    return ParameterMap.parse(row.getText("parameters"), List.of(allowedKeys));
   }
 
   private static <E extends Enum<E>> Optional<E> findByName(List<E> constants, String name) {

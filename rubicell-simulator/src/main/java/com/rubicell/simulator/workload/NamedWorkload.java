@@ -1,7 +1,9 @@
 package com.rubicell.simulator.workload;
 
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.simulator.workload.WorkloadEvent.Fault;
 import com.rubicell.simulator.workload.WorkloadEvent.FaultKind;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultParameters;
 import com.rubicell.simulator.workload.WorkloadEvent.FaultTarget;
 import com.rubicell.simulator.workload.WorkloadEvent.Outage;
 import com.rubicell.simulator.workload.WorkloadEvent.RulesetChange;
@@ -33,6 +35,11 @@ public enum NamedWorkload {
   private static final int FAULT_DURATION_MILLIS = 2_000;
   private static final int FAULT_INTERVAL_MILLIS = 10_000;
 
+  /** This delay is reached after 5 s, so the fault ends before the next one starts. */
+  private static final int MAX_DELAY_MILLIS = 180;
+
+  private record FaultVariant(FaultKind kind, FaultTarget target, boolean isPartial) {}
+
   public static Optional<NamedWorkload> findByLabel(String label) {
     return Arrays.stream(values()).filter(value -> value.getLabel().equals(label)).findAny();
   }
@@ -55,7 +62,7 @@ public enum NamedWorkload {
                       FaultKind.PAUSE,
                       FaultTarget.DISPATCH_LEADER,
                       FAULT_DURATION_MILLIS,
-                      0));
+                      FaultParameters.DEFAULT));
           case RECONNECT_STORM ->
               List.of(
                   new Outage(
@@ -72,7 +79,11 @@ public enum NamedWorkload {
           case SOAK ->
               generateFaults(
                   workload,
-                  List.of(FaultKind.PAUSE, FaultKind.PARTITION, FaultKind.CLOCK_OFFSET),
+                  List.of(
+                      FaultKind.PAUSE,
+                      FaultKind.PARTITION,
+                      FaultKind.CLOCK_OFFSET,
+                      FaultKind.DELAY),
                   durationMillis,
                   options);
         });
@@ -81,11 +92,14 @@ public enum NamedWorkload {
   private static List<WorkloadEvent> generateFaults(
       Workload workload, List<FaultKind> kinds, long durationMillis, GeneratorOptions options) {
     SplittableRandom random = new SplittableRandom(options.seed());
-    List<Map.Entry<FaultKind, FaultTarget>> combinations = new ArrayList<>();
+    List<FaultVariant> combinations = new ArrayList<>();
     for (FaultKind kind : kinds) {
       for (FaultTarget target : FaultTarget.values()) {
         if (target != FaultTarget.ALL && target.supportsFault(kind)) {
-          combinations.add(Map.entry(kind, target));
+          combinations.add(new FaultVariant(kind, target, false));
+          if (kind == FaultKind.PARTITION) {
+            combinations.add(new FaultVariant(kind, target, true));
+          }
         }
       }
     }
@@ -94,19 +108,33 @@ public enum NamedWorkload {
     for (long offset = FAULT_INTERVAL_MILLIS / 2;
         offset < durationMillis;
         offset += FAULT_INTERVAL_MILLIS) {
-      Map.Entry<FaultKind, FaultTarget> next =
-          combinations.get(faults.size() % combinations.size());
-      long clockOffsetMillis =
-          next.getKey() == FaultKind.CLOCK_OFFSET ? random.nextLong(-3_600_000, 3_600_000) : 0;
+      FaultVariant next = combinations.get(faults.size() % combinations.size());
+
       faults.add(
           new Fault(
               findBurstMiddle(workload, options, offset),
-              next.getKey(),
-              next.getValue(),
+              next.kind(),
+              next.target(),
               FAULT_DURATION_MILLIS,
-              clockOffsetMillis));
+              drawParameters(next, random)));
     }
     return faults;
+  }
+
+  private static FaultParameters drawParameters(FaultVariant variant, SplittableRandom random) {
+    if (variant.isPartial()) {
+      List<NodeRole> roles = new ArrayList<>(List.of(NodeRole.values()));
+      Collections.shuffle(roles, random);
+      return FaultParameters.forPartition(roles.subList(0, random.nextInt(1, roles.size())));
+    }
+    int stepMillis = FaultParameters.DEFAULT.delayStepMillis();
+    return switch (variant.kind()) {
+      case CLOCK_OFFSET -> FaultParameters.forClockOffset(random.nextLong(-3_600_000, 3_600_000));
+      case DELAY ->
+          FaultParameters.forDelay(
+              random.nextInt(2 * stepMillis, MAX_DELAY_MILLIS + 1), stepMillis);
+      default -> FaultParameters.DEFAULT;
+    };
   }
 
   /**

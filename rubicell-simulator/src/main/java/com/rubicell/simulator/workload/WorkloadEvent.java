@@ -1,8 +1,11 @@
 package com.rubicell.simulator.workload;
 
+import com.rubicell.protocol.NodeRole;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /** One row of {@code events.csv}. */
 public sealed interface WorkloadEvent {
@@ -16,16 +19,19 @@ public sealed interface WorkloadEvent {
   enum FaultKind {
     PAUSE,
     KILL,
+    /** The node drops its messages to and from {@link FaultParameters#partitionedRoles}. */
     PARTITION,
     WIPE_DISK,
     /** The node restarts with a copy of its disk that was taken before the first instruction. */
     ROLLBACK_DISK,
     /** The node restarts with inverted bytes in a journal segment. */
     CORRUPT_DISK,
-    /** The node's wall clock is wrong by {@link Fault#clockOffsetMillis}. */
+    /** The node's wall clock is wrong by {@link FaultParameters#clockOffsetMillis}. */
     CLOCK_OFFSET,
     /** Each node in turn gets SIGTERM and restarts. The duration separates one from the next. */
-    ROLLING_RESTART
+    ROLLING_RESTART,
+    /** The node's messages are delayed. The duration counts from when the full delay is reached. */
+    DELAY
   }
 
   /** Which server processes a fault affects. */
@@ -42,10 +48,45 @@ public sealed interface WorkloadEvent {
     /** Returns whether {@code kind} can be applied to this target. */
     public boolean supportsFault(FaultKind kind) {
       return switch (kind) {
-        case PAUSE, KILL, PARTITION, ROLLING_RESTART -> true;
+        case PAUSE, KILL, PARTITION, ROLLING_RESTART, DELAY -> true;
         case WIPE_DISK, ROLLBACK_DISK, CLOCK_OFFSET -> this != ALL;
         case CORRUPT_DISK -> compareTo(METERING_FOLLOWER) <= 0;
       };
+    }
+  }
+
+  /**
+   * The parameters of a fault. Those that its kind does not use have their default values.
+   *
+   * @param delayStepMillis how much the delay grows each second until it is {@code delayMillis}
+   */
+  record FaultParameters(
+      long clockOffsetMillis,
+      int delayMillis,
+      int delayStepMillis,
+      Set<NodeRole> partitionedRoles) {
+    public static final FaultParameters DEFAULT =
+        new FaultParameters(3_600_000, 150, 30, Set.of(NodeRole.values()));
+
+    static FaultParameters forClockOffset(long clockOffsetMillis) {
+      return new FaultParameters(
+          clockOffsetMillis,
+          DEFAULT.delayMillis,
+          DEFAULT.delayStepMillis,
+          DEFAULT.partitionedRoles);
+    }
+
+    static FaultParameters forDelay(int delayMillis, int delayStepMillis) {
+      return new FaultParameters(
+          DEFAULT.clockOffsetMillis, delayMillis, delayStepMillis, DEFAULT.partitionedRoles);
+    }
+
+    static FaultParameters forPartition(Collection<NodeRole> partitionedRoles) {
+      return new FaultParameters(
+          DEFAULT.clockOffsetMillis,
+          DEFAULT.delayMillis,
+          DEFAULT.delayStepMillis,
+          Set.copyOf(partitionedRoles));
     }
   }
 
@@ -55,7 +96,7 @@ public sealed interface WorkloadEvent {
       FaultKind kind,
       FaultTarget target,
       long durationMillis,
-      long clockOffsetMillis)
+      FaultParameters parameters)
       implements WorkloadEvent {
     /** Returns the kind and target as {@code events.csv} spells them. */
     public String getLabel() {

@@ -8,6 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.csv.CsvException;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.simulator.workload.WorkloadEvent.Fault;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultParameters;
 import com.rubicell.simulator.workload.WorkloadEvent.Outage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,10 +62,26 @@ final class WorkloadTest {
     assertEquals(500, Arrays.stream(rows).map(row -> row / 100).distinct().count());
   }
 
+  @Test
+  void parsesADelayAndAPartialPartition() {
+    assertEquals(
+        List.of(
+            FaultParameters.forDelay(70, 30),
+            FaultParameters.forPartition(List.of(NodeRole.API, NodeRole.GATEWAY))),
+        EventsCsv.parseEvents(
+                List.of(
+                    "0,delay,all,10,delay_ms=70",
+                    "0,partition,dispatch_leader,10,from=API | gateway"),
+                List.of())
+            .stream()
+            .map(event -> ((Fault) event).parameters())
+            .toList());
+  }
+
   @ParameterizedTest
   @EnumSource
   void readsBackWhatItWrites(NamedWorkload name, @TempDir Path directory) throws IOException {
-    Workload expected = name.generateWorkload(new GeneratorOptions(300, 200, 500, 7));
+    Workload expected = name.generateWorkload(new GeneratorOptions(300, 200, 700, 7));
     WorkloadDirectory.writeWorkload(expected, directory);
     assertEquals(expected, WorkloadDirectory.readWorkload(directory));
   }
@@ -76,6 +95,10 @@ final class WorkloadTest {
         "0,outage,south,10, => target must name regions of the fleet",
         "0,outage,*,10,backlog=5 => backlog_s",
         "0,outage,*,10,duplicate_percent=101 => duplicate_percent must be from 0 to 100",
+        "0,partition,api,10,from=api|leader => from must be roles joined with |",
+        "0,delay,api,10,delay_ms=0 => delay_ms must be from 1 to 60000",
+        "0,delay,api,10,delay_ms=long => delay_ms must be an integer",
+        "0,pause,api,10,delay_ms=5 => parameters must be empty for pause",
         "-1,pause,api,10, => offset_ms must be from 0"
       })
   void rejectsAnInvalidEvent(String row, String expectedMessage) {

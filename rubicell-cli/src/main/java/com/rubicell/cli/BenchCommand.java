@@ -6,6 +6,7 @@ import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.simulator.bench.Benchmark;
 import com.rubicell.simulator.bench.BenchmarkOptions;
 import com.rubicell.simulator.bench.RunDirectory;
+import com.rubicell.simulator.workload.NamedWorkload;
 import com.rubicell.simulator.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Option;
     description = "Run a workload on a fresh local cluster, check it and report its figures.")
 public final class BenchCommand implements Callable<Integer> {
   @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions();
+  @Mixin private FieldOptions fieldOptions = new FieldOptions();
   @Mixin private ReportOption reportOption = new ReportOption();
 
   @Option(
@@ -39,9 +41,6 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--plaintext", description = "Run without TLS.")
   private boolean isPlaintext;
-
-  @Option(names = "--no-link-delay", description = "Ignore link_rtt_ms.")
-  private boolean ignoresLinkDelay;
 
   @Option(
       names = "--gateways",
@@ -70,12 +69,16 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload workload = workloadOptions.loadWorkload();
+    if (workloadOptions.getName().equals(NamedWorkload.TRACKING.getLabel())) {
+      fieldOptions.setDefaultBatteryModel(FieldOptions.BatteryModelName.FIELD);
+    }
     var options =
         new BenchmarkOptions(
             periodSeconds,
             warmUpSeconds,
             isPlaintext,
-            !ignoresLinkDelay,
+            fieldOptions.createConditions().hasLinkDelay(),
+            fieldOptions.formatArguments(),
             gatewayCount,
             shardCount,
             electionTimeoutMillis);
@@ -86,8 +89,8 @@ public final class BenchCommand implements Callable<Integer> {
             .put("seed", workloadOptions.getSeed())
             .put("batteries", workload.fleet().size())
             .put("connections", workload.listConnectionRows().length)
-            .put("tls", !isPlaintext)
-            .put("link_delay", !ignoresLinkDelay);
+            .put("tls", !isPlaintext);
+    fieldOptions.addToReport(report);
     Path root =
         keepDirectory == null
             ? Files.createTempDirectory("rubicell-bench-")

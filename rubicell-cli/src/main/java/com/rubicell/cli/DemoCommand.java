@@ -8,7 +8,6 @@ import com.rubicell.simulator.bench.Benchmark;
 import com.rubicell.simulator.bench.BenchmarkOptions;
 import com.rubicell.simulator.bench.ContinuousLoad;
 import com.rubicell.simulator.bench.RunDirectory;
-import com.rubicell.simulator.workload.GeneratorOptions;
 import com.rubicell.simulator.workload.NamedWorkload;
 import com.rubicell.simulator.workload.Workload;
 import com.rubicell.simulator.workload.WorkloadEvent.Outage;
@@ -35,7 +34,8 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int BATTERY_COUNT = 400;
   private static final int INSTRUCTIONS_PER_MINUTE = 600;
   private static final int DURATION_SECONDS = 20;
-  private static final BenchmarkOptions OPTIONS = new BenchmarkOptions(10, 6, false, true, 2, 2, 0);
+  private static final BenchmarkOptions OPTIONS =
+      new BenchmarkOptions(10, 6, false, true, List.of(), 2, 2, 0);
 
   /** Its backlog reaches into closed periods, which therefore get corrections. */
   private static final Outage OUTAGE = new Outage(3_000, List.of(), 3_000, 40, 20, 10, true);
@@ -61,13 +61,14 @@ public final class DemoCommand implements Callable<Integer> {
                 : dataDirectory.toAbsolutePath());
     long seed = ThreadLocalRandom.current().nextLong();
     var generatorOptions =
-        new GeneratorOptions(BATTERY_COUNT, INSTRUCTIONS_PER_MINUTE, DURATION_SECONDS, seed);
+        NamedWorkload.LEADER_PAUSE.createOptions(
+            BATTERY_COUNT, INSTRUCTIONS_PER_MINUTE, DURATION_SECONDS, seed);
     Workload workload =
         NamedWorkload.LEADER_PAUSE.generateWorkload(generatorOptions).addEvents(List.of(OUTAGE));
     try (Benchmark benchmark = new Benchmark(workload, OPTIONS, directory, new ProgressLog())) {
       ThreadScheduler.startForOperator();
       JsonNode report = benchmark.runWorkload();
-      printSummary(report, generatorOptions.getBurstSize(), directory);
+      printSummary(report, (int) generatorOptions.bursts().size().maximum(), directory);
       int exitStatus = ReportOption.reportFailures(report);
       ClusterDirectory cluster = benchmark.getCluster().getDirectory();
       if (exitStatus == 0) {

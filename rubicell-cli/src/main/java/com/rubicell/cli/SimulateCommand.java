@@ -165,14 +165,14 @@ public final class SimulateCommand {
               defaultValue = "2",
               description = "Event loops (default: 2).")
           int threadCount,
-      @Option(names = "--no-link-delay", description = "Ignore link_rtt_ms.")
-          boolean ignoresLinkDelay)
+      @Mixin FieldOptions fieldOptions)
       throws IOException, InterruptedException {
     CompletableFuture<Optional<Instant>> start =
         usesStandardInput
             ? readStartTime()
             : CompletableFuture.completedFuture(recording.startTime);
-    var options = new FleetRun.Options(partIndex, partCount, threadCount, !ignoresLinkDelay);
+    var options =
+        new FleetRun.Options(partIndex, partCount, threadCount, fieldOptions.createConditions());
     try (FleetRun fleet =
         new FleetRun(run.openCluster(), run.readWorkload(), recording.historyDirectory, options)) {
       ThreadScheduler.startForFleet();

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that select or generate a workload. */
@@ -22,7 +23,7 @@ final class WorkloadOptions {
       required = true,
       paramLabel = "NAME|DIR",
       description =
-          "stress, leader-pause, reconnect-storm, ruleset-change, profiles, random-faults, soak, or a workload directory.")
+          "stress, emergency, tracking, leader-pause, reconnect-storm, ruleset-change, profiles, random-faults, soak, or a workload directory.")
   private String name = "";
 
   @Option(
@@ -40,8 +41,11 @@ final class WorkloadOptions {
   @Option(
       names = "--duration-s",
       paramLabel = "N",
-      description = "The length of a named workload (default: 60).")
-  private int durationSeconds = 60;
+      description =
+          "The length of a named workload after its quiet time (default: 60; 300 for tracking).")
+  private Optional<Integer> durationSeconds = Optional.empty();
+
+  @Mixin private LoadShapeOptions shapeOptions = new LoadShapeOptions();
 
   @Option(
       names = "--seed",
@@ -86,7 +90,14 @@ final class WorkloadOptions {
       return named
           .get()
           .generateWorkload(
-              new GeneratorOptions(batteryCount, instructionsPerMinute, durationSeconds, seed));
+              shapeOptions.overrideDefaults(
+                  named
+                      .get()
+                      .createOptions(
+                          batteryCount,
+                          instructionsPerMinute,
+                          durationSeconds.orElse(named.get().getDefaultDurationSeconds()),
+                          seed)));
     }
     if (!Files.isDirectory(Path.of(name))) {
       throw new IllegalArgumentException(

@@ -15,7 +15,6 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.simulator.bench.Administration;
-import com.rubicell.simulator.workload.GeneratorOptions;
 import com.rubicell.simulator.workload.NamedWorkload;
 import com.rubicell.simulator.workload.ScheduledInstruction;
 import com.rubicell.simulator.workload.Workload;
@@ -95,7 +94,7 @@ public final class LeaderBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Workload workload =
         NamedWorkload.STRESS.generateWorkload(
-            new GeneratorOptions(
+            NamedWorkload.STRESS.createOptions(
                 batteryCount, instructionsPerMinute, warmUpSeconds + durationSeconds, 1));
     Path directory = Files.createTempDirectory("leader-benchmark");
     try (LocalCluster cluster = LocalCluster.create(directory, createTopology())) {

@@ -94,7 +94,7 @@ public final class Benchmark implements AutoCloseable {
     progress.accept("Enrolling " + workload.fleet().size() + " batteries");
     Administration.enrolFleet(cluster.getDirectory(), workload.fleet());
     progress.accept("Connecting the fleet");
-    fleet.startProcesses(countProcesses(CONNECTIONS_PER_SIMULATOR), options.hasLinkDelay());
+    fleet.startProcesses(countProcesses(CONNECTIONS_PER_SIMULATOR), options.fieldArguments());
     fleet.waitUntilConnected();
     ObjectNode serverFigures = replayWorkload();
     progress.accept("Draining readings");

@@ -1,8 +1,11 @@
 package com.rubicell.simulator.bench;
 
+import java.util.List;
+
 /**
  * How a benchmark runs its cluster.
  *
+ * @param fieldArguments the options of {@code simulate fleet} for links, batteries and firmware
  * @param gatewayCount the number of gateways, or 0 for as many as the fleet needs
  * @param shardCount the number of metering shards, or 0 for as many as the fleet needs
  * @param electionTimeoutMillis the dispatch election timeout, or 0 for the cluster's default
@@ -12,6 +15,7 @@ public record BenchmarkOptions(
     int warmUpSeconds,
     boolean isPlaintext,
     boolean hasLinkDelay,
+    List<String> fieldArguments,
     int gatewayCount,
     int shardCount,
     int electionTimeoutMillis) {

@@ -1,6 +1,7 @@
 package com.rubicell.simulator.bench;
 
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.simulator.field.FieldConditions;
 import com.rubicell.simulator.fleet.FleetOptions;
 import com.rubicell.simulator.fleet.FleetSimulator;
 import com.rubicell.simulator.history.BatteryRecorder;
@@ -28,7 +29,7 @@ public final class ContinuousLoad {
             0,
             cluster.getGatewayAddresses(),
             Optional.of(cluster.getAuthorityDirectory()),
-            true,
+            FieldConditions.DEFAULT,
             1,
             System.nanoTime());
     try (FleetSimulator _ = FleetSimulator.start(options, () -> new BatteryRecorder() {});

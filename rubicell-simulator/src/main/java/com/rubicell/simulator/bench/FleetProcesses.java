@@ -20,7 +20,7 @@ final class FleetProcesses implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "stop-fleet"));
   }
 
-  void startProcesses(int processCount, boolean hasLinkDelay) throws IOException {
+  void startProcesses(int processCount, List<String> fieldArguments) throws IOException {
     int cpuCount = Runtime.getRuntime().availableProcessors() * 3 / 4;
     int threadCount = Math.clamp(cpuCount / processCount, 1, 6);
     List<String> jvmOptions =
@@ -54,9 +54,7 @@ final class FleetProcesses implements AutoCloseable {
               "--parts=" + processCount,
               "--threads=" + threadCount,
               "--start-from-stdin"));
-      if (!hasLinkDelay) {
-        command.add("--no-link-delay");
-      }
+      command.addAll(fieldArguments);
       processes.add(new ProcessBuilder(command).redirectError(getLogFile(part).toFile()).start());
     }
   }

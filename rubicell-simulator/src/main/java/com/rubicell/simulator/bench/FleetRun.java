@@ -3,6 +3,7 @@ package com.rubicell.simulator.bench;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.simulator.field.FieldConditions;
 import com.rubicell.simulator.fleet.FleetOptions;
 import com.rubicell.simulator.fleet.FleetSimulator;
 import com.rubicell.simulator.history.BatteryHistoryWriter;
@@ -31,7 +32,7 @@ public final class FleetRun implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
   /** Selects the {@code partIndex}-th of {@code partCount} equal shares of the connections. */
-  public record Options(int partIndex, int partCount, int threadCount, boolean hasLinkDelay) {
+  public record Options(int partIndex, int partCount, int threadCount, FieldConditions conditions) {
     public Options {
       if (partIndex < 0 || partIndex >= partCount || threadCount < 1) {
         throw new IllegalArgumentException(
@@ -69,9 +70,9 @@ public final class FleetRun implements AutoCloseable {
                 cluster.configuration().isPlaintext()
                     ? Optional.empty()
                     : Optional.of(cluster.getAuthorityDirectory()),
-                options.hasLinkDelay(),
+                options.conditions(),
                 options.threadCount(),
-                workload.instructions().hashCode() + (long) firstRow),
+                workload.instructions().hashCode()),
             this::createWriter);
   }
 

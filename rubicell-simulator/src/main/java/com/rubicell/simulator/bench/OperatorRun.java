@@ -38,6 +38,11 @@ public final class OperatorRun {
 
   private static final long PROGRESS_INTERVAL_MILLIS = 10_000;
 
+  /**
+   * Longer gaps are shortened, so that a workload that starts quietly still warms the servers up.
+   */
+  private static final long MAX_WARM_UP_GAP_MILLIS = 2_500;
+
   private final ClusterDirectory cluster;
   private final Workload workload;
   private final Consumer<String> progress;
@@ -84,8 +89,11 @@ public final class OperatorRun {
   /** Copies the first instructions at 1% of their power and no price. Each ends before offset 0. */
   private List<ScheduledInstruction> createWarmUp(int warmUpSeconds) {
     List<ScheduledInstruction> instructions = new ArrayList<>();
+    long offsetMillis = -SECONDS.toMillis(warmUpSeconds);
+    long previousMillis = 0;
     for (ScheduledInstruction row : workload.instructions()) {
-      long offsetMillis = row.offsetMillis() - SECONDS.toMillis(warmUpSeconds);
+      offsetMillis += Math.min(row.offsetMillis() - previousMillis, MAX_WARM_UP_GAP_MILLIS);
+      previousMillis = row.offsetMillis();
       if (offsetMillis <= -1_000) {
         instructions.add(
             new ScheduledInstruction(

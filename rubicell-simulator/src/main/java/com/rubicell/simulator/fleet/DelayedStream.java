@@ -1,27 +1,70 @@
 package com.rubicell.simulator.fleet;
 
+import com.rubicell.simulator.field.LinkModel;
 import com.rubicell.transport.TimerWheel;
 import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Ticker;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between a stream and its receiver, and delays bytes by half the round trip in each
- * direction. Bytes in transit are lost when the connection closes, as on a real link.
+ * Stands between a stream and its receiver, and delays bytes in each direction as a {@link
+ * LinkModel} says. Bytes in transit are lost when the connection closes, as on a real link.
  */
 final class DelayedStream implements ByteStream, ByteStream.Receiver {
+  /** The packets in transit in one direction. A late packet holds up those behind it, as in TCP. */
+  private final class Direction implements Runnable {
+    private final ArrayDeque<byte[]> packets = new ArrayDeque<>(2);
+    private final Consumer<byte[]> consumer;
+    private long lastDueNanos = Long.MIN_VALUE;
+
+    Direction(Consumer<byte[]> consumer) {
+      this.consumer = consumer;
+    }
+
+    void addPacket(byte[] bytes, int length) {
+      long nowNanos = ticker.nanoTime();
+      lastDueNanos =
+          Math.max(lastDueNanos, nowNanos + model.drawDelayNanos(roundTripMillis, random));
+      packets.addLast(Arrays.copyOf(bytes, length));
+      wheel.scheduleTask(lastDueNanos - nowNanos, this);
+    }
+
+    @Override
+    public void run() {
+      consumer.accept(packets.removeFirst());
+    }
+  }
+
   private final ByteStream stream;
   private final TimerWheel wheel;
-  private final long delayNanos;
+  private final Ticker ticker;
+  private final LinkModel model;
+  private final int roundTripMillis;
+  private final RandomGenerator random;
+  private final Direction upstream;
+  private final Direction downstream;
   private @Nullable Receiver receiver;
 
-  DelayedStream(ByteStream stream, EventLoop eventLoop, int roundTripMillis) {
+  DelayedStream(
+      ByteStream stream,
+      EventLoop eventLoop,
+      LinkModel model,
+      int roundTripMillis,
+      RandomGenerator random) {
     this.stream = stream;
     this.wheel = TimerWheel.getWheel(eventLoop);
-    this.delayNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMillis) / 2;
+    this.ticker = eventLoop.ticker();
+    this.model = model;
+    this.roundTripMillis = roundTripMillis;
+    this.random = random;
+    upstream = new Direction(packet -> stream.sendBytes(packet, packet.length));
+    downstream = new Direction(this::deliverBytes);
   }
 
   @Override
@@ -31,8 +74,7 @@ final class DelayedStream implements ByteStream, ByteStream.Receiver {
 
   @Override
   public void sendBytes(byte[] bytes, int length) {
-    byte[] copy = Arrays.copyOf(bytes, length);
-    wheel.scheduleTask(delayNanos, () -> stream.sendBytes(copy, length));
+    upstream.addPacket(bytes, length);
   }
 
   @Override
@@ -47,8 +89,7 @@ final class DelayedStream implements ByteStream, ByteStream.Receiver {
 
   @Override
   public void receiveBytes(byte[] bytes, int length) {
-    byte[] copy = Arrays.copyOf(bytes, length);
-    wheel.scheduleTask(delayNanos, () -> deliverBytes(copy));
+    downstream.addPacket(bytes, length);
   }
 
   @Override

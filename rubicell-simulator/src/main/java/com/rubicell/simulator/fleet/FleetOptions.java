@@ -1,6 +1,7 @@
 package com.rubicell.simulator.fleet;
 
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.simulator.field.FieldConditions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +21,6 @@ public record FleetOptions(
     int firstRow,
     List<InetSocketAddress> gateways,
     Optional<Path> authorityDirectory,
-    boolean hasLinkDelay,
+    FieldConditions conditions,
     int threadCount,
     long seed) {}

@@ -59,7 +59,11 @@ public final class FleetSimulator implements AutoCloseable {
     for (int count = 0; count < options.threadCount(); count++) {
       threads.add(
           new FleetThread(
-              batteryGroup.next(), handshakeGroup.next(), recorders.get(), random.split()));
+              batteryGroup.next(),
+              handshakeGroup.next(),
+              recorders.get(),
+              random.split(),
+              options));
     }
     List<FleetRow> rows = options.batteries();
     while (connectionsByBattery.size() < rows.size()) {
@@ -157,7 +161,7 @@ public final class FleetSimulator implements AutoCloseable {
               thread.handshakeGate.addChannel(channel);
               return Optional.of(credentials.createHandler(identity, gateway));
             });
-    int roundTripMillis = options.hasLinkDelay() ? first.linkRoundTripMillis() : 0;
+    int roundTripMillis = options.conditions().hasLinkDelay() ? first.linkRoundTripMillis() : 0;
     GatewayConnector delayed =
         (gateway, eventLoop, receiverFactory) ->
             thread.connectQueue.enqueueAttempt(
@@ -184,7 +188,13 @@ public final class FleetSimulator implements AutoCloseable {
       return receiverFactory;
     }
     return stream -> {
-      var delayed = new DelayedStream(stream, thread.eventLoop, roundTripMillis);
+      var delayed =
+          new DelayedStream(
+              stream,
+              thread.eventLoop,
+              thread.conditions.linkModel(),
+              roundTripMillis,
+              thread.random);
       delayed.startReceiving(receiverFactory.apply(delayed));
       return delayed;
     };

@@ -1,11 +1,13 @@
 package com.rubicell.simulator.fleet;
 
+import com.rubicell.simulator.field.FieldConditions;
 import com.rubicell.simulator.history.BatteryRecorder;
 import com.rubicell.transport.mqtt.RecoveryGate;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** What the batteries of one event loop share. Only that thread uses the mutable fields. */
 final class FleetThread {
@@ -17,6 +19,7 @@ final class FleetThread {
   final BatteryRecorder recorder;
   final SplittableRandom random;
   final ConnectQueue connectQueue;
+  final FieldConditions conditions;
 
   /** A real battery's handshake takes no CPU time from other batteries, or from the servers. */
   final RecoveryGate handshakeGate = new RecoveryGate(GATE_HOLD_MILLIS);
@@ -25,17 +28,21 @@ final class FleetThread {
   long unacknowledgedReadingCount;
   boolean isMetering = true;
 
+  private final long fleetSeed;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
 
   FleetThread(
       EventLoop eventLoop,
       EventLoop handshakeLoop,
       BatteryRecorder recorder,
-      SplittableRandom random) {
+      SplittableRandom random,
+      FleetOptions options) {
     this.eventLoop = eventLoop;
     this.handshakeLoop = handshakeLoop;
     this.recorder = recorder;
     this.random = random;
+    this.conditions = options.conditions();
+    this.fleetSeed = options.seed();
     this.connectQueue = new ConnectQueue(eventLoop);
     long originNanos = System.nanoTime();
     var _ =
@@ -72,6 +79,14 @@ final class FleetThread {
       scheduleDeferredTask();
     }
     task.run();
+  }
+
+  /**
+   * Returns a generator that does not depend on how the fleet is divided into processes and
+   * threads.
+   */
+  RandomGenerator createBatteryRandom(int row) {
+    return new SplittableRandom((fleetSeed << 32) + row);
   }
 
   FleetStatus getStatus() {

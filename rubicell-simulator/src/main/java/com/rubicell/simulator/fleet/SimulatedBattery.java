@@ -7,16 +7,17 @@ import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.simulator.field.Inverter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A battery that follows its setpoints within its state of charge, and meters each second with an
+ * A battery that follows its setpoints through an {@link Inverter}, and meters each second with an
  * error of up to 0.5%.
  */
 final class SimulatedBattery implements BatteryDevice {
-  private static final long MILLIJOULES_PER_WATT_HOUR = 3_600_000;
+
   private static final int METER_ERROR_DIVISOR = 200;
   private static final long NO_SECOND = 0;
 
@@ -27,8 +28,7 @@ final class SimulatedBattery implements BatteryDevice {
   private final int slot;
   private final BatteryState state;
   private final long bootMillis;
-  private final long capacityMillijoules;
-  private long chargeMillijoules;
+  private final Inverter inverter;
   private boolean isFollowing;
 
   // The second that is being metered.
@@ -58,8 +58,8 @@ final class SimulatedBattery implements BatteryDevice {
     state = new BatteryState(ThreadLocalRandom.current().nextLong());
     bootMillis =
         Math.floorDiv(System.nanoTime(), 1_000_000) - thread.random.nextInt(Integer.MAX_VALUE);
-    capacityMillijoules = enrolment.capacityWattHours() * MILLIJOULES_PER_WATT_HOUR;
-    chargeMillijoules = enrolment.initialChargeWattHours() * MILLIJOULES_PER_WATT_HOUR;
+    inverter =
+        new Inverter(thread.conditions.batteryModel(), enrolment, thread.createBatteryRandom(row));
   }
 
   /** Holds back readings from now until the battery is next attached. */
@@ -89,7 +89,7 @@ final class SimulatedBattery implements BatteryDevice {
 
   @Override
   public int getStateOfChargeWattHours() {
-    return (int) (chargeMillijoules / MILLIJOULES_PER_WATT_HOUR);
+    return inverter.getChargeWattHours();
   }
 
   @Override
@@ -190,14 +190,11 @@ final class SimulatedBattery implements BatteryDevice {
     if (uptimeMillis <= meteredUptimeMillis) {
       return;
     }
+    energyMillijoules +=
+        inverter.advanceTime(
+            uptimeMillis - meteredUptimeMillis,
+            isFollowing ? state.computeEnergyMillijoules(meteredUptimeMillis, uptimeMillis) : 0);
     if (isFollowing) {
-      long exportedMillijoules =
-          Math.clamp(
-              state.computeEnergyMillijoules(meteredUptimeMillis, uptimeMillis),
-              chargeMillijoules - capacityMillijoules,
-              chargeMillijoules);
-      chargeMillijoules -= exportedMillijoules;
-      energyMillijoules += exportedMillijoules;
       instructionIndex = state.getInstructionIndex(meteredUptimeMillis);
       isFollowing = state.isActive(uptimeMillis);
       if (!isFollowing) {

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 
-/** The built-in workloads. Each is {@code stress} with different events. */
+/** The built-in workloads. Most are {@code stress} with different events. */
 public enum NamedWorkload {
   STRESS,
   /** F1: the dispatch leader pauses for 2 s in the middle of a burst. */
@@ -30,7 +30,11 @@ public enum NamedWorkload {
   /** Every kind of fault on every single-node target, one at a time and in random order. */
   RANDOM_FAULTS,
   /** Random faults that restart no process, so that a leak accumulates. */
-  SOAK;
+  SOAK,
+  /** A quiet fleet, and then irregular bursts that each export nearly all that it can. */
+  EMERGENCY,
+  /** Levels that are held for minutes, to compare the delivered power with the instructed. */
+  TRACKING;
 
   private static final int FAULT_DURATION_MILLIS = 2_000;
   private static final int FAULT_INTERVAL_MILLIS = 10_000;
@@ -49,16 +53,60 @@ public enum NamedWorkload {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  public Workload generateWorkload(GeneratorOptions options) {
-    Workload workload = StressGenerator.generateWorkload(options, this == PROFILES);
-    long durationMillis = options.durationSeconds() * 1_000L;
-    return workload.addEvents(
+  public int getDefaultDurationSeconds() {
+    return this == TRACKING ? 300 : 60;
+  }
+
+  /** Returns this workload's default shape at the given size. */
+  public GeneratorOptions createOptions(
+      int batteryCount, int instructionsPerMinute, int durationSeconds, long seed) {
+    // Bursts are smaller at rates at which they would be more than 1.2 s apart.
+    int burstSize = Math.clamp(instructionsPerMinute / 50, 1, 40);
+    Range utilization =
         switch (this) {
-          case STRESS, PROFILES -> List.of();
+          case EMERGENCY -> StressGenerator.EMERGENCY_UTILIZATION;
+          case TRACKING -> TrackingGenerator.UTILIZATION;
+          default -> StressGenerator.STRESS_UTILIZATION;
+        };
+    return new GeneratorOptions(
+        batteryCount,
+        instructionsPerMinute,
+        durationSeconds,
+        seed,
+        utilization.maximum(),
+        this == EMERGENCY
+            ? new BurstPattern(new Range(10, 60), new Range(20, 400), false)
+            : new BurstPattern(Range.of(burstSize), Range.of(100), false),
+        StressGenerator.REGION_SKEW,
+        this == EMERGENCY ? 120 : 0,
+        0);
+  }
+
+  public Workload generateWorkload(GeneratorOptions options) {
+    var random = new SplittableRandom(options.seed());
+    GeneratedFleet fleet =
+        GeneratedFleet.generateFleet(
+            options.batteryCount(),
+            this == EMERGENCY
+                ? GeneratedFleet::drawLogNormalRoundTripMillis
+                : GeneratedFleet::drawClampedRoundTripMillis,
+            random);
+    var generator = new StressGenerator(this, options, fleet, random);
+    List<ScheduledInstruction> instructions =
+        this == TRACKING
+            ? new TrackingGenerator(options, fleet, random).generateInstructions()
+            : generator.generateInstructions();
+    long startMillis = options.quietSeconds() * 1_000L;
+    long durationMillis = options.durationSeconds() * 1_000L;
+    return new Workload(
+        fleet.rows(),
+        instructions,
+        switch (this) {
+          case STRESS, PROFILES, EMERGENCY, TRACKING -> List.of();
           case LEADER_PAUSE ->
               List.of(
                   new Fault(
-                      findBurstMiddle(workload, options, durationMillis / 2),
+                      generator.findBurstMiddle(startMillis + durationMillis / 2),
                       FaultKind.PAUSE,
                       FaultTarget.DISPATCH_LEADER,
                       FAULT_DURATION_MILLIS,
@@ -66,31 +114,30 @@ public enum NamedWorkload {
           case RECONNECT_STORM ->
               List.of(
                   new Outage(
-                      durationMillis / 6,
+                      startMillis + durationMillis / 6,
                       List.of(),
                       durationMillis / 6,
                       Math.ceilDiv(options.batteryCount() * 5, 18),
                       1_200,
                       10,
                       true));
-          case RULESET_CHANGE -> List.of(new RulesetChange(durationMillis / 6, Map.of()));
-          case RANDOM_FAULTS ->
-              generateFaults(workload, List.of(FaultKind.values()), durationMillis, options);
+          case RULESET_CHANGE ->
+              List.of(new RulesetChange(startMillis + durationMillis / 6, Map.of()));
+          case RANDOM_FAULTS -> generateFaults(generator, List.of(FaultKind.values()), options);
           case SOAK ->
               generateFaults(
-                  workload,
+                  generator,
                   List.of(
                       FaultKind.PAUSE,
                       FaultKind.PARTITION,
                       FaultKind.CLOCK_OFFSET,
                       FaultKind.DELAY),
-                  durationMillis,
                   options);
         });
   }
 
   private static List<WorkloadEvent> generateFaults(
-      Workload workload, List<FaultKind> kinds, long durationMillis, GeneratorOptions options) {
+      StressGenerator generator, List<FaultKind> kinds, GeneratorOptions options) {
     SplittableRandom random = new SplittableRandom(options.seed());
     List<FaultVariant> combinations = new ArrayList<>();
     for (FaultKind kind : kinds) {
@@ -106,13 +153,13 @@ public enum NamedWorkload {
     Collections.shuffle(combinations, random);
     List<WorkloadEvent> faults = new ArrayList<>();
     for (long offset = FAULT_INTERVAL_MILLIS / 2;
-        offset < durationMillis;
+        offset < options.durationSeconds() * 1_000L;
         offset += FAULT_INTERVAL_MILLIS) {
       FaultVariant next = combinations.get(faults.size() % combinations.size());
 
       faults.add(
           new Fault(
-              findBurstMiddle(workload, options, offset),
+              generator.findBurstMiddle(options.quietSeconds() * 1_000L + offset),
               next.kind(),
               next.target(),
               FAULT_DURATION_MILLIS,
@@ -135,21 +182,5 @@ public enum NamedWorkload {
               random.nextInt(2 * stepMillis, MAX_DELAY_MILLIS + 1), stepMillis);
       default -> FaultParameters.DEFAULT;
     };
-  }
-
-  /**
-   * Returns the offset of the first burst's middle instruction that is at least {@code fromMillis}.
-   */
-  private static long findBurstMiddle(
-      Workload workload, GeneratorOptions options, long fromMillis) {
-    List<ScheduledInstruction> instructions = workload.instructions();
-    for (int index = options.getBurstSize() / 2;
-        index < instructions.size();
-        index += options.getBurstSize()) {
-      if (instructions.get(index).offsetMillis() >= fromMillis) {
-        return instructions.get(index).offsetMillis();
-      }
-    }
-    return fromMillis;
   }
 }

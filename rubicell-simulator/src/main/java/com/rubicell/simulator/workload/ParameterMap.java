@@ -10,8 +10,8 @@ import java.util.stream.Collectors;
 /**
  * Pairs of {@code key=value} joined with semicolons. Invalid input throws IllegalArgumentException.
  */
-record ParameterMap(Map<String, String> values) {
-  static ParameterMap parse(String text, List<String> allowedKeys) {
+public record ParameterMap(Map<String, String> values) {
+  public static ParameterMap parse(String text, List<String> allowedKeys) {
     Map<String, String> values = new TreeMap<>();
     for (String pair : text.toLowerCase(Locale.ROOT).split(";", -1)) {
       if (pair.isBlank()) {
@@ -50,6 +50,20 @@ record ParameterMap(Map<String, String> values) {
           key + " must be an integer or a boolean, but was '" + text + "'");
     }
     return Long.parseLong(text.replace("true", "1").replace("false", "0"));
+  }
+
+  public Range getRange(String key, Range defaultValue, double limit) {
+    return findText(key)
+        .map(text -> Range.parse(key, text, new Range(0, limit)))
+        .orElse(defaultValue);
+  }
+
+  public double getDouble(String key, double defaultValue, double limit) {
+    Range range = getRange(key, Range.of(defaultValue), limit);
+    if (range.minimum() != range.maximum()) {
+      throw new IllegalArgumentException(key + " must be one number, but was " + range);
+    }
+    return range.minimum();
   }
 
   int getInt(String key, int defaultValue, int minimum, int maximum) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.simulator.field.FieldConditions;
 import com.rubicell.simulator.fleet.FleetOptions;
 import com.rubicell.simulator.fleet.FleetSimulator;
 import com.rubicell.simulator.history.BatteryRecorder;
@@ -78,7 +79,7 @@ final class ConformanceTest {
             0,
             List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), gateway.getPort())),
             Optional.empty(),
-            false,
+            FieldConditions.DEFAULT,
             1,
             1);
     var maxJoules = new AtomicInteger();

@@ -15,8 +15,11 @@ import com.rubicell.simulator.workload.WorkloadEvent.Outage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class WorkloadTest {
-  private static final GeneratorOptions FULL_SCALE = new GeneratorOptions(180_000, 2_000, 60, 1);
+  private static final GeneratorOptions FULL_SCALE =
+      NamedWorkload.STRESS.createOptions(180_000, 2_000, 60, 1);
 
   @Test
   void generatesTheSpecifiedStressLoad() {
@@ -47,6 +51,90 @@ final class WorkloadTest {
                 - workload.instructions().getFirst().offsetMillis()
             < 100);
     assertTrue(workload.fleet().stream().anyMatch(row -> row.linkRoundTripMillis() > 1_000));
+  }
+
+  @Test
+  void generatesTheSpecifiedEmergency() {
+    Workload workload =
+        NamedWorkload.EMERGENCY.generateWorkload(
+            NamedWorkload.EMERGENCY.createOptions(50_000, 2_000, 60, 1));
+    int[] roundTripsMillis =
+        workload.fleet().stream().mapToInt(FleetRow::linkRoundTripMillis).sorted().toArray();
+    Map<String, Long> wattsByRegion =
+        workload.fleet().stream()
+            .filter(row -> row.linkRoundTripMillis() <= 150)
+            .collect(
+                groupingBy(
+                    FleetRow::regionId, Collectors.summingLong(FleetRow::maxDischargeWatts)));
+
+    assertEquals(50, roundTripsMillis[25_000], 1);
+    assertEquals(150, roundTripsMillis[46_500], 3);
+    assertEquals(200, roundTripsMillis[48_500], 6);
+    assertEquals(2_000, workload.instructions().size(), 60);
+    assertEquals(120.7, workload.instructions().getFirst().offsetMillis() / 1e3, 0.7);
+    for (ScheduledInstruction row : workload.instructions()) {
+      long deliverableWatts =
+          (row.regionIds().isEmpty() ? wattsByRegion.keySet() : row.regionIds())
+              .stream().mapToLong(wattsByRegion::get).sum();
+      assertEquals(0.875, (double) row.powerWatts() / deliverableWatts, 0.0751);
+    }
+  }
+
+  @Test
+  void holdsEachTrackingLevelForAtLeastAMinute() {
+    Workload workload =
+        NamedWorkload.TRACKING.generateWorkload(
+            NamedWorkload.TRACKING.createOptions(2_000, 2_000, 12_000, 1));
+    List<ScheduledInstruction> levels =
+        workload.instructions().subList(0, workload.instructions().size() - 1);
+    Map<List<String>, ScheduledInstruction> previousByRegion = new HashMap<>();
+    double reversalCount = 0;
+    for (ScheduledInstruction row : levels) {
+      ScheduledInstruction previous = previousByRegion.put(row.regionIds(), row);
+      if (previous != null) {
+        long rampMillis =
+            previous.profile().isEmpty() ? 0 : previous.profile().get(1).offsetMillis();
+        long holdMillis =
+            row.offsetMillis()
+                + row.startDelayMillis()
+                - previous.offsetMillis()
+                - previous.startDelayMillis()
+                - rampMillis;
+        assertEquals(180, holdMillis / 1e3, 120);
+        reversalCount +=
+            Long.signum(row.powerWatts()) == Long.signum(previous.powerWatts()) ? 0 : 1;
+      }
+    }
+    double levelCount = levels.size();
+
+    assertEquals(12_002_000, workload.computeEndMillis());
+    assertEquals(0.25, reversalCount / levelCount, 0.03);
+    assertEquals(
+        0.25, levels.stream().filter(row -> !row.profile().isEmpty()).count() / levelCount, 0.03);
+    assertEquals(
+        0.25, levels.stream().filter(row -> row.startDelayMillis() > 0).count() / levelCount, 0.03);
+  }
+
+  @Test
+  void keepsTheRateWithPoissonArrivalsToAFewRegions() {
+    List<ScheduledInstruction> rows =
+        NamedWorkload.STRESS
+            .generateWorkload(
+                new GeneratorOptions(2_000, 2_000, 600, 1, 0.8, BurstPattern.POISSON, 2, 0, 0))
+            .instructions();
+    double rowCount = rows.size();
+    long longGapCount =
+        IntStream.range(1, rows.size())
+            .filter(
+                index -> rows.get(index).offsetMillis() - rows.get(index - 1).offsetMillis() > 30)
+            .count();
+
+    assertEquals(20_000, rowCount, 500);
+    assertEquals(Math.exp(-1), longGapCount / rowCount, 0.02);
+    assertEquals(
+        0.62,
+        rows.stream().filter(row -> row.regionIds().contains("region-0")).count() / rowCount,
+        0.03);
   }
 
   @Test
@@ -81,7 +169,7 @@ final class WorkloadTest {
   @ParameterizedTest
   @EnumSource
   void readsBackWhatItWrites(NamedWorkload name, @TempDir Path directory) throws IOException {
-    Workload expected = name.generateWorkload(new GeneratorOptions(300, 200, 700, 7));
+    Workload expected = name.generateWorkload(name.createOptions(300, 200, 700, 7));
     WorkloadDirectory.writeWorkload(expected, directory);
     assertEquals(expected, WorkloadDirectory.readWorkload(directory));
   }

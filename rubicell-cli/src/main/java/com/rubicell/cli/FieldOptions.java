@@ -1,0 +1,98 @@
+package com.rubicell.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.simulator.field.BatteryModel;
+import com.rubicell.simulator.field.FieldConditions;
+import com.rubicell.simulator.field.Firmware;
+import com.rubicell.simulator.field.LinkModel;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The options that select how simulated links and batteries behave. */
+final class FieldOptions {
+  enum LinkModelName {
+    FIELD,
+    CONSTANT
+  }
+
+  enum BatteryModelName {
+    FIELD,
+    IDEAL
+  }
+
+  @Option(names = "--no-link-delay", description = "Ignore link_rtt_ms and the link model.")
+  private boolean ignoresLinkDelay;
+
+  @Option(
+      names = "--link-model",
+      paramLabel = "field|constant",
+      description = "Whether links have jitter, delay spikes and loss (default: field).")
+  private LinkModelName linkModel = LinkModelName.FIELD;
+
+  @Option(
+      names = "--link-parameters",
+      paramLabel = "PAIRS",
+      description = "Changes the link model, such as 'loss_percent=1;spike_ms=50..500'.")
+  private String linkParameters = "";
+
+  @Option(
+      names = "--battery-model",
+      paramLabel = "field|ideal",
+      description =
+          "Whether batteries respond late and inexactly (default: ideal; field in bench --workload tracking).")
+  private Optional<BatteryModelName> batteryModel = Optional.empty();
+
+  @Option(
+      names = "--battery-parameters",
+      paramLabel = "PAIRS",
+      description = "Changes the battery model, such as 'dead_time_s=10..18;output_percent=60'.")
+  private String batteryParameters = "";
+
+  @Option(
+      names = "--firmware",
+      paramLabel = "current|released",
+      description =
+          "Released firmware uses no extension of the battery protocol (default: current).")
+  private Firmware firmware = Firmware.CURRENT;
+
+  void setDefaultBatteryModel(BatteryModelName name) {
+    batteryModel = batteryModel.or(() -> Optional.of(name));
+  }
+
+  FieldConditions createConditions() {
+    return new FieldConditions(
+        !ignoresLinkDelay,
+        (linkModel == LinkModelName.FIELD ? LinkModel.FIELD : LinkModel.CONSTANT)
+            .withParameters(linkParameters),
+        (getBatteryModel() == BatteryModelName.FIELD ? BatteryModel.FIELD : BatteryModel.IDEAL)
+            .withParameters(batteryParameters),
+        firmware);
+  }
+
+  /** Returns these options as arguments of a child process. */
+  List<String> formatArguments() {
+    return List.of(
+        "--no-link-delay=" + ignoresLinkDelay,
+        "--link-model=" + linkModel,
+        "--link-parameters=" + linkParameters,
+        "--battery-model=" + getBatteryModel(),
+        "--battery-parameters=" + batteryParameters,
+        "--firmware=" + firmware);
+  }
+
+  void addToReport(ObjectNode report) {
+    report
+        .put("link_delay", !ignoresLinkDelay)
+        .put("link_model", linkModel.name().toLowerCase(Locale.ROOT))
+        .put("link_parameters", linkParameters)
+        .put("battery_model", getBatteryModel().name().toLowerCase(Locale.ROOT))
+        .put("battery_parameters", batteryParameters)
+        .put("firmware", firmware.name().toLowerCase(Locale.ROOT));
+  }
+
+  private BatteryModelName getBatteryModel() {
+    return batteryModel.orElse(BatteryModelName.IDEAL);
+  }
+}

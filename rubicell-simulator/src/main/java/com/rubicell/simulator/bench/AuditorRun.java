@@ -99,6 +99,8 @@ public final class AuditorRun {
       Map<String, Answer> finalAnswers = new HashMap<>();
       lookup.waitForResults().forEach(finalAnswers::putAll);
       ObjectNode report = checker.checkRun(reader.getJournal(), statements, finalAnswers);
+      long startMillis = checker.getOperatorHistory().startNanos() / 1_000_000;
+      reader.addFigures(startMillis, startMillis + workload.computeEndMillis(), report);
       long readingCount = Math.max(1, report.at("/readings/counted").asLong());
       return report
           .put(

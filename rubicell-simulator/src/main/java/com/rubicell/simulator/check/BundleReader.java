@@ -1,11 +1,13 @@
 package com.rubicell.simulator.check;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
@@ -38,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Verifies bundles and extracts the dispatch journal from them. Bundles must be read in ascending
@@ -54,6 +57,8 @@ public final class BundleReader {
   private final Map<String, Integer> offsetsByBatteryId = new HashMap<>();
   private final List<Decision> decisions = new ArrayList<>();
   private final Map<ColumnKey, SetpointColumn> columns = new LinkedHashMap<>();
+  private final SlowLinkMeasurement slowLinks = new SlowLinkMeasurement();
+  private final NonDeliveryMeasurement nonDelivery = new NonDeliveryMeasurement();
   private long meteringBytes;
 
   public BundleReader(List<FleetRow> fleet, Path trustFile, Path receiptsFile) {
@@ -72,6 +77,11 @@ public final class BundleReader {
   public PublishedStatement readBundle(Path bundle, boolean isLast) throws IOException {
     byte[] json = Files.readAllBytes(bundle.resolve(Statement.FILE_NAME));
     Statement statement = Statement.parse(json);
+    nonDelivery.addRevision(
+        (statement.period() + 1) * statement.periodSeconds() * 1_000,
+        statement.regions().stream()
+            .flatMap(region -> Stream.ofNullable(region.payAsInstructed()))
+            .toList());
     Optional<String> error = Optional.empty();
     try {
       for (JournalRange range : statement.ranges()) {
@@ -112,6 +122,13 @@ public final class BundleReader {
     return meteringBytes;
   }
 
+  /** Adds the figures of a workload that ran from {@code startMillis} to {@code endMillis}. */
+  public void addFigures(long startMillis, long endMillis, ObjectNode report) {
+    report.put("slow_link_percent", slowLinks.computePercent(startMillis, endMillis));
+    // A battery creates a reading up to a second after that second ends.
+    report.put("non_delivery_percent", nonDelivery.computePercent(endMillis - 1_000));
+  }
+
   private void readRange(SealedFileReader reader, JournalRange range) {
     List<EntryHeader> headers = reader.readHeaders(range);
     if (range.journal() != JournalIds.DISPATCH) {
@@ -139,6 +156,7 @@ public final class BundleReader {
       case Enrolment enrolment -> {
         regionIds.addAll(enrolment.newRegionIds());
         for (Enrolment.Battery battery : enrolment.batteries()) {
+          slowLinks.addBattery(battery.regionIndex(), battery.rating().maxDischargeWatts());
           offsetsByBatteryId.put(
               battery.batteryId(), regionSizes.merge(battery.regionIndex(), 1, Integer::sum) - 1);
         }
@@ -146,21 +164,27 @@ public final class BundleReader {
       case Instruction instruction -> {
         decisions.add(
             new Decision(instruction.instructionId(), index, header.computeHash().toHex(), true));
-        instruction.regions().forEach(split -> addColumn(index, index, split));
+        instruction.regions().forEach(split -> addColumn(header, index, split));
       }
       case Refusal refusal ->
           decisions.add(
               new Decision(refusal.instructionId(), index, header.computeHash().toHex(), false));
-      case Resplit resplit -> addColumn(index, resplit.instructionIndex(), resplit.split());
+      case Resplit resplit -> addColumn(header, resplit.instructionIndex(), resplit.split());
+      case AvailabilityEntry availability ->
+          availability
+              .regions()
+              .forEach(region -> slowLinks.applyAvailability(header.timeMillis(), region));
       case DeliveryEntry delivery -> delivery.regions().forEach(this::addDelivery);
       default -> {}
     }
   }
 
-  private void addColumn(long entryIndex, long instructionIndex, RegionSplit split) {
+  private void addColumn(EntryHeader header, long instructionIndex, RegionSplit split) {
+    long entryIndex = header.index();
+    List<int[]> decodedColumns = split.columns().stream().map(IntColumn::decode).toList();
+    byte[] columnIndexes = split.columnIndexes();
     BitSet nonZero = new BitSet();
-    for (byte[] column : split.columns()) {
-      int[] watts = IntColumn.decode(column);
+    for (int[] watts : decodedColumns) {
       IntStream.range(0, watts.length).filter(offset -> watts[offset] != 0).forEach(nonZero::set);
     }
     columns.put(
@@ -168,8 +192,10 @@ public final class BundleReader {
         new SetpointColumn(
             entryIndex,
             instructionIndex,
+            header.timeMillis(),
             regionIds.get(split.regionIndex()),
-            split.decodeSetpoints(0),
+            decodedColumns.get(columnIndexes[0]),
+            decodedColumns.get(columnIndexes[columnIndexes.length - 2]),
             split.sumSetpoints(),
             nonZero,
             new BitSet(),

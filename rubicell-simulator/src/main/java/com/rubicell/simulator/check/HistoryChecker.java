@@ -104,6 +104,11 @@ public final class HistoryChecker {
     long endNanos = operator.startNanos() + workload.computeEndMillis() * 1_000_000;
     new SetpointCheck(workload.fleet(), operator.instructions(), journal, options, violations)
         .checkHistories(historyDirectory, endNanos, report);
+    new DeliveryMeasurement(
+            workload, operator.instructions(), journal, options.hasLinkDelay(), endNanos)
+        .addFigures(historyDirectory, report);
+    new TrackingMeasurement(workload, operator.startNanos())
+        .addFigures(historyDirectory, operator.instructions(), journal, report);
     report
         .putObject("readings")
         .put(

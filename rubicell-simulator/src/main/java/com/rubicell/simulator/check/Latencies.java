@@ -14,6 +14,10 @@ final class Latencies {
     maxMicros = Math.max(maxMicros, nanos / 1_000);
   }
 
+  long getSampleCount() {
+    return micros.getTotalCount();
+  }
+
   void addAll(Latencies other) {
     micros.add(other.micros);
     maxMicros = Math.max(maxMicros, other.maxMicros);

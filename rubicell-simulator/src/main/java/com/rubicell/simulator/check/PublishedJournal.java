@@ -18,6 +18,8 @@ public record PublishedJournal(
    * The setpoints of one entry, an instruction or a re-split, for one region.
    *
    * @param initialWatts each battery's power at the first profile point
+   * @param lastSegmentWatts each battery's power at the last point but one, which every re-split of
+   *     an instruction has in common
    * @param totalWatts the sum of the region's setpoints at each profile point
    * @param nonZero the offsets whose power is not 0 W at some point
    * @param applied the offsets that the journal records as applied
@@ -26,8 +28,10 @@ public record PublishedJournal(
   public record SetpointColumn(
       long entryIndex,
       long instructionIndex,
+      long timeMillis,
       String regionId,
       int[] initialWatts,
+      int[] lastSegmentWatts,
       long[] totalWatts,
       BitSet nonZero,
       BitSet applied,

@@ -49,16 +49,11 @@ final class RegionTimeline {
   }
 
   private final Long2ObjectMap<ColumnState> columns = new Long2ObjectOpenHashMap<>();
-  private long firstAcknowledgementNanos = Long.MAX_VALUE;
   private boolean isReachable;
-  private boolean wasInstructed;
 
   static Map<String, RegionTimeline> createTimelines(
       PublishedJournal journal, List<InstructionRecord> records) {
-    Map<Long, InstructionRecord> recordsByIndex = new HashMap<>();
-    records.stream()
-        .filter(InstructionRecord::isAccepted)
-        .forEach(record -> recordsByIndex.putIfAbsent(record.answer().index(), record));
+    Map<Long, InstructionRecord> recordsByIndex = indexAcceptedRecords(records);
     Map<String, RegionTimeline> timelines = new HashMap<>();
     for (SetpointColumn column : journal.columns()) {
       RegionTimeline timeline =
@@ -66,9 +61,16 @@ final class RegionTimeline {
       timeline.columns.put(
           column.entryIndex(),
           new ColumnState(column, recordsByIndex.get(column.instructionIndex())));
-      timeline.wasInstructed |= column.hasPower();
     }
     return timelines;
+  }
+
+  static Map<Long, InstructionRecord> indexAcceptedRecords(List<InstructionRecord> records) {
+    Map<Long, InstructionRecord> recordsByIndex = new HashMap<>();
+    records.stream()
+        .filter(InstructionRecord::isAccepted)
+        .forEach(record -> recordsByIndex.putIfAbsent(record.answer().index(), record));
+    return recordsByIndex;
   }
 
   @Nullable ColumnState findColumn(long entryIndex) {
@@ -77,18 +79,6 @@ final class RegionTimeline {
 
   boolean hasFutureStart() {
     return columns.values().stream().anyMatch(ColumnState::hasFutureStart);
-  }
-
-  /**
-   * Returns when a battery that last applied {@code entryIndex}, or 0 for none, became outdated.
-   */
-  long getOutdatedNanos(long entryIndex) {
-    ColumnState state = findColumn(entryIndex);
-    return state == null ? firstAcknowledgementNanos : state.supersededNanos;
-  }
-
-  boolean wasInstructed() {
-    return wasInstructed;
   }
 
   /** Notes that a dispatchable battery of this region was connected throughout the run. */
@@ -118,7 +108,6 @@ final class RegionTimeline {
       earliestNanos = Math.min(earliestNanos, entry.getValue());
       entry.setValue(earliestNanos + MILLISECONDS.toNanos(options.clockErrorMillis()));
     }
-    firstAcknowledgementNanos = earliestNanos;
     for (ColumnState state : columns.values()) {
       Map.Entry<Long, Long> newer = nanosByInstruction.higherEntry(state.column.instructionIndex());
       state.supersededNanos = newer == null ? Long.MAX_VALUE : newer.getValue();
@@ -168,9 +157,8 @@ final class RegionTimeline {
     if (record == null || state.isResplit() || !state.column.hasPower()) {
       return false;
     }
-    long startNanos =
-        record.scheduledNanos() + MILLISECONDS.toNanos(record.instruction().startDelayMillis());
-    long expiryNanos = startNanos + SECONDS.toNanos(record.instruction().durationSeconds());
+    long startNanos = record.computeStartNanos();
+    long expiryNanos = record.computeEndNanos();
     long currentUntilNanos = Math.min(Math.min(endNanos, expiryNanos), state.supersededNanos);
     return currentUntilNanos - Math.max(startNanos, record.answeredNanos()) > SEND_TIMEOUT_NANOS;
   }

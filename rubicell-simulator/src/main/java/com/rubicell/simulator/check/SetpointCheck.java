@@ -1,6 +1,5 @@
 package com.rubicell.simulator.check;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,8 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +29,6 @@ final class SetpointCheck {
   private final RegionTimeline[] timelinesByRow;
   private final @Nullable ColumnState[] activeColumns;
   private final long[] lastAppliedIndexes;
-  private final long[] maxWaitNanos;
-  private final long[] connectedNanos;
   private final boolean[] wasDispatched;
   private final boolean[] wasDisconnected;
 
@@ -54,8 +49,6 @@ final class SetpointCheck {
             .toArray(RegionTimeline[]::new);
     activeColumns = new ColumnState[fleet.size()];
     lastAppliedIndexes = new long[fleet.size()];
-    maxWaitNanos = new long[fleet.size()];
-    connectedNanos = new long[fleet.size()];
     wasDispatched = new boolean[fleet.size()];
     wasDisconnected = new boolean[fleet.size()];
   }
@@ -70,18 +63,12 @@ final class SetpointCheck {
         BatteryHistoryReader.replayHistories(historyDirectory, () -> new HistoryScan(endNanos));
     for (int row = 0; row < fleet.size(); row++) {
       scans.getFirst().recordIdle(row, endNanos);
-      recordWait(row, endNanos);
       if (wasDispatched[row] && !wasDisconnected[row]) {
         timelinesByRow[row].markReachable();
       }
     }
     timelines.values().forEach(timeline -> timeline.checkDelivery(endNanos, violations));
 
-    Latencies allDeliveries = mergeLatencies(scans, scan -> scan.deliveries);
-    report.set("delivery_ms", allDeliveries.toJson());
-    ObjectNode beyondLink = report.putObject("delivery_beyond_link_ms");
-    beyondLink.set("regional", mergeLatencies(scans, scan -> scan.regionalDeliveries).toJson());
-    beyondLink.set("fleet_wide", mergeLatencies(scans, scan -> scan.fleetWideDeliveries).toJson());
     report
         .putObject("setpoints")
         .put("received", scans.stream().mapToLong(scan -> scan.receivedCount).sum())
@@ -89,51 +76,6 @@ final class SetpointCheck {
     report.put(
         "hold_overrun_ms",
         scans.stream().mapToLong(scan -> scan.maxOverrunNanos).max().orElse(0) / 1_000_000);
-    report.put("slow_link_percent", computeUndispatchedPercent());
-    report.put("max_setpoint_wait_ms", computeMaxWaitNanos() / 1_000_000);
-  }
-
-  private void recordWait(int row, long timeNanos) {
-    long outdatedNanos = timelinesByRow[row].getOutdatedNanos(lastAppliedIndexes[row]);
-    maxWaitNanos[row] =
-        Math.max(maxWaitNanos[row], timeNanos - Math.max(outdatedNanos, connectedNanos[row]));
-  }
-
-  /** Delivery times cover only applied setpoints, so they cannot show a battery that gets none. */
-  private long computeMaxWaitNanos() {
-    int maxRoundTripMillis =
-        options.hasLinkDelay()
-            ? options.settings().deliveryWindowMillis() * 3 / 4
-            : Integer.MAX_VALUE;
-    return IntStream.range(0, fleet.size())
-        .filter(
-            row ->
-                !wasDisconnected[row] && fleet.get(row).linkRoundTripMillis() <= maxRoundTripMillis)
-        .mapToLong(row -> maxWaitNanos[row])
-        .max()
-        .orElse(0);
-  }
-
-  /**
-   * Returns the share of rated power, in dispatched regions, that never got a non-zero setpoint.
-   */
-  private double computeUndispatchedPercent() {
-    long totalWatts = 0;
-    long undispatchedWatts = 0;
-    for (int row = 0; row < fleet.size(); row++) {
-      if (timelinesByRow[row].wasInstructed()) {
-        totalWatts += fleet.get(row).maxDischargeWatts();
-        undispatchedWatts += wasDispatched[row] ? 0 : fleet.get(row).maxDischargeWatts();
-      }
-    }
-    return Math.round(1e4 * undispatchedWatts / Math.max(1, totalWatts)) / 100.0;
-  }
-
-  private static Latencies mergeLatencies(
-      List<HistoryScan> scans, Function<HistoryScan, Latencies> getter) {
-    Latencies merged = new Latencies();
-    scans.stream().map(getter).forEach(merged::addAll);
-    return merged;
   }
 
   private final class FirstReceiptScan implements BatteryRecorder {
@@ -150,22 +92,12 @@ final class SetpointCheck {
   /** Scans one history. Histories have disjoint rows, so scans share the per-row arrays. */
   private final class HistoryScan implements BatteryRecorder {
     private final long endNanos;
-    private final Latencies deliveries = new Latencies();
-    private final Latencies regionalDeliveries = new Latencies();
-    private final Latencies fleetWideDeliveries = new Latencies();
     private long receivedCount;
     private long appliedCount;
     private long maxOverrunNanos;
 
     HistoryScan(long endNanos) {
       this.endNanos = endNanos;
-    }
-
-    @Override
-    public void recordConnected(int row, long timeNanos) {
-      if (connectedNanos[row] == 0) {
-        connectedNanos[row] = timeNanos;
-      }
     }
 
     @Override
@@ -214,7 +146,6 @@ final class SetpointCheck {
             "started entry " + entryIndex + " after entry " + lastAppliedIndexes[row]);
       }
       recordIdle(row, timeNanos);
-      recordWait(row, timeNanos);
       boolean hasPower = state.column.nonZero().get(offset);
       activeColumns[row] = hasPower ? state : null;
       lastAppliedIndexes[row] = entryIndex;
@@ -222,7 +153,6 @@ final class SetpointCheck {
       if (!state.applied[offset]) {
         state.applied[offset] = true;
         appliedCount++;
-        recordDelivery(row, timeNanos, state);
       }
     }
 
@@ -245,21 +175,6 @@ final class SetpointCheck {
                 + overrunNanos / 1_000_000
                 + " ms");
       }
-    }
-
-    private void recordDelivery(int row, long timeNanos, ColumnState state) {
-      InstructionRecord record = state.record;
-      if (record == null || !record.isMeasured() || state.isResplit() || state.hasFutureStart()) {
-        return;
-      }
-      long nanos = timeNanos - record.scheduledNanos();
-      long linkNanos =
-          options.hasLinkDelay()
-              ? MILLISECONDS.toNanos(fleet.get(row).linkRoundTripMillis()) / 2
-              : 0;
-      deliveries.recordNanos(nanos);
-      (record.instruction().regionIds().isEmpty() ? fleetWideDeliveries : regionalDeliveries)
-          .recordNanos(nanos - linkNanos);
     }
 
     private void addViolation(Kind kind, int row, String description) {

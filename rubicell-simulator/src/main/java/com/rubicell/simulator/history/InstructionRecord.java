@@ -1,5 +1,7 @@
 package com.rubicell.simulator.history;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.rubicell.client.operator.InstructionResult.Status;
 import com.rubicell.simulator.workload.ScheduledInstruction;
 
@@ -19,6 +21,16 @@ public record InstructionRecord(
 
   public boolean isAccepted() {
     return answer.status() == Status.ACCEPTED;
+  }
+
+  /** Returns the requested start. One that starts on acceptance really starts a commit later. */
+  public long computeStartNanos() {
+    return scheduledNanos + MILLISECONDS.toNanos(instruction.startDelayMillis());
+  }
+
+  public long computeEndNanos() {
+    return computeStartNanos()
+        + MILLISECONDS.toNanos(instruction.listPoints().getLast().offsetMillis());
   }
 
   /** Warm-up instructions precede offset 0. They are checked, but excluded from the figures. */

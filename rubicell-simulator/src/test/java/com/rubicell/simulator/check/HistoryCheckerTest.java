@@ -98,7 +98,9 @@ final class HistoryCheckerTest {
                     new SetpointColumn(
                         10,
                         10,
+                        0,
                         "north",
+                        new int[] {500},
                         new int[] {500},
                         new long[] {500, 499},
                         BitSet.valueOf(new byte[] {1}),
@@ -277,7 +279,9 @@ final class HistoryCheckerTest {
           new SetpointColumn(
               index,
               index,
+              0,
               "north",
+              new int[] {500},
               new int[] {500},
               new long[] {500, 500},
               BitSet.valueOf(new byte[] {1}),

@@ -255,6 +255,7 @@ final class HistoryCheckerTest {
     private Optional<String> verificationError = Optional.empty();
 
     Run() {
+      events.put(0, (recorder, time) -> recorder.recordConnected(0, time));
       addInstruction("a", 10, 0, 0);
       applySetpoint(20, 10);
       addInstruction("b", 20, 1_000, 0);

@@ -13,7 +13,7 @@ final class BookingStarter {
    * the same direction, so that no battery is idle while its next setpoint is on the way. It covers
    * a failover, a fleet-wide fan-out and the resend of a lost setpoint after 3 s.
    */
-  static final int OVERLAP_MILLIS = 0;
+  static final int OVERLAP_MILLIS = 5_000;
 
   private final DispatchState state;
   private final ResplitPlanner resplits;

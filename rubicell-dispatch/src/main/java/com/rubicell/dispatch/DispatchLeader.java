@@ -61,7 +61,8 @@ final class DispatchLeader {
       DispatchState state,
       DeliveryCoordinator delivery,
       SealCoordinator seals,
-      ParallelLoop parallelLoop) {
+      ParallelLoop parallelLoop,
+      int firstAlgorithmVersion) {
     this.environment = environment;
     this.journal = journal;
     this.state = state;
@@ -82,7 +83,7 @@ final class DispatchLeader {
             new RulesetPlanner(state, instructions::getAppendedSchedule));
     queries = new QueryProcessor(log, state, delivery, seals, transfers);
     resplits = new ResplitPlanner(log, state, splitter, delivery::getRegionOutput);
-    appendSetupEntries(settings);
+    appendSetupEntries(settings, firstAlgorithmVersion);
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
   }
 
@@ -175,7 +176,7 @@ final class DispatchLeader {
   /**
    * Appends whatever earlier leaders did not commit of genesis, the first ruleset and the epoch.
    */
-  private void appendSetupEntries(ClusterSettings settings) {
+  private void appendSetupEntries(ClusterSettings settings, int firstAlgorithmVersion) {
     long timeMillis = log.getTimeMillis();
     if (state.getShardCount() == 0) {
       setupIndex =
@@ -193,7 +194,8 @@ final class DispatchLeader {
               new RulesetEntry(
                   "node:" + environment.getNodeId(),
                   state.getPeriod(settings.settlementStartSecond() * 1000),
-                  Ruleset.createDefault(settings.assessmentWindowSeconds()).toCanonicalJson()),
+                  Ruleset.createDefault(firstAlgorithmVersion, settings.assessmentWindowSeconds())
+                      .toCanonicalJson()),
               timeMillis);
     }
     if (state.getRegistry().getEpoch() < settings.epoch()) {

@@ -58,6 +58,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.VersionedCodec;
+import com.rubicell.settlement.Ruleset;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -82,6 +83,7 @@ public final class DispatchReplica implements StateMachine {
   private final EarlyCallBuffer earlyCalls = new EarlyCallBuffer();
   private @Nullable DispatchLeader leader;
   private long leaderTerm;
+  private int firstAlgorithmVersion = Ruleset.LATEST_ALGORITHM_VERSION;
 
   private record Snapshot(
       @RemovedIn(2) byte version,
@@ -93,6 +95,18 @@ public final class DispatchReplica implements StateMachine {
   public DispatchReplica(
       Environment environment, ClusterSettings settings, ReplicatedJournal journal) {
     this(environment, settings, journal, ParallelLoop.SEQUENTIAL, _ -> {});
+  }
+
+  /**
+   * As above, but a journal that this replica starts is settled by {@code firstAlgorithmVersion}.
+   */
+  public DispatchReplica(
+      Environment environment,
+      ClusterSettings settings,
+      ReplicatedJournal journal,
+      int firstAlgorithmVersion) {
+    this(environment, settings, journal);
+    this.firstAlgorithmVersion = firstAlgorithmVersion;
   }
 
   /**
@@ -179,7 +193,15 @@ public final class DispatchReplica implements StateMachine {
   public void handleLeadershipGained(long term) {
     leaderTerm = term;
     leader =
-        new DispatchLeader(environment, settings, journal, state, delivery, seals, parallelLoop);
+        new DispatchLeader(
+            environment,
+            settings,
+            journal,
+            state,
+            delivery,
+            seals,
+            parallelLoop,
+            firstAlgorithmVersion);
     delivery.onLeadershipGained();
     seals.handleLeadershipGained(term);
     leader.handleEarlyCalls(earlyCalls, term);

@@ -69,7 +69,7 @@ class InstructionOutcomeTest {
   }
 
   @Test
-  void refusesOnlyLongInstructionsWhenTooManyAreUnexpired() {
+  void displacedInstructionsDoNotFillCarriedState() {
     fixture.importRows(
         IntStream.range(2, 1_000)
             .mapToObj(i -> DispatchFixture.createRows("region" + i, 1).getFirst())
@@ -86,12 +86,9 @@ class InstructionOutcomeTest {
                 Optional.empty(),
                 offsetsMillis,
                 new long[8]);
-    for (int i = 0; i < 250; i++) {
+    for (int i = 0; i < 260; i++) {
       fixture.requireAccepted(createLongRequest.apply(i));
     }
-    String detail =
-        requireRefused(RefusalReason.TOO_MANY_UNEXPIRED, createLongRequest.apply(250)).detail();
-    assertTrue(detail.contains("ends within 1800 s"), detail);
     fixture.requireAccepted(fixture.createRequest("short", 1_000, "north"));
   }
 

@@ -112,7 +112,7 @@ public sealed interface Ruleset {
 
   /** Returns the ruleset of a new cluster. */
   static Ruleset createDefault(int assessmentWindowSeconds) {
-    return createDefault(1, assessmentWindowSeconds);
+    return createDefault(LATEST_ALGORITHM_VERSION, assessmentWindowSeconds);
   }
 
   static Ruleset createDefault(int algorithmVersion, int assessmentWindowSeconds) {

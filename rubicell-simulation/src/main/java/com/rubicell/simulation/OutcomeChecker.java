@@ -3,11 +3,15 @@ package com.rubicell.simulation;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OperatorRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Digest;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +28,7 @@ final class OutcomeChecker {
   private record Decision(
       EntryHeader header, Digest requestDigest, @Nullable RefusalReason reason) {}
 
-  private final Map<Digest, InstructionRequest> requestByDigest = new HashMap<>();
+  private final Map<Digest, OperatorRequest> requestByDigest = new HashMap<>();
   private final Map<String, Decision> decisionById = new HashMap<>();
   private final Set<Digest> unforwardedDigests = new HashSet<>();
   private final Map<Integer, Long> lastIssuedMillisByRegion = new HashMap<>();
@@ -32,11 +36,17 @@ final class OutcomeChecker {
   OutcomeChecker(CommittedJournals journals) {
     journals.addDispatchListener(
         (header, payload) -> {
-          if (payload instanceof Instruction instruction) {
+          Instruction instruction = payload.findInstruction().orElse(null);
+          if (instruction != null) {
             recordDecision(
                 instruction.instructionId(),
                 new Decision(header, instruction.requestDigest(), null));
-            checkInstruction(header, instruction);
+            checkInstruction(header, instruction, payload instanceof SpanInstruction);
+          } else if (payload instanceof Cancellation cancellation) {
+            recordDecision(
+                cancellation.instructionId(),
+                new Decision(header, cancellation.requestDigest(), null));
+            checkCancellation(cancellation);
           } else if (payload instanceof Refusal refusal) {
             recordDecision(
                 refusal.instructionId(),
@@ -45,11 +55,11 @@ final class OutcomeChecker {
         });
   }
 
-  void recordRequest(InstructionRequest request) {
+  void recordRequest(OperatorRequest request) {
     requestByDigest.put(request.computeDigest(), request);
   }
 
-  void checkAcceptance(InstructionRequest request, Accepted accepted) {
+  void checkAcceptance(OperatorRequest request, Accepted accepted) {
     Decision decision = decisionById.get(request.instructionId());
     Check.P1_OUTCOME.require(
         decision != null
@@ -60,7 +70,7 @@ final class OutcomeChecker {
         () -> request.instructionId() + " got " + accepted + ", but the journal has " + decision);
   }
 
-  void checkFinalRefusal(InstructionRequest request, Refused refused) {
+  void checkFinalRefusal(OperatorRequest request, Refused refused) {
     Decision decision = decisionById.get(request.instructionId());
     Check.P1_OUTCOME.require(
         decision != null
@@ -72,7 +82,7 @@ final class OutcomeChecker {
   }
 
   /** Records that every attempt of a request was refused as having entered no log. */
-  void recordUnforwardedRequest(InstructionRequest request) {
+  void recordUnforwardedRequest(OperatorRequest request) {
     unforwardedDigests.add(request.computeDigest());
     Decision decision = decisionById.get(request.instructionId());
     if (decision != null) {
@@ -93,8 +103,17 @@ final class OutcomeChecker {
         () -> "every attempt was refused, but the journal has " + decision);
   }
 
-  private void checkInstruction(EntryHeader header, Instruction instruction) {
-    InstructionRequest request = requestByDigest.get(instruction.requestDigest());
+  private void checkCancellation(Cancellation cancellation) {
+    Decision target = decisionById.get(cancellation.targetId());
+    Check.P1_OUTCOME.require(
+        cancellation.reconstructRequest().equals(requestByDigest.get(cancellation.requestDigest()))
+            && target != null
+            && target.header().index() == cancellation.targetIndex(),
+        () -> cancellation + " was not requested, or its target is " + target);
+  }
+
+  private void checkInstruction(EntryHeader header, Instruction instruction, boolean hasSpanRule) {
+    OperatorRequest request = requestByDigest.get(instruction.requestDigest());
     long[] totalWatts = new long[instruction.totalWatts().length];
     for (RegionSplit region : instruction.regions()) {
       long[] regionWatts = region.sumSetpoints();
@@ -110,10 +129,10 @@ final class OutcomeChecker {
                   + region.regionIndex());
     }
     Check.P1_OUTCOME.require(
-        request != null
-            && Arrays.equals(request.totalWatts(), totalWatts)
+        request instanceof InstructionRequest requested
             && instruction.startMillis()
-                == Math.max(header.timeMillis(), request.startAtMillis().orElse(0L)),
+                == Math.max(header.timeMillis(), requested.startAtMillis().orElse(0L))
+            && hasRequestedProfile(instruction, totalWatts, requested, hasSpanRule),
         () ->
             "instruction "
                 + header.index()
@@ -123,5 +142,16 @@ final class OutcomeChecker {
                 + Arrays.toString(totalWatts)
                 + ", which differs from "
                 + request);
+  }
+
+  private static boolean hasRequestedProfile(
+      Instruction instruction, long[] totalWatts, InstructionRequest request, boolean hasSpanRule) {
+    long elapsedMillis =
+        hasSpanRule && !request.isCease()
+            ? instruction.startMillis() - request.startAtMillis().orElse(instruction.startMillis())
+            : 0;
+    ProfilePoints expected = request.getPoints().dropBefore((int) elapsedMillis);
+    return Arrays.equals(expected.watts(), totalWatts)
+        && Arrays.equals(expected.offsetsMillis(), instruction.pointOffsetsMillis());
   }
 }

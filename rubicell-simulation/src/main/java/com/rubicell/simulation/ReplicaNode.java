@@ -53,7 +53,8 @@ final class ReplicaNode extends SimulatedNode {
     replica = new JournalReplica(newEnvironment, settings, createOptions(), disk);
     stateMachine =
         journalId == JournalIds.DISPATCH
-            ? new DispatchReplica(newEnvironment, settings, replica)
+            ? new DispatchReplica(
+                newEnvironment, settings, replica, context.firstAlgorithmVersion())
             : new MeteringStateMachine(newEnvironment, settings, replica, disk, MAX_GAP_COUNT);
     replica.start(new ObservedStateMachine(stateMachine));
   }

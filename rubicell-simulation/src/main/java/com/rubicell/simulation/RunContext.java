@@ -13,6 +13,7 @@ record RunContext(
     Scenario scenario,
     Simulation simulation,
     ClusterSettings settings,
+    int firstAlgorithmVersion,
     Statistics statistics,
     boolean printsTrace) {
   /** The barrier assumes that two monotonic clocks differ by at most 1/512. */

@@ -3,6 +3,7 @@ package com.rubicell.simulation;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RegionDelivery;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -30,16 +32,24 @@ import org.jspecify.annotations.Nullable;
 final class SetpointChecker {
   private record SplitKey(long entryIndex, int regionIndex) {}
 
-  /** The instruction {@code index} forbids older ones in a region from {@code fromNanos} on. */
+  /**
+   * The setpoints that entry {@code index} started forbid older ones in a region from {@code
+   * fromNanos} on.
+   */
   private record Supersession(long index, long entryIndex, long fromNanos) {}
 
   private static final class CommittedSplit {
     final long instructionIndex;
+
+    /** The entry that started these setpoints' instruction in the region, or stopped it. */
+    final long startIndex;
+
     final RegionSplit split;
     final BitSet startedOffsets = new BitSet();
     @Nullable BitSet finalPossiblyStarted;
 
-    CommittedSplit(long instructionIndex, RegionSplit split) {
+    CommittedSplit(long instructionIndex, long startIndex, RegionSplit split) {
+      this.startIndex = startIndex;
       this.instructionIndex = instructionIndex;
       this.split = split;
     }
@@ -52,14 +62,20 @@ final class SetpointChecker {
   }
 
   private final RunContext context;
+  private final ScheduleChecker schedule;
   private final FleetModel fleet;
   private final Map<SplitKey, CommittedSplit> splits = new LinkedHashMap<>();
-  private final Map<Long, Instruction> unacknowledgedInstructions = new HashMap<>();
+  private final Map<Long, List<RegionSplit>> unacknowledgedSplits = new HashMap<>();
+  private final Map<SplitKey, Long> startIndexByInstruction = new HashMap<>();
+  private final Map<Long, Long> targetIndexByCancellation = new HashMap<>();
+  private final Set<Long> cancelledIndexes = new HashSet<>();
   private final Map<Integer, Long> trimByRegion = new HashMap<>();
   private final Set<SplitKey> futureStarts = new HashSet<>();
   private final Map<Integer, List<Supersession>> supersessionsByRegion = new HashMap<>();
 
-  SetpointChecker(RunContext context, CommittedJournals journals, FleetModel fleet) {
+  SetpointChecker(
+      RunContext context, CommittedJournals journals, ScheduleChecker schedule, FleetModel fleet) {
+    this.schedule = schedule;
     this.context = context;
     this.fleet = fleet;
     journals.addDispatchListener(this::applyEntry);
@@ -67,9 +83,10 @@ final class SetpointChecker {
 
   /** Records the earliest moment at which an operator could know of an acceptance. */
   void recordAcknowledgement(long index) {
-    Instruction instruction = unacknowledgedInstructions.remove(index);
-    if (instruction != null) {
-      for (RegionSplit region : instruction.regions()) {
+    Optional.ofNullable(targetIndexByCancellation.get(index)).ifPresent(cancelledIndexes::add);
+    List<RegionSplit> regions = unacknowledgedSplits.remove(index);
+    if (regions != null) {
+      for (RegionSplit region : regions) {
         getSupersessions(region.regionIndex())
             .add(new Supersession(index, index, context.getNowNanos()));
       }
@@ -103,6 +120,10 @@ final class SetpointChecker {
     Position position = getPosition(batteryId, setpoint.setpointIndex());
     var key = new SplitKey(setpoint.setpointIndex(), position.regionIndex());
     CommittedSplit committed = getSplit(key);
+    Check.P2_DISPLACED_START.require(
+        !cancelledIndexes.contains(committed.instructionIndex)
+            || Arrays.stream(committed.decodeWatts(position)).allMatch(watts -> watts == 0),
+        () -> batteryId + " started " + key + " after its cancellation was acknowledged");
     committed.startedOffsets.set(position.regionOffset());
     checkStartsAreRecorded(key, committed);
   }
@@ -187,7 +208,7 @@ final class SetpointChecker {
         (regionIndex, supersessions) -> {
           for (Supersession newer : supersessions) {
             long ageNanos = context.getNowNanos() - newer.fromNanos();
-            if (newer.index() > instructionIndex
+            if (newer.index() > committed.startIndex
                 && ageNanos > graceNanos
                 && !(isIdle
                     && regionIndex != held.regionIndex()
@@ -202,7 +223,7 @@ final class SetpointChecker {
                       + instructionIndex
                       + ", "
                       + Duration.ofNanos(ageNanos)
-                      + " after instruction "
+                      + " after entry "
                       + newer.index()
                       + " passed the barrier");
             }
@@ -212,17 +233,28 @@ final class SetpointChecker {
 
   private void applyEntry(EntryHeader header, DispatchEntry payload) {
     long index = header.index();
-    if (payload instanceof Instruction instruction) {
+    Instruction instruction = payload.findInstruction().orElse(null);
+    if (instruction != null) {
       for (RegionSplit split : instruction.regions()) {
         var key = new SplitKey(index, split.regionIndex());
-        splits.put(key, new CommittedSplit(index, split));
+        splits.put(key, new CommittedSplit(index, index, split));
         if (instruction.startMillis() > header.timeMillis()) {
           futureStarts.add(key);
         } else {
-          unacknowledgedInstructions.put(index, instruction);
+          startIndexByInstruction.put(key, index);
+          unacknowledgedSplits.put(index, instruction.regions());
           trimByRegion.remove(split.regionIndex());
         }
       }
+    } else if (payload instanceof Cancellation cancellation) {
+      for (RegionSplit stop : cancellation.stops()) {
+        splits.put(
+            new SplitKey(index, stop.regionIndex()),
+            new CommittedSplit(cancellation.targetIndex(), index, stop));
+        trimByRegion.remove(stop.regionIndex());
+      }
+      unacknowledgedSplits.put(index, cancellation.stops());
+      targetIndexByCancellation.put(index, cancellation.targetIndex());
     } else if (payload.findResplit().isPresent()) {
       Resplit resplit = payload.findResplit().get();
       long[] trimWatts =
@@ -230,8 +262,6 @@ final class SetpointChecker {
               ? trimmed.trimWatts()
               : new long[resplit.shortfallWatts().length];
       int regionIndex = resplit.split().regionIndex();
-      long[] acceptedWatts =
-          getSplit(new SplitKey(resplit.instructionIndex(), regionIndex)).split.levelWatts();
       long[] totalWatts = resplit.split().sumSetpoints();
       trimByRegion.put(regionIndex, trimWatts[0]);
       Arrays.setAll(
@@ -250,38 +280,19 @@ final class SetpointChecker {
                   + Arrays.toString(totalWatts)
                   + " by "
                   + Arrays.toString(trimWatts));
-      // A stop ends setpoints whose span a newer instruction has cut.
-      boolean isStop =
-          Arrays.stream(totalWatts).allMatch(watts -> watts == 0)
-              && splits.keySet().stream()
-                  .anyMatch(
-                      key ->
-                          key.regionIndex() == regionIndex
-                              && key.entryIndex() > resplit.instructionIndex()
-                              && futureStarts.contains(key));
-      Check.F1_SETPOINT.require(
-          isStop
-              || Arrays.equals(
-                  totalWatts,
-                  Arrays.copyOfRange(
-                      acceptedWatts,
-                      acceptedWatts.length - totalWatts.length,
-                      acceptedWatts.length)),
-          () ->
-              "re-split "
-                  + index
-                  + " and its shortfall sum to "
-                  + Arrays.toString(totalWatts)
-                  + ", but the accepted level is "
-                  + Arrays.toString(acceptedWatts));
+      long instructionIndex = resplit.instructionIndex();
+      // ScheduleChecker has checked the level, and that a re-split outside its span is all 0 W.
+      long startIndex =
+          schedule.isInForce(instructionIndex, regionIndex, header.timeMillis())
+              ? startIndexByInstruction.computeIfAbsent(
+                  new SplitKey(instructionIndex, regionIndex), _ -> index)
+              : index;
       splits.put(
           new SplitKey(index, regionIndex),
-          new CommittedSplit(resplit.instructionIndex(), resplit.split()));
+          new CommittedSplit(instructionIndex, startIndex, resplit.split()));
       // No acknowledgement marks when a re-split passes the barrier, so this uses the upper bound.
       getSupersessions(regionIndex)
-          .add(
-              new Supersession(
-                  resplit.instructionIndex(), index, context.getNowNanos() + getBarrierNanos()));
+          .add(new Supersession(startIndex, index, context.getNowNanos() + getBarrierNanos()));
     } else if (payload instanceof SparseDeliveryEntry delivery) {
       delivery.regions().forEach(this::checkUnsentOutcomes);
       delivery.regions().forEach(region -> checkDeliveryRecord(region.delivery()));

@@ -6,6 +6,7 @@ import com.rubicell.dispatch.request.DispatchRequest.BatteryAction;
 import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
 import com.rubicell.dispatch.request.DispatchRequest.Command;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.FleetImportPart.Row;
 import com.rubicell.model.dispatch.RevisionRequest;
@@ -51,6 +52,7 @@ final class SimulatedAdministrator {
                         cluster.batteries.get(index),
                         cluster.regionIds.get(index % cluster.regionIds.size())))
             .toList());
+    importPrices();
   }
 
   List<Command> listUnansweredCommands() {
@@ -66,9 +68,6 @@ final class SimulatedAdministrator {
     SimulatedBattery battery =
         context.drawElement(cluster.batteries.subList(1, cluster.batteries.size()));
     String regionId = context.drawElement(cluster.regionIds);
-    Ruleset ruleset =
-        context.drawElement(
-            List.of(Ruleset.createDefault(1, 1), new Ruleset.GbBalancing(1, 5_000_000, 2)));
     switch (context.getRandom().nextInt(10)) {
       case 0 -> importRows(List.of(createRow(cluster.addDevice(1).getFirst(), regionId)));
       case 1, 8 -> importRows(List.of(createRow(battery, regionId)));
@@ -78,9 +77,7 @@ final class SimulatedAdministrator {
       case 3 ->
           enqueueCommand(
               new ChangeBatteries(CALLER, BatteryAction.INCLUDE, List.of(battery.batteryId)));
-      case 4 ->
-          enqueueCommand(
-              new Append(new RulesetEntry(CALLER, Append.NEXT_PERIOD, ruleset.toCanonicalJson())));
+      case 4 -> publishRuleset();
       case 5 -> requestRevisions();
       case 6 ->
           enqueueCommand(
@@ -102,6 +99,27 @@ final class SimulatedAdministrator {
         }
       }
     }
+  }
+
+  /** The leader carries these prices forward to all later periods. */
+  private void importPrices() {
+    long period = context.simulation().getTimeMillis() / 1000 / context.settings().periodSeconds();
+    List<BidOfferPrices.RegionPrices> prices =
+        IntStream.range(0, cluster.regionIds.size())
+            .mapToObj(index -> new BidOfferPrices.RegionPrices(index, 12_000_000, 4_000_000))
+            .toList();
+    enqueueCommand(new Append(new BidOfferPrices(CALLER, period + 2, prices)));
+  }
+
+  private void publishRuleset() {
+    int version = context.drawElement(List.of(1, 2, 2));
+    Ruleset ruleset = Ruleset.createDefault(version, 1);
+    if (context.drawBoolean(0.5)) {
+      importPrices();
+      ruleset = new Ruleset.GbBalancing(version, 5_000_000, 2);
+    }
+    enqueueCommand(
+        new Append(new RulesetEntry(CALLER, Append.NEXT_PERIOD, ruleset.toCanonicalJson())));
   }
 
   private Row createRow(SimulatedBattery battery, String regionId) {

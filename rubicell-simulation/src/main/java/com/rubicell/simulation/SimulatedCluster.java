@@ -22,6 +22,7 @@ final class SimulatedCluster {
 
   final CommittedJournals journals;
   final FleetModel fleet;
+  final ScheduleChecker scheduleChecker;
   final SetpointChecker setpointChecker;
   final ReadingChecker readingChecker;
   final SealChecker sealChecker;
@@ -59,7 +60,8 @@ final class SimulatedCluster {
     context.simulation().getNetwork().addFilter(new GrantChecker(journals));
     journals.addEntryListener(entry -> checkDurability(entry.header()));
     fleet = new FleetModel(context.settings(), journals);
-    setpointChecker = new SetpointChecker(context, journals, fleet);
+    scheduleChecker = new ScheduleChecker(context, journals);
+    setpointChecker = new SetpointChecker(context, journals, scheduleChecker, fleet);
     readingChecker = new ReadingChecker(context, journals, fleet);
     sealChecker = new SealChecker(context, journals);
     regionIds = List.of("north", "south", "west").subList(0, context.getRandom().nextInt(1, 4));

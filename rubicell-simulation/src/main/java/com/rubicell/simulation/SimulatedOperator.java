@@ -6,7 +6,9 @@ import com.rubicell.dispatch.request.DispatchReply.OutcomeUnknown;
 import com.rubicell.dispatch.request.DispatchReply.Pending;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OperatorRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +28,9 @@ final class SimulatedOperator {
   private final SimulatedCluster cluster;
   private final OutcomeChecker checker;
   private final Set<Submission> unresolvedSubmissions = new LinkedHashSet<>();
-  private final List<InstructionRequest> decidedRequests = new ArrayList<>();
+  private final List<OperatorRequest> decidedRequests = new ArrayList<>();
+  private final double statedStartProbability;
+  private long lastBookingEndMillis;
   private int instructionCount;
   private long latestIssueMillis;
   private boolean checksLatency;
@@ -34,6 +38,7 @@ final class SimulatedOperator {
   SimulatedOperator(RunContext context, SimulatedCluster cluster) {
     this.context = context;
     this.cluster = cluster;
+    statedStartProbability = context.drawElement(List.of(0.15, 0.15, 0.8));
     this.checker = new OutcomeChecker(cluster.journals);
   }
 
@@ -41,11 +46,11 @@ final class SimulatedOperator {
    * Submits a new instruction, or sometimes an earlier one, or other content under an earlier id.
    */
   void submitRandomInstruction() {
-    InstructionRequest request;
+    OperatorRequest request;
     if (decidedRequests.isEmpty() || context.drawBoolean(0.9)) {
       request = generateRequest("i" + instructionCount++);
     } else {
-      InstructionRequest earlier = context.drawElement(decidedRequests);
+      OperatorRequest earlier = context.drawElement(decidedRequests);
       request = context.drawBoolean(0.7) ? earlier : generateRequest(earlier.instructionId());
     }
     new Submission(request, _ -> {}).start();
@@ -77,9 +82,15 @@ final class SimulatedOperator {
         .toList();
   }
 
-  private InstructionRequest generateRequest(String instructionId) {
+  private OperatorRequest generateRequest(String instructionId) {
     RandomGenerator random = context.getRandom();
     long nowMillis = context.simulation().getTimeMillis();
+    if (context.drawBoolean(0.1)) {
+      String targetId = "i" + (instructionCount - random.nextInt(-1, 2 << random.nextInt(5)));
+      if (!targetId.equals(instructionId)) {
+        return new CancellationRequest(instructionId, nowMillis, targetId);
+      }
+    }
     List<String> regionIds =
         context.drawBoolean(0.01)
             ? List.of("unknown")
@@ -94,20 +105,38 @@ final class SimulatedOperator {
           point == 0 ? 0 : offsetsMillis[point - 1] + random.nextInt(1, 500 << random.nextInt(7));
       watts[point] = point > 0 && isConstant ? watts[0] : random.nextLong(-maxWatts, maxWatts + 1);
     }
+    if (context.drawBoolean(0.03)) {
+      offsetsMillis = new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS};
+      watts = new long[2];
+    }
     return new InstructionRequest(
         instructionId,
         nowMillis + (context.drawBoolean(0.03) ? random.nextInt(-7000, 2000) : 0),
         regionIds,
         random.nextLong(-1_000_000_000L, 10_000_000_000L),
-        context.drawBoolean(0.15)
-            ? Optional.of(nowMillis + random.nextInt(2500))
-            : Optional.empty(),
+        drawStart(nowMillis, offsetsMillis[offsetsMillis.length - 1]),
         offsetsMillis,
         watts);
   }
 
+  /** Draws no start, a recent one, one that is adjacent to the last booking, or a future one. */
+  private Optional<Long> drawStart(long nowMillis, int durationMillis) {
+    if (!context.drawBoolean(statedStartProbability)) {
+      return Optional.empty();
+    }
+    RandomGenerator random = context.getRandom();
+    boolean isAdjacent =
+        context.drawBoolean(0.4) && Math.abs(lastBookingEndMillis - nowMillis) < 10_000;
+    long startMillis =
+        isAdjacent
+            ? lastBookingEndMillis
+            : nowMillis + random.nextInt(-500, 2500 << random.nextInt(3));
+    lastBookingEndMillis = startMillis + durationMillis;
+    return Optional.of(startMillis);
+  }
+
   private final class Submission {
-    private final InstructionRequest request;
+    private final OperatorRequest request;
     private final Consumer<Accepted> acceptanceListener;
     private final Optional<String> afterId;
 
@@ -117,7 +146,7 @@ final class SimulatedOperator {
     private boolean decided;
     private boolean usesBothApiNodes;
 
-    Submission(InstructionRequest request, Consumer<Accepted> acceptanceListener) {
+    Submission(OperatorRequest request, Consumer<Accepted> acceptanceListener) {
       this.request = request;
       this.acceptanceListener = acceptanceListener;
       this.afterId =
@@ -162,6 +191,7 @@ final class SimulatedOperator {
         case Accepted accepted -> {
           context.statistics().incrementCount("outcomes: accepted");
           checker.checkAcceptance(request, accepted);
+          cluster.scheduleChecker.checkAcknowledgement(accepted);
           cluster.setpointChecker.recordAcknowledgement(accepted.index());
           markDecided();
           acceptanceListener.accept(accepted);

@@ -50,7 +50,11 @@ final class SimulationRun {
             /* electionTimeoutMillis= */ random.nextBoolean()
                 ? DEFAULT_ELECTION_TIMEOUT_MILLIS
                 : 120);
-    context = new RunContext(scenario, simulation, settings, new Statistics(), printsTrace);
+    // A third of the clusters start as an upgraded one does.
+    int firstAlgorithmVersion = simulation.getRandom().nextInt(3) == 0 ? 1 : 2;
+    context =
+        new RunContext(
+            scenario, simulation, settings, firstAlgorithmVersion, new Statistics(), printsTrace);
   }
 
   RunContext getContext() {

@@ -122,7 +122,7 @@ public final class RestoreCommand implements Callable<Integer> {
       if (!journal.complete()) {
         lost.add(
             (isDispatch
-                    ? "any instructions, fleet changes, rulesets, prices and revocations"
+                    ? "any instructions, fleet changes, rulesets and prices"
                     : "any readings of " + name)
                 + " after "
                 + end);
@@ -134,6 +134,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 + name
                 + " from batteries whose enrolment is lost");
       }
+    }
+    if (report.repeatedRestrictionCount() > 0) {
+      recovered.add(report.repeatedRestrictionCount() + " later exclusions and revocations");
     }
     report.uncertainInstructionIds().forEach(id -> uncertain.add("instruction " + id));
     if (!lost.isEmpty()) {

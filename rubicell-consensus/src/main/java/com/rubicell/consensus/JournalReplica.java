@@ -88,6 +88,8 @@ public final class JournalReplica implements ReplicatedJournal {
   public void start(StateMachine stateMachine) {
     consensus = new Consensus(state, disk, state.clock, stateMachine);
     consensus.start();
+    SnapshotServer.startServer(
+        state.environment, disk, () -> isLeader() && state.replicas.size() > 1);
   }
 
   /**

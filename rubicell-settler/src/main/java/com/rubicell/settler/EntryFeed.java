@@ -6,6 +6,7 @@ import com.rubicell.consensus.Subscription;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.Environment;
+import com.rubicell.settler.archive.LostFileException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,11 +38,11 @@ final class EntryFeed implements EntryListener, AutoCloseable {
   /**
    * Returns the entries received since the last call.
    *
-   * @throws IOException if the replicas have deleted an entry that was not yet received
+   * @throws LostFileException if the replicas have deleted an entry that was not yet received
    */
   synchronized List<Entry> takeEntries() throws IOException {
     if (failure != null) {
-      throw new IOException(failure);
+      throw new LostFileException(failure);
     }
     if (bufferedBytes >= MAX_BUFFERED_BYTES) {
       environment.execute(() -> subscriptions.forEach(Subscription::resume));

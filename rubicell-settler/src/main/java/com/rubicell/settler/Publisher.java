@@ -12,6 +12,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settler.archive.Catalog;
+import com.rubicell.settler.archive.ManifestId;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.SealManifest.PublishedStatement;
 import com.rubicell.settler.archive.StoredFile;
@@ -26,6 +27,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adds each result of the replay thread to the catalog once a quorum has signed it. Results become
+ * Adds each result to the catalog once a quorum has signed it. Those of the replay thread become
  * visible in the order of submission, so a visible statement's bundle is complete.
  */
 final class Publisher implements SignatureExchange.Listener {
@@ -63,10 +65,19 @@ final class Publisher implements SignatureExchange.Listener {
     this.exchange = new SignatureExchange(environment, peers, keyRing, this);
   }
 
-  /** Discards the results that have no quorum yet, before the replay repeats or skips them. */
+  /**
+   * Discards the checkpoints and first revisions without a quorum, before the replay repeats or
+   * skips them.
+   */
   void cancelPublications() {
     lastPublication = CompletableFuture.allOf();
-    environment.execute(exchange::cancelProposals);
+    environment.execute(
+        () -> {
+          Set<ManifestId> corrections = Set.copyOf(catalog.listPendingCorrections());
+          exchange.cancelProposals(
+              subject ->
+                  !corrections.contains(new ManifestId(subject.sealNumber(), subject.period())));
+        });
   }
 
   CompletableFuture<Void> publishSeal(
@@ -74,10 +85,11 @@ final class Publisher implements SignatureExchange.Listener {
       List<Long> cutIndexes,
       MerkleFrontier start,
       MerkleFrontier end,
-      List<StoredFile> files) {
+      List<StoredFile> files,
+      List<Long> correctedPeriods) {
     var checkpoint = new Checkpoint(clusterId, end.treeSize(), end.computeRootHash(), sealNumber);
-    return publishAfterQuorum(
-        createProposal(new SignedCheckpoint(checkpoint, List.of()), files),
+    return publishInOrder(
+        collectQuorum(createProposal(new SignedCheckpoint(checkpoint, List.of()), files)),
         signatures -> {
           List<NoteSignature> lines =
               signatures.stream()
@@ -86,14 +98,21 @@ final class Publisher implements SignatureExchange.Listener {
           String text = new SignedCheckpoint(checkpoint, lines).format();
           catalog.openSeal(
               new SealManifest(
-                  sealNumber, cutIndexes, start.format(), end.format(), text, files, List.of()));
+                  sealNumber,
+                  cutIndexes,
+                  start.format(),
+                  end.format(),
+                  text,
+                  files,
+                  List.of(),
+                  correctedPeriods));
         });
   }
 
   CompletableFuture<Void> publishStatement(
       StatementClaim claim, List<StoredFile> files, StatementSummary summary) {
-    return publishAfterQuorum(
-        createProposal(new Attestation(claim, List.of()), files),
+    var quorum = collectQuorum(createProposal(new Attestation(claim, List.of()), files));
+    Consumer<List<VerifiedSignature>> catalogWriter =
         signatures -> {
           List<String> signers =
               signatures.stream().map(verified -> verified.key().signer().toString()).toList();
@@ -111,7 +130,11 @@ final class Publisher implements SignatureExchange.Listener {
                 claim.statementDigest(),
                 signers);
           }
-        });
+        };
+    // A correction is computed only after its checkpoint and previous revision are published.
+    return claim.revision() > 0
+        ? quorum.thenAccept(catalogWriter)
+        : publishInOrder(quorum, catalogWriter);
   }
 
   /**
@@ -133,26 +156,29 @@ final class Publisher implements SignatureExchange.Listener {
 
   @Override
   public Optional<Proposal> findCompletedProposal(SubjectId subject) {
-    Optional<SealManifest> manifest;
     try {
-      manifest = catalog.findManifest(subject.sealNumber());
+      return subject.isCheckpoint()
+          ? catalog
+              .findManifest(subject.sealNumber())
+              .map(seal -> createProposal(SignedCheckpoint.parse(seal.checkpoint()), seal.files()))
+          : catalog
+              .findStatement(subject.sealNumber(), subject.period())
+              .map(statement -> createProposal(statement.parseAttestation(), statement.files()));
     } catch (IOException e) {
       LOGGER.warn("cannot send the signatures of {}: {}", subject, e.getMessage());
       return Optional.empty();
     }
-    if (subject.isCheckpoint()) {
-      return manifest.map(
-          seal -> createProposal(SignedCheckpoint.parse(seal.checkpoint()), seal.files()));
-    }
-    return manifest
-        .flatMap(seal -> seal.findStatement(subject.period()))
-        .map(statement -> createProposal(statement.parseAttestation(), statement.files()));
   }
 
-  private CompletableFuture<Void> publishAfterQuorum(
-      Proposal proposal, Consumer<List<VerifiedSignature>> catalogWriter) {
+  private CompletableFuture<List<VerifiedSignature>> collectQuorum(Proposal proposal) {
     var quorum = new CompletableFuture<List<VerifiedSignature>>();
     environment.execute(() -> exchange.submitProposal(proposal, quorum::complete));
+    return quorum;
+  }
+
+  private CompletableFuture<Void> publishInOrder(
+      CompletableFuture<List<VerifiedSignature>> quorum,
+      Consumer<List<VerifiedSignature>> catalogWriter) {
     lastPublication = lastPublication.thenCompose(_ -> quorum).thenAccept(catalogWriter);
     return lastPublication;
   }

@@ -1,20 +1,14 @@
 package com.rubicell.settler;
 
 import com.rubicell.attestation.MerkleFrontier;
-import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Cut;
-import com.rubicell.model.statement.StatementSummary;
-import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
 import com.rubicell.verifier.replay.PreparedSeal;
-import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.store.RangeSpool;
 import com.rubicell.verifier.trust.DispatchTree;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,26 +30,24 @@ import org.slf4j.LoggerFactory;
  * Every step can be repeated, so recovery from any failure is a new session.
  */
 final class ReplaySession implements AutoCloseable {
-  /** Bounds the work that waits for a quorum, and how long new periods may postpone corrections. */
+  /** Bounds the work that waits for a quorum. */
   static final int MAX_OPEN_SEALS = 8;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplaySession.class);
   private static final long POLL_INTERVAL_MILLIS = 25;
   private static final long UNSEALED_REPLAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A seal with the corrections that are not yet computed and the publications in progress. */
-  private record OpenSeal(
-      long number, Deque<Long> unsettledPeriods, List<CompletableFuture<?>> publications) {
+  /** A seal with its publications in progress. */
+  private record OpenSeal(long number, List<CompletableFuture<?>> publications) {
     boolean isFinished() {
-      return unsettledPeriods.isEmpty()
-          && publications.stream().allMatch(CompletableFuture::isDone);
+      return publications.stream().allMatch(CompletableFuture::isDone);
     }
   }
 
   private final StatementStore store;
   private final EntryFeed feed;
   private final Publisher publisher;
-  private final JournalWriter journalWriter;
+  private final RevisionPublisher revisions;
   private final PublicationDelays delays;
   private final RangeSpool spool;
   private final Deque<OpenSeal> openSeals = new ArrayDeque<>();
@@ -75,7 +68,9 @@ final class ReplaySession implements AutoCloseable {
     this.store = store;
     this.feed = feed;
     this.publisher = publisher;
-    this.journalWriter = journalWriter;
+    this.revisions =
+        new RevisionPublisher(
+            store.getDirectory(), store.getSettlement(), publisher, journalWriter);
     this.delays = delays;
     store.getSettlement().discardUnsealedReplay();
     long sealNumber = store.getCatalog().getLastCompleteSeal();
@@ -90,7 +85,8 @@ final class ReplaySession implements AutoCloseable {
   }
 
   /** Runs until it fails or is interrupted. Journals added later are discovered from the seals. */
-  void runSession(int initialJournalCount) throws IOException, InterruptedException {
+  void runSession(int initialJournalCount, Consumer<Entry> entryListener)
+      throws IOException, InterruptedException {
     while (true) {
       while (subscribedJournalCount
           < Math.max(initialJournalCount, spool.getRequiredJournalCount())) {
@@ -100,14 +96,18 @@ final class ReplaySession implements AutoCloseable {
       completeFinishedSeals();
       List<Entry> entries = feed.takeEntries();
       for (Entry entry : entries) {
+        entryListener.accept(entry);
         spool.appendEntry(entry);
       }
-      // A new seal comes first, so revision 0 waits for at most one correction.
-      if (!openNextSeal() && !settleNextCorrection() && entries.isEmpty()) {
+      if (!openNextSeal() && entries.isEmpty()) {
         replayUnsealedEntries();
         Thread.sleep(POLL_INTERVAL_MILLIS);
       }
     }
+  }
+
+  long getLastSealNumber() {
+    return spool.getLastSealNumber();
   }
 
   private void replayUnsealedEntries() throws IOException {
@@ -157,7 +157,6 @@ final class ReplaySession implements AutoCloseable {
   }
 
   private boolean openNextSeal() throws IOException {
-
     Optional<RangeSpool.SealedRange> range =
         openSeals.size() < MAX_OPEN_SEALS ? spool.completeNextSeal() : Optional.empty();
     if (range.isEmpty()) {
@@ -167,68 +166,23 @@ final class ReplaySession implements AutoCloseable {
     PreparedSeal prepared = store.getSettlement().prepareSeal(sealNumber);
     MerkleFrontier startFrontier = frontier;
     frontier = DispatchTree.extend(frontier, prepared.dispatchHeaders()).end();
-    var seal =
-        new OpenSeal(sealNumber, new ArrayDeque<>(prepared.revisedPeriods()), new ArrayList<>());
+    var seal = new OpenSeal(sealNumber, new ArrayList<>());
     openSeals.add(seal);
     List<Long> cutIndexes = range.get().seal().cuts().stream().map(Cut::index).toList();
     List<StoredFile> files =
-        describeFiles(
+        revisions.describeFiles(
             Stream.concat(range.get().paths().stream(), prepared.files().stream()).parallel());
     seal.publications()
-        .add(publisher.publishSeal(sealNumber, cutIndexes, startFrontier, frontier, files));
+        .add(
+            publisher.publishSeal(
+                sealNumber, cutIndexes, startFrontier, frontier, files, prepared.revisedPeriods()));
     for (long period : prepared.closedPeriods()) {
       seal.publications()
           .add(
-              settlePeriod(seal, period)
+              revisions
+                  .publishRevision(sealNumber, period)
                   .thenRun(() -> delays.recordPublication(prepared.timeMillis())));
     }
     return true;
-  }
-
-  private boolean settleNextCorrection() throws IOException {
-    for (OpenSeal seal : openSeals) {
-      if (!seal.unsettledPeriods().isEmpty()) {
-        seal.publications().add(settlePeriod(seal, seal.unsettledPeriods().removeFirst()));
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** The result completes when the revision is published and its digest is journaled. */
-  private CompletableFuture<Long> settlePeriod(OpenSeal seal, long period) throws IOException {
-    SettledStatement settled = store.getSettlement().settlePeriod(seal.number(), period);
-    StatementClaim claim = settled.claim();
-    Statement statement = settled.statement();
-    var summary =
-        new StatementSummary(
-            period,
-            claim.revision(),
-            seal.number(),
-            claim.statementDigest().toHex(),
-            statement.periodStart(),
-            statement.settlementDate(),
-            statement.settlementPeriod(),
-            Long.toString(statement.netPence()),
-            statement.readings().counted(),
-            statement.readings().expected(),
-            List.of());
-
-    return publisher
-        .publishStatement(claim, describeFiles(settled.files().stream()), summary)
-        .thenCompose(_ -> journalWriter.appendDigest(claim));
-  }
-
-  private List<StoredFile> describeFiles(Stream<String> paths) {
-    return paths.map(this::describeFile).toList();
-  }
-
-  private StoredFile describeFile(String path) {
-    try {
-      return StoredFile.describeStream(
-          path, Files.newInputStream(store.getDirectory().resolve(path)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -12,13 +12,17 @@ import com.rubicell.settler.archive.Archive;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.Archiver;
 import com.rubicell.settler.archive.Catalog;
+import com.rubicell.settler.archive.DiskReserve;
 import com.rubicell.settler.archive.FileCache;
-import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.archive.SealManifest.PublishedStatement;
+import com.rubicell.settler.archive.Storage;
+import com.rubicell.settler.history.UnsealedRestrictions;
 import com.rubicell.settler.query.QueryServer;
 import com.rubicell.settler.query.SettlerClient;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.settler.signing.KeyRing;
+import com.rubicell.settler.snapshot.SnapshotArchiver;
+import com.rubicell.settler.snapshot.SnapshotClient;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
@@ -29,34 +33,39 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One settler. Replay, archiving and key reloading each have a thread, so an unreachable archive
- * delays no statement.
+ * One settler. Each of its tasks has a thread, so neither an unreachable archive nor a correction
+ * delays a new period.
  */
 public final class Settler {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Settler.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CORRECTION_POLL_INTERVAL = Duration.ofMillis(25);
+  private static final int MAX_LISTED_PATH_COUNT = 10;
 
   private final NodeContext context;
   private final Environment environment;
   private final JournalSubscriber subscriber;
   private final JournalWriter journalWriter;
   private final KeyDirectory keyDirectory;
-  private final List<FileSource> remoteSources;
+  private final Storage storage;
+  private final SnapshotArchiver snapshots;
+  private final UnsealedRestrictions restrictions;
+  private final CorrectionScheduler corrections;
+  private final long archiveCheckBytesPerSecond;
   private final Catalog catalog;
   private final StatementStore store;
   private final Archiver archiver;
   private final Publisher publisher;
   private final PublicationDelays publicationDelays;
-  private final Map<String, RetryLoop> loopsByName = new TreeMap<>();
+  private final Map<String, Supplier<Optional<String>>> failuresByTask = new TreeMap<>();
   private final Set<TrustedKey> announcedKeys = new HashSet<>();
   private volatile KeyRing keyRing;
+  private volatile long lastSealAtReplayFailure;
   private long lastReportedSeal;
   private boolean hasRepeatedDigests;
 
@@ -77,23 +86,42 @@ public final class Settler {
             .filter(node -> !node.equals(context.getNodeId()))
             .toList();
     var peerClient = new SettlerClient(environment, peers);
-    remoteSources = List.of(peerClient, archive);
     keyDirectory = new KeyDirectory(context.getNodeId(), context.getNodeDirectory());
     keyRing = keyDirectory.loadKeys();
     Path directory = context.getDataDirectory();
     catalog = new Catalog(directory);
-    var cache = new FileCache(directory, archive, peerClient, System::nanoTime);
-    store = new StatementStore(directory, catalog, cache, configuration.getReplayThreadCount());
-    archiver =
-        new Archiver(
+    int threadCount = configuration.getReplayThreadCount();
+    var regenerator =
+        new FileRegenerator(
+            directory, catalog, () -> new EntryFeed(environment, subscriber), threadCount);
+    var cache = new FileCache(directory, archive, peerClient, regenerator, System::nanoTime);
+    store = new StatementStore(directory, catalog, cache, threadCount);
+    var sources = new Storage.Sources(directory, archive, peerClient, () -> keyRing.trustFile());
+    snapshots =
+        new SnapshotArchiver(
+            context.getSettings(),
+            new SnapshotClient(environment),
+            sources,
             catalog,
+            () -> keyRing);
+    restrictions = new UnsealedRestrictions(archive, context.getSettings().epoch());
+    storage =
+        Storage.createStorage(
+            sources,
+            new DiskReserve(catalog, directory.toFile()::getUsableSpace),
             cache,
-            archive,
-            configuration.getRetainedSealCount(),
-            StatementStore::parseSealNumber);
+            new ReplayInputs(store),
+            configuration.getRetainedSealCount());
+    archiver = storage.archiver();
+    archiveCheckBytesPerSecond = configuration.getArchiveCheckBytesPerSecond();
     publisher =
         new Publisher(
             environment, context.getSettings().clusterId(), peers, () -> keyRing, catalog);
+    corrections =
+        new CorrectionScheduler(
+            storage,
+            new RevisionPublisher(directory, store.createSettlement(), publisher, journalWriter)
+                ::publishRevision);
     publicationDelays =
         new PublicationDelays(context.getMeterRegistry().timer("rubicell.settler.publication"));
   }
@@ -110,15 +138,60 @@ public final class Settler {
     settler.registerGauge(
         "disagreeing.peers", () -> settler.publisher.listDisagreeingPeers().size());
     settler.startLoop("replay", settler::replayJournals);
-    settler.startLoop("archive", settler::archiveSeals);
+    settler.startCorrections();
+    settler.startStorage();
     settler.startLoop("keys", settler::reloadKeys);
     settler.startLoop("report", settler::reportProgress);
   }
 
+  private void startCorrections() {
+    registerGauge("pending.corrections", () -> catalog.listPendingCorrections().size());
+    var loop =
+        new RetryLoop(
+            "corrections",
+            CORRECTION_POLL_INTERVAL,
+            deferUntilCaughtUp(corrections::publishCorrections));
+    startLoop("corrections", loop, () -> loop.findFailure().or(corrections::findFailure));
+  }
+
+  private void startStorage() {
+    registerGauge("archive.lost.files", () -> storage.writer().listLostPaths().size());
+    registerGauge("archive.repaired.files", storage.writer()::getRepairCount);
+    startLoop("archive", deferUntilCaughtUp(storage::archiveAndEvict));
+    startLoop("restrictions", restrictions::uploadRestrictions);
+    startLoop("snapshots", () -> snapshots.archiveSnapshots(archiver.getLastArchivedSeal()));
+    startLoop(
+        "scrub",
+        deferUntilCaughtUp(
+            () ->
+                storage
+                    .scrubber()
+                    .checkArchive(archiveCheckBytesPerSecond * RETRY_INTERVAL.toSeconds())));
+    startLoop(
+        "prefetch",
+        deferUntilCaughtUp(
+            () -> {
+              storage.fetcher().fetchUnreadableManifests();
+              storage.prefetcher().copyFiles(storage.reserve());
+            }));
+  }
+
+  private RetryLoop.Task deferUntilCaughtUp(RetryLoop.Task task) {
+    return () -> {
+      if (store.isCaughtUp()) {
+        task.run();
+      }
+    };
+  }
+
   private void startLoop(String name, RetryLoop.Task task) {
     var loop = new RetryLoop(name, RETRY_INTERVAL, task);
-    loopsByName.put(name, loop);
-    registerGauge(name + ".failing", () -> loop.findFailure().isPresent() ? 1 : 0);
+    startLoop(name, loop, loop::findFailure);
+  }
+
+  private void startLoop(String name, RetryLoop loop, Supplier<Optional<String>> failure) {
+    failuresByTask.put(name, failure);
+    registerGauge(name + ".failing", () -> failure.get().isPresent() ? 1 : 0);
     Thread thread =
         loop.startThread((_, error) -> environment.execute(() -> stopNode(name, error)));
     context.addShutdownTask(thread::interrupt);
@@ -141,41 +214,37 @@ public final class Settler {
     if (!disagreeingPeers.isEmpty()) {
       details.put("disagreeing_peers", disagreeingPeers);
     }
-    loopsByName.forEach(
-        (name, loop) ->
-            loop.findFailure().ifPresent(message -> details.put(name + "_failure", message)));
+    List<String> lostPaths = storage.writer().listLostPaths();
+    if (!lostPaths.isEmpty()) {
+      details.put("archive_lost_files", lostPaths.stream().limit(MAX_LISTED_PATH_COUNT).toList());
+    }
+    if (storage.writer().getRepairCount() > 0) {
+      details.put("archive_repaired_files", storage.writer().getRepairCount());
+    }
+    failuresByTask.forEach(
+        (name, failure) ->
+            failure.get().ifPresent(message -> details.put(name + "_failure", message)));
     boolean isInMinority = disagreeingPeers.size() > context.getSettings().settlerCount() / 2;
-    return new NodeStatus(store.isCaughtUp() && !isInMinority, details);
+    boolean isStuck =
+        details.containsKey("replay_failure")
+            && catalog.getLastCompleteSeal() == lastSealAtReplayFailure;
+    return new NodeStatus(
+        storage.prefetcher().hasEssentialFiles() && !isInMinority && !isStuck, details);
   }
 
   private void replayJournals() throws IOException, InterruptedException {
     catalog.loadLocalManifests();
-    for (FileSource source : remoteSources) {
-      try {
-        catalog.adoptManifests(source, keyRing.trustFile());
-      } catch (IOException e) {
-        LOGGER.info(
-            "no seal after {} was read from {}: {}",
-            catalog.getLastCompleteSeal(),
-            source,
-            e.getMessage());
-      }
-    }
+    storage.fetcher().fetchAllManifests();
     store.markCaughtUp();
     try (var feed = new EntryFeed(environment, subscriber);
         var session = new ReplaySession(store, feed, publisher, journalWriter, publicationDelays)) {
-      session.runSession(1 + context.getSettings().meteringShardCount());
+      session.runSession(
+          1 + context.getSettings().meteringShardCount(),
+          restrictions.createListener(session.getLastSealNumber()));
     } finally {
+      lastSealAtReplayFailure = catalog.getLastCompleteSeal();
       publisher.cancelPublications();
     }
-  }
-
-  private void archiveSeals() throws IOException {
-    boolean hasAdvanced;
-    do {
-      hasAdvanced = archiver.archiveNextSeal();
-      archiver.evictFiles();
-    } while (hasAdvanced);
   }
 
   private void reloadKeys() throws IOException {
@@ -191,8 +260,9 @@ public final class Settler {
   }
 
   /**
-   * A restore ends the dispatch journal at the last archived seal, before the digests of the latest
-   * statements. This appends digests, newest first, until they are found in the archived ranges.
+   * A restore may end the dispatch journal at the last signed seal, before the digests of the
+   * latest statements. This appends digests, newest first, until they are found in the archived
+   * ranges.
    */
   private void repeatStatementDigests() throws IOException {
     long lastSeal = catalog.getLastCompleteSeal();
@@ -201,7 +271,10 @@ public final class Settler {
         seal > Math.max(0, oldestAffectedSeal - ReplaySession.MAX_OPEN_SEALS);
         seal--) {
       long archivedIndex = catalog.getManifest(lastSeal).cutIndexes().get(JournalIds.DISPATCH);
-      for (PublishedStatement statement : catalog.getManifest(seal).statements()) {
+      for (PublishedStatement statement :
+          catalog.listManifests(seal).stream()
+              .flatMap(manifest -> manifest.statements().stream())
+              .toList()) {
         if (journalWriter.appendDigest(statement.parseAttestation().claim()).join()
             > archivedIndex) {
           oldestAffectedSeal = seal;

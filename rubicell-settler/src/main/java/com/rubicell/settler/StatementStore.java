@@ -16,31 +16,28 @@ import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.FileCache;
+import com.rubicell.settler.archive.ManifestId;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
 import com.rubicell.settler.query.PublishedContent;
+import com.rubicell.settler.query.SettlerAnswer;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.StoreSettlement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Resolves a settler's files for the replay and for queries. Thread-safe. */
 final class StatementStore implements PublishedContent {
-  private static final Pattern SEAL_PATH =
-      Pattern.compile(SealFiles.DIRECTORY + "/([0-9]{1,18})/.+");
-  private static final Pattern REVISION_PATH =
-      Pattern.compile(SealFiles.DIRECTORY + "/([0-9]{1,18})/period-([0-9]{1,18})/.+");
-
   private final Path directory;
   private final Catalog catalog;
   private final FileCache cache;
+  private final int replayThreadCount;
   private final StoreSettlement settlement;
   private final ReproducedFiles reproducedFiles;
   private volatile boolean isCaughtUp;
@@ -49,16 +46,14 @@ final class StatementStore implements PublishedContent {
     this.directory = directory;
     this.catalog = catalog;
     this.cache = cache;
-    this.settlement = new StoreSettlement(directory, this::resolveFile, replayThreadCount);
-    this.reproducedFiles =
-        new ReproducedFiles(
-            () -> new StoreSettlement(directory, this::resolveFile, replayThreadCount));
+    this.replayThreadCount = replayThreadCount;
+    this.settlement = createSettlement();
+    this.reproducedFiles = new ReproducedFiles(this::createSettlement);
   }
 
-  /** Returns the number of the seal to which {@code path} belongs, or 0. */
-  static long parseSealNumber(String path) {
-    Matcher matcher = SEAL_PATH.matcher(path);
-    return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
+  /** Returns a replay over this store for another thread. */
+  StoreSettlement createSettlement() {
+    return new StoreSettlement(directory, this::resolveFile, replayThreadCount);
   }
 
   Path getDirectory() {
@@ -114,31 +109,44 @@ final class StatementStore implements PublishedContent {
   }
 
   @Override
-  public Optional<Path> findFile(String path, boolean mayQueryPeers) throws IOException {
+  public Optional<SettlerAnswer.Chunk> readChunk(
+      String path, long offset, int maxLength, boolean mayQueryPeers) throws IOException {
     Optional<StoredFile> file = findStoredFile(path);
     if (file.isPresent()) {
-      return Optional.of(cache.fetchFile(file.get(), mayQueryPeers));
+      return Optional.of(
+          new SettlerAnswer.Chunk(
+              file.get().sizeBytes(),
+              cache.readBytes(file.get(), offset, maxLength, mayQueryPeers)));
     }
     if (mayQueryPeers) {
       requireCaughtUp();
     }
-    return cache.findManifestFile(path);
+    // Only settlers get manifests, because they check each against its checksum and signatures.
+    Optional<Path> manifestFile = cache.findManifestFile(path).filter(_ -> !mayQueryPeers);
+    Optional<byte[]> content =
+        manifestFile.isPresent()
+            ? Optional.of(Files.readAllBytes(manifestFile.get()))
+            : findReproducedFile(path);
+    return content.map(
+        bytes -> {
+          int start = (int) Math.min(offset, bytes.length);
+          return new SettlerAnswer.Chunk(
+              bytes.length,
+              Arrays.copyOfRange(bytes, start, start + Math.min(bytes.length - start, maxLength)));
+        });
   }
 
-  @Override
-  public Optional<byte[]> findReproducedFile(String path) throws IOException {
+  /** Returns a published file that is not stored, but computed on request. */
+  private Optional<byte[]> findReproducedFile(String path) throws IOException {
     Optional<byte[]> cached = reproducedFiles.findCachedFile(path);
-    Matcher matcher = REVISION_PATH.matcher(path);
-    if (cached.isPresent() || !matcher.matches() || findStoredFile(path).isPresent()) {
+    Optional<ManifestId> revision = ManifestId.parseStorePath(path);
+    if (cached.isPresent() || revision.isEmpty()) {
       return cached;
     }
-    long sealNumber = Long.parseLong(matcher.group(1));
-    long period = Long.parseLong(matcher.group(2));
+    long sealNumber = revision.get().sealNumber();
+    long period = revision.get().period();
     Optional<StatementSummary> statement =
-        catalog
-            .findManifest(sealNumber)
-            .flatMap(seal -> seal.findStatement(period))
-            .map(SealManifest.PublishedStatement::summary);
+        catalog.findStatement(sealNumber, period).map(SealManifest.PublishedStatement::summary);
     if (statement.isPresent()) {
       for (FileReference file : settlement.listReproducedFiles(sealNumber, period)) {
         if (file.source().equals(path)) {
@@ -187,7 +195,10 @@ final class StatementStore implements PublishedContent {
             new Document(SignedCheckpoint.FILE_NAME, seal.checkpoint()),
             new Document(
                 Attestation.FILE_NAME,
-                seal.findStatement(statement.period()).orElseThrow().attestation()));
+                catalog
+                    .findStatement(statement.seal(), statement.period())
+                    .orElseThrow()
+                    .attestation()));
     return new BundleListing(statement, documents, files);
   }
 
@@ -208,18 +219,30 @@ final class StatementStore implements PublishedContent {
   }
 
   /** The files of an incomplete seal were written by this process and are never evicted. */
-  private Path resolveFile(String path) throws IOException {
-    return parseSealNumber(path) > catalog.getLastCompleteSeal()
+  Path resolveFile(String path) throws IOException {
+    boolean isOfOpenSeal =
+        ManifestId.parseStorePath(path)
+            .filter(id -> id.sealNumber() > catalog.getLastCompleteSeal())
+            .isPresent();
+    return isOfOpenSeal
         ? directory.resolve(path)
-        : cache.fetchFile(getStoredFile(path), true);
+        : cache.fetchReplayInput(getStoredFile(path), /* mayRegenerate= */ true);
   }
 
   private StoredFile getStoredFile(String path) throws IOException {
     return findStoredFile(path).orElseThrow(() -> new IOException("no manifest lists " + path));
   }
 
+  /** Entries carry their own hashes, so later seals can still use those whose manifest is lost. */
   private Optional<StoredFile> findStoredFile(String path) throws IOException {
-    return catalog.findManifest(parseSealNumber(path)).flatMap(seal -> seal.findFile(path));
+    try {
+      return catalog.findFile(path);
+    } catch (IOException e) {
+      if (StoredFile.isRangeFile(path) || path.endsWith(".entries")) {
+        return Optional.of(cache.describeArchivedFile(path).orElseThrow(() -> e));
+      }
+      throw e;
+    }
   }
 
   private void requireCaughtUp() throws IOException {

@@ -8,11 +8,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.attestation.Receipt;
-import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.ClusterDirectory;
@@ -31,7 +29,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,9 +42,7 @@ class RestoreTest {
     assumeTrue(ExternalPrograms.isInstalled("mosquitto_pub"), "mosquitto_pub is not on PATH");
     try (var fixture = new SettlingCluster(directory)) {
       LocalCluster cluster = fixture.cluster;
-      TestCluster.enrolFleet(
-          cluster,
-          List.of(new FleetRow("late", "south", 5_000, 5_000, 13_500, 0, 0, Optional.empty())));
+      fixture.enrolLateBattery();
       fixture.startFleet();
       StatementSummary oldStatement = fixture.dispatchAndWaitForDelivery();
       Path oldBundle =
@@ -64,7 +59,8 @@ class RestoreTest {
 
       Receipt archivedReceipt = submitLongInstructions(fixture, "archived");
       waitUntilArchived(fixture);
-      cluster.getSettings().getSettlers().forEach(cluster::killNode);
+      excludeBatteryAfterLastArchivedSeal(cluster);
+      cluster.killNode(cluster.getSettings().getSettlers().getFirst());
       Receipt lostReceipt = fixture.dispatchInstruction();
       killNodesExceptSettlers(cluster);
       for (NodeId node : cluster.getNodes()) {
@@ -78,12 +74,17 @@ class RestoreTest {
       assertDamagedArchiveNeedsAcceptance(fixture, oldStatement);
       JsonNode report = runRestore(fixture);
 
+      assertEquals(
+          2,
+          report.findValues("snapshot_index").stream().filter(index -> index.asLong() > 0).count(),
+          report.toString());
       assertEquals(3, report.path("epoch").asInt());
       assertEquals(
           List.of(lostReceipt.instructionId()),
           report.path("lost_instruction_ids").valueStream().map(JsonNode::asText).toList());
 
       startAndAssertIdle(fixture, report, archivedReceipt);
+      assertTrue(fixture.apiClient.getJson("/v1/batteries/second").get("excluded").asBoolean());
       fixture.dispatchAndWaitForDelivery();
       Path bundles = fixture.exportBundles("--all");
       fixture
@@ -142,6 +143,20 @@ class RestoreTest {
             "--start-at=" + Instant.now().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS))
         .requireSuccess();
     return receipt;
+  }
+
+  /** One settler still follows the journals, but completes no seal. */
+  private static void excludeBatteryAfterLastArchivedSeal(LocalCluster cluster) throws Exception {
+    cluster.getSettings().getSettlers().stream().skip(1).forEach(cluster::killNode);
+    Path restrictions = cluster.getDirectory().root().resolve("archive/restrictions");
+    Directories.deleteRecursively(restrictions);
+    TestCluster.runCommand(cluster, "fleet", "exclude", "second").requireSuccess();
+    waitUntil(
+        "the exclusion is archived",
+        () ->
+            Files.exists(restrictions)
+                && Stream.of(restrictions.toFile().list())
+                    .anyMatch(name -> name.endsWith(".entry")));
   }
 
   private static void waitUntilArchived(SettlingCluster fixture) throws Exception {
@@ -240,40 +255,8 @@ class RestoreTest {
 
     // The correction needs the signature of the settler that started on an empty disk.
     cluster.killNode(settlers.getLast());
-    String reading =
-        "{\"type\":\"reading\",\"second\":%d,\"energy_j\":1234,\"instruction_index\":0}"
-            .formatted(statement.period() * cluster.getSettings().periodSeconds());
-    CommandResult.runProcess(
-            new ProcessBuilder(
-                    "mosquitto_pub",
-                    "-V",
-                    "5",
-                    "-h",
-                    "127.0.0.1",
-                    "-p",
-                    Integer.toString(
-                        cluster.getDirectory().getGatewayAddresses().getFirst().getPort()),
-                    "--cafile",
-                    "ca.pem",
-                    "--cert",
-                    "certificate.pem",
-                    "--key",
-                    "key.pem",
-                    "-q",
-                    "1",
-                    "-t",
-                    "v1/json/report",
-                    "-m",
-                    reading)
-                .directory(TestCluster.issueBatteryCredentials(cluster, "late").toFile()))
-        .requireSuccess();
-    waitUntil(
-        "a correction counts the late reading",
-        () -> {
-          ApiResponse response =
-              fixture.apiClient.get("/v1/statements/" + statement.period() + "/latest");
-          return response.parseJson().findValuesAsText("metered_j").contains("1234");
-        });
+    fixture.uploadLateReading(statement.period());
+    fixture.waitForLateReading(statement.period());
     fixture.verifyBundles(fixture.exportBundles("--to", statement.period())).requireSuccess();
     cluster.startNode(settlers.getLast());
   }
@@ -288,11 +271,13 @@ class RestoreTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[0] ^= 1;
     Files.write(file, bytes);
+    Files.move(root.resolve("archive/snapshots"), root.resolve("snapshots"));
     assertFailure(
         "journal 1 of seal " + statement.seal(), TestCluster.runCommand(cluster, "restore"));
     assertEquals(
         1, runRestore(fixture, "--accept-gaps", "--dry-run").at("/journals/1/gaps").size());
     assertEquals(2, ClusterDirectory.open(root).configuration().getSettings().epoch());
+    Files.move(root.resolve("snapshots"), root.resolve("archive/snapshots"));
     bytes[0] ^= 1;
     Files.write(file, bytes);
   }

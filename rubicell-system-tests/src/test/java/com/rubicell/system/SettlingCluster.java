@@ -4,11 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.Receipt;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
@@ -26,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -45,6 +49,12 @@ final class SettlingCluster implements AutoCloseable {
   private int instructionCount;
 
   SettlingCluster(Path directory) throws IOException, InterruptedException {
+    this(directory, _ -> {});
+  }
+
+  /** Starts the cluster after {@code editor} has changed its topology document. */
+  SettlingCluster(Path directory, Consumer<ObjectNode> editor)
+      throws IOException, InterruptedException {
     this.directory = directory;
     receiptsFile = directory.resolve("receipts.jsonl");
     cluster =
@@ -53,6 +63,7 @@ final class SettlingCluster implements AutoCloseable {
             document -> {
               document.withObjectProperty("cluster").put("period_s", PERIOD_SECONDS);
               document.withObjectProperty("settler").put("retained_seals", 0);
+              editor.accept(document);
             });
     apiClient = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
     statements = new StatementClient(apiClient);
@@ -147,6 +158,52 @@ final class SettlingCluster implements AutoCloseable {
     waitForStatus(gateway, "connections", count -> count.asInt() >= 2);
     long readingCount = waitForStatus(gateway, "readings_committed", JsonNode::isNumber).asLong();
     waitForStatus(gateway, "readings_committed", count -> count.asLong() > readingCount);
+  }
+
+  /** Enrols the battery of {@link #uploadLateReading}. */
+  void enrolLateBattery() throws IOException, InterruptedException {
+    TestCluster.enrolFleet(
+        cluster,
+        List.of(new FleetRow("late", "south", 5_000, 5_000, 13_500, 0, 0, Optional.empty())));
+  }
+
+  void uploadLateReading(long period) throws IOException, InterruptedException {
+    String reading =
+        "{\"type\":\"reading\",\"second\":%d,\"energy_j\":1234,\"instruction_index\":0}"
+            .formatted(period * cluster.getSettings().periodSeconds());
+    CommandResult.runProcess(
+            new ProcessBuilder(
+                    "mosquitto_pub",
+                    "-V",
+                    "5",
+                    "-h",
+                    "127.0.0.1",
+                    "-p",
+                    Integer.toString(
+                        cluster.getDirectory().getGatewayAddresses().getFirst().getPort()),
+                    "--cafile",
+                    "ca.pem",
+                    "--cert",
+                    "certificate.pem",
+                    "--key",
+                    "key.pem",
+                    "-q",
+                    "1",
+                    "-t",
+                    "v1/json/report",
+                    "-m",
+                    reading)
+                .directory(TestCluster.issueBatteryCredentials(cluster, "late").toFile()))
+        .requireSuccess();
+  }
+
+  void waitForLateReading(long period) throws Exception {
+    TestCluster.waitUntil(
+        "a correction counts the late reading",
+        () -> {
+          ApiResponse response = apiClient.get("/v1/statements/" + period + "/latest");
+          return response.parseJson().findValuesAsText("metered_j").contains("1234");
+        });
   }
 
   /** Returns the newest revision 0 once its seal is at least {@code sealNumber}. */

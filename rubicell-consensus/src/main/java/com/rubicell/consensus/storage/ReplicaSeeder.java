@@ -4,6 +4,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.FormatException;
+import java.util.List;
 
 /**
  * Creates the files of a member of a new or restored cluster, with blocking calls. The metadata is
@@ -40,6 +41,12 @@ public final class ReplicaSeeder {
               + snapshot.state().length
               + " bytes");
     }
+  }
+
+  /** Adds a file that the state machine keeps beside its snapshot. */
+  public void addFile(String name, byte[] content) {
+    disk.write(name, 0, List.of(content));
+    disk.sync(name);
   }
 
   /** Starts the log at {@code header}, which must be added next. Earlier entries are dropped. */

@@ -5,6 +5,7 @@ import com.rubicell.journal.disk.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Blocking operations on snapshot files. Only the newest snapshot is kept. */
@@ -72,6 +73,11 @@ public final class SnapshotFiles {
       }
     }
     return true;
+  }
+
+  /** Returns the index of the newest snapshot file, or 0. */
+  public static long findNewestIndex(Disk disk) {
+    return Objects.requireNonNullElse(FILE_NAME.listIndexes(disk).pollLast(), 0L);
   }
 
   public static FileChunk readChunk(Disk disk, long snapshotIndex, long offset, int maxBytes) {

@@ -7,6 +7,7 @@ import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.Instruction;
@@ -21,12 +22,15 @@ import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.StoredSeal;
+import com.rubicell.settler.history.UnsealedRestrictions;
+import com.rubicell.settler.snapshot.ArchivedSnapshots;
 import com.rubicell.transport.ClusterConfiguration;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -45,7 +49,9 @@ public final class ClusterRestorer {
 
   private final ClusterDirectory cluster;
   private final ClusterSettings settings;
+  private final List<FileSource> stores;
   private final ArchivedHistory history;
+  private final ArchivedSnapshots snapshots;
   private final Optional<StoredSeal> lastArchivedSeal;
   private final List<Receipt> receipts;
   private final boolean acceptsGaps;
@@ -77,7 +83,9 @@ public final class ClusterRestorer {
                 .edit(document -> document.withObjectProperty("cluster").put("epoch", epoch)));
     settings = cluster.configuration().getSettings();
     TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
-    history = new ArchivedHistory(listStores(cluster, archive), trustFile);
+    stores = listStores(cluster, archive);
+    history = new ArchivedHistory(stores, trustFile);
+    snapshots = new ArchivedSnapshots(stores, trustFile, history.getLastManifestNumber());
     lastArchivedSeal = new ArchivedHistory(List.of(archive), trustFile).findLastSignedSeal();
   }
 
@@ -137,8 +145,10 @@ public final class ClusterRestorer {
             entry -> DispatchTail.annulLaterSeal(entry, lastSealNumber));
     DispatchReplica state = builder.getDispatchReplica();
     requireMatchingConfiguration(state);
+    List<DispatchEntry> restrictions = readLostRestrictions(state, signedSealNumber);
     boolean isComplete =
         intersectsEveryMajority(dispatch)
+            && restrictions.isEmpty()
             && shardTails.stream()
                 .allMatch(tail -> tail.getMaxInstructionIndex() <= dispatch.getLastIndex());
     // A lost entry may have ended any instruction, so billing stops where certainty does.
@@ -146,7 +156,9 @@ public final class ClusterRestorer {
         isComplete
             ? journals.stream().mapToLong(RecoveredJournal::getLastTimeMillis).max().orElseThrow()
             : dispatch.getLastTimeMillis();
-    for (DispatchEntry entry : createFirstEntries(state, idleMillis)) {
+    for (DispatchEntry entry :
+        Stream.concat(createFirstEntries(state, idleMillis).stream(), restrictions.stream())
+            .toList()) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }
     rebuilder.finishReplicas(idleMillis);
@@ -175,6 +187,7 @@ public final class ClusterRestorer {
         dispatchTail.listInstructionIdsAfter(dispatch.getCommitIndex()),
         annulledSeals,
         dispatchTail.listInstructionIdsAfter(lastUnchangedIndex),
+        restrictions.size(),
         ignoredDisks);
   }
 
@@ -200,7 +213,7 @@ public final class ClusterRestorer {
       requireNewEpoch(settings.epoch(), replica.epoch(), replica.dataDirectory().toString());
       previousEpoch = Math.max(previousEpoch, replica.epoch());
     }
-    journals.add(new RecoveredJournal(journalId, history, replicas));
+    journals.add(new RecoveredJournal(journalId, history, snapshots, replicas));
     journals.getLast().scanTail(consumer);
   }
 
@@ -220,6 +233,31 @@ public final class ClusterRestorer {
     rebuilder.finishReplicas(Math.max(idleMillis, journal.getLastTimeMillis()));
     return journal.createReport(
         intersectsEveryMajority(journal), snapshotIndex, tail.getDiscardedReadingCount());
+  }
+
+  /** Returns the archived exclusions and revocations that the recovered journal lacks. */
+  private List<DispatchEntry> readLostRestrictions(DispatchReplica state, long signedSealNumber)
+      throws IOException {
+    var restrictions = new ArrayList<DispatchEntry>();
+    for (int epoch = state.getEpoch();
+        epoch <= Math.max(state.getEpoch(), previousEpoch);
+        epoch++) {
+      UnsealedRestrictions.readRestrictions(stores, epoch, signedSealNumber).stream()
+          .filter(entry -> entry.header().index() > journals.getFirst().getLastIndex())
+          .map(entry -> DispatchEntry.decode(entry).orElseThrow())
+          .map(
+              entry ->
+                  entry instanceof BatteryExclusion(String caller, boolean excluded, int[] indexes)
+                      ? new BatteryExclusion(
+                          caller,
+                          excluded,
+                          Arrays.stream(indexes)
+                              .filter(index -> index < state.getBatteryCount())
+                              .toArray())
+                      : entry)
+          .forEach(restrictions::add);
+    }
+    return restrictions;
   }
 
   /** Returns the start of the new epoch, and a cease that ends every instruction and booking. */

@@ -4,6 +4,8 @@ import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.consensus.storage.Snapshot;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.model.dispatch.Cut;
 import java.io.IOException;
 import java.util.List;
@@ -102,10 +104,18 @@ final class JournalRebuilder {
   }
 
   /** Ends the log with an entry at {@code timeMillis} and a snapshot, and makes it durable. */
-  void finishReplicas(long timeMillis) {
+  void finishReplicas(long timeMillis) throws IOException {
     // A replica's log must hold the last entry of its snapshot, and the recovered one may be lost.
     appendEntry(NO_OPERATION_TYPE, timeMillis, new byte[0]);
     var snapshot = new Snapshot(Objects.requireNonNull(lastHeader), builder.serializeState());
+    if (journal.getJournalId() != JournalIds.DISPATCH) {
+      // Without such a file a resent reading is journaled again, and settlement ignores it.
+      for (String name : MeteringStateMachine.listSnapshotFiles(snapshot.state())) {
+        journal
+            .findIntervalFile(name, builder.getDisk())
+            .ifPresent(content -> seeders.forEach(seeder -> seeder.addFile(name, content)));
+      }
+    }
     for (ReplicaSeeder seeder : seeders) {
       seeder.addSnapshot(snapshot);
       seeder.finish();

@@ -7,12 +7,14 @@ import com.rubicell.consensus.storage.SnapshotFiles;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.journal.disk.Disk;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.EntrySource;
 import com.rubicell.settler.history.JournalMerger;
+import com.rubicell.settler.snapshot.ArchivedSnapshots;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -26,6 +28,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The longest valid log that the surviving copies of one journal give together. Its <em>tail</em>
@@ -34,6 +38,7 @@ import java.util.function.Consumer;
 final class RecoveredJournal {
   private final int journalId;
   private final ArchivedHistory history;
+  private final ArchivedSnapshots snapshots;
   private final List<SurvivingReplica> replicas;
   private final Cut signedEnd;
 
@@ -45,9 +50,14 @@ final class RecoveredJournal {
   private Optional<EntryHeader> lastHeader = Optional.empty();
   private long commitIndex;
 
-  RecoveredJournal(int journalId, ArchivedHistory history, List<SurvivingReplica> replicas) {
+  RecoveredJournal(
+      int journalId,
+      ArchivedHistory history,
+      ArchivedSnapshots snapshots,
+      List<SurvivingReplica> replicas) {
     this.journalId = journalId;
     this.history = history;
+    this.snapshots = snapshots;
     this.replicas = replicas;
     signedEnd = history.getSignedEnd(journalId);
     hashByIndex.put(signedEnd.index(), signedEnd.hash());
@@ -132,18 +142,45 @@ final class RecoveredJournal {
   }
 
   /** Returns the newest snapshot of this chain whose index is at most {@code maxIndex}. */
-  Optional<Snapshot> findSnapshot(long maxIndex) {
-    return replicas.stream()
-        .filter(replica -> replica.log().getCommitBoundary().index() >= signedEnd.index())
-        .flatMap(replica -> SnapshotFiles.readSnapshot(replica.disk()).stream())
-        .filter(snapshot -> isUsableSnapshot(snapshot.lastHeader(), maxIndex))
-        .max(Comparator.comparingLong(snapshot -> snapshot.lastHeader().index()));
+  Optional<Snapshot> findSnapshot(long maxIndex) throws IOException {
+    Optional<Snapshot> surviving =
+        replicas.stream()
+            .flatMap(replica -> SnapshotFiles.readSnapshot(replica.disk()).stream())
+            .filter(
+                snapshot -> snapshot.lastHeader().index() <= maxIndex && isOfThisChain(snapshot))
+            .max(Comparator.comparingLong(snapshot -> snapshot.lastHeader().index()));
+    long minIndex = surviving.map(snapshot -> snapshot.lastHeader().index()).orElse(0L) + 1;
+    return minIndex > signedEnd.index()
+        ? surviving
+        : snapshots
+            .findSnapshot(journalId, minIndex, maxIndex, this::isOfThisChain)
+            .or(() -> surviving);
   }
 
-  private boolean isUsableSnapshot(EntryHeader header, long maxIndex) {
-    return header.index() <= maxIndex
-        && (header.index() < signedEnd.index()
-            || hasTailEntry(header.index(), header.computeHash()));
+  private boolean isOfThisChain(Snapshot snapshot) {
+    EntryHeader header = snapshot.lastHeader();
+    if (header.index() >= signedEnd.index()) {
+      return hasTailEntry(header.index(), header.computeHash());
+    }
+    JournalMerger merger = openMerger();
+    return merger
+        .readEntry(header.index())
+        .map(entry -> entry.header().computeHash())
+        .or(() -> merger.readEntry(header.index() + 1).map(entry -> entry.header().previousHash()))
+        .equals(Optional.of(header.computeHash()));
+  }
+
+  /** Returns an intact copy of a file that a metering snapshot lists, and names by its digest. */
+  Optional<byte[]> findIntervalFile(String name, Disk replayDisk) throws IOException {
+    Predicate<byte[]> isIntact = content -> name.endsWith(Digest.compute(content).toHex());
+    Optional<byte[]> content =
+        Stream.concat(Stream.of(replayDisk), replicas.stream().map(SurvivingReplica::disk))
+            .map(disk -> disk.read(name, 0, Math.toIntExact(disk.getSize(name))))
+            .filter(isIntact)
+            .findFirst();
+    return content.isPresent()
+        ? content
+        : snapshots.readIntervalFiles(name).stream().filter(isIntact).findFirst();
   }
 
   /** Returns the receipts that name no entry of this journal, in their given order. */

@@ -13,6 +13,7 @@ import java.util.List;
  * @param annulledSeals unsigned seals that were removed, because they cover lost readings
  * @param rehashedInstructionIds the instructions after the first annulled seal. They are kept, but
  *     no longer have the entry hash of their receipts.
+ * @param repeatedRestrictionCount the lost exclusions and revocations that were journaled again
  * @param ignoredDisks the reason for each replica whose data was not used
  */
 public record RestoreReport(
@@ -25,6 +26,7 @@ public record RestoreReport(
     List<String> uncertainInstructionIds,
     List<Long> annulledSeals,
     List<String> rehashedInstructionIds,
+    int repeatedRestrictionCount,
     List<String> ignoredDisks) {
 
   /** Entries that no copy holds intact, although a later entry is known to be committed. */

@@ -7,4 +7,17 @@ import java.nio.file.Path;
 public interface Archive extends FileSource {
   /** Creates or replaces {@code path} atomically and durably with the content of {@code source}. */
   void uploadFile(String path, Path source) throws IOException;
+
+  /**
+   * Creates {@code path} atomically and durably. Returns false, and changes nothing, if it exists.
+   */
+  boolean createFile(String path, byte[] content) throws IOException;
+
+  /** Uploads {@code source}, which has the content of {@code file}, and reads it back. */
+  default void uploadAndVerify(StoredFile file, Path source) throws IOException {
+    uploadFile(file.path(), source);
+    if (!hasIntactFile(file)) {
+      throw new IOException(file.path() + " in " + this + " differs from what was uploaded");
+    }
+  }
 }

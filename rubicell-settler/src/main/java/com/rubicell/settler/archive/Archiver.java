@@ -1,43 +1,75 @@
 package com.rubicell.settler.archive;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.util.NavigableSet;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
-import java.util.function.ToLongFunction;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Copies complete seals to the archive in order, and evicts old local files. Used by one thread.
- *
- * <p>A seal counts as archived only when every file, and then the manifest, has been read back
- * intact. An archived manifest is never replaced.
+ * Copies complete seals to the archive in order, and each correction after its seal. One thread
+ * archives; any may read the progress.
  */
 public final class Archiver {
-  private final Catalog catalog;
-  private final FileCache cache;
-  private final Archive archive;
-  private final int retainedSealCount;
-  private final ToLongFunction<String> sealNumberOfPath;
-  private final NavigableSet<Long> sealsWithReleasedFiles = new TreeSet<>();
-  private volatile long lastArchivedSeal;
-  private long lastEvictedSeal;
+  /** Holds {@link #lastFullyArchivedSeal}, which is needed while the archive is unreachable. */
+  private static final String PROGRESS_PATH = ManifestFiles.DIRECTORY + "archived-seal.txt";
 
-  /** The files of the last {@code retainedSealCount} archived seals stay on the local disk. */
-  public Archiver(
-      Catalog catalog,
-      FileCache cache,
-      Archive archive,
-      int retainedSealCount,
-      ToLongFunction<String> sealNumberOfPath) {
+  private final DirectoryArchive store;
+  private final Catalog catalog;
+  private final ArchiveWriter writer;
+  private final Set<ManifestId> archivedCorrections = ConcurrentHashMap.newKeySet();
+  private volatile long lastArchivedSeal;
+
+  /** This seal and all before it are archived with all their corrections. */
+  private volatile long lastFullyArchivedSeal;
+
+  /**
+   * The highest value of {@link #lastFullyArchivedSeal}, which falls if the archive loses seals.
+   */
+  private long highestArchivedSeal;
+
+  public Archiver(Path storeDirectory, Catalog catalog, ArchiveWriter writer) throws IOException {
+    this.store = new DirectoryArchive(storeDirectory);
     this.catalog = catalog;
-    this.cache = cache;
-    this.archive = archive;
-    this.retainedSealCount = retainedSealCount;
-    this.sealNumberOfPath = sealNumberOfPath;
+    this.writer = writer;
+    lastFullyArchivedSeal = readProgress(store);
+    highestArchivedSeal = lastFullyArchivedSeal;
+  }
+
+  /** Returns the last seal that the settler with {@code store} knows to be fully archived, or 0. */
+  static long readProgress(FileSource store) throws IOException {
+    try (InputStream input =
+        store.openFile(PROGRESS_PATH).orElseGet(InputStream::nullInputStream)) {
+      return Long.parseLong(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+    } catch (NumberFormatException _) {
+      return 0;
+    }
+  }
+
+  void writeProgress(long sealNumber) throws IOException {
+    store.writeFile(
+        PROGRESS_PATH,
+        new ByteArrayInputStream(Long.toString(sealNumber).getBytes(StandardCharsets.UTF_8)),
+        Optional.empty());
   }
 
   public long getLastArchivedSeal() {
     return lastArchivedSeal;
+  }
+
+  long getLastFullyArchivedSeal() {
+    return lastFullyArchivedSeal;
+  }
+
+  boolean isArchived(ManifestId id) {
+    return id.sealNumber() <= lastArchivedSeal
+        && (id.isSeal()
+            || archivedCorrections.contains(id)
+            || id.sealNumber() <= lastFullyArchivedSeal);
   }
 
   /** Advances {@link #getLastArchivedSeal}, and returns false if no complete seal is waiting. */
@@ -46,84 +78,65 @@ public final class Archiver {
     if (lastArchivedSeal == lastCompleteSeal) {
       return false;
     }
-    if (lastArchivedSeal == 0 || !isArchived(lastArchivedSeal)) {
+    if (lastArchivedSeal == 0 || isAbsent(ManifestId.forSeal(lastArchivedSeal))) {
       // The process has just started, or the archive was replaced or unmounted.
       lastArchivedSeal = 0;
-      long sealNumber = Math.min(ManifestFiles.findLastSealNumber(archive), lastCompleteSeal);
-      if (sealNumber > 0 && isArchived(sealNumber)) {
+      archivedCorrections.clear();
+      long sealNumber = Math.min(writer.findLastSealNumber(), lastCompleteSeal);
+      lastFullyArchivedSeal = Math.clamp(sealNumber - 1, 0, lastFullyArchivedSeal);
+      if (sealNumber > 0 && !isAbsent(ManifestId.forSeal(sealNumber))) {
         lastArchivedSeal = sealNumber;
         return true;
       }
+      lastArchivedSeal = Math.max(0, sealNumber - 1);
     }
     long sealNumber = lastArchivedSeal + 1;
-    if (!isArchived(sealNumber)) {
-      uploadSeal(sealNumber);
-    }
+    archiveManifest(ManifestId.forSeal(sealNumber));
     lastArchivedSeal = sealNumber;
     return true;
   }
 
-  /** Deletes idle local files of old seals, each after checking and repairing its archived copy. */
-  public void evictFiles() throws IOException {
-    for (String path : cache.releaseIdleFiles()) {
-      long sealNumber = sealNumberOfPath.applyAsLong(path);
-      if (sealNumber <= lastEvictedSeal) {
-        sealsWithReleasedFiles.add(sealNumber);
-      }
+  /** Archives the complete corrections of archived seals, and returns those that were waiting. */
+  public List<ManifestId> archiveCorrections() throws IOException {
+    long lastSeal = lastArchivedSeal;
+    if (lastSeal <= lastFullyArchivedSeal) {
+      return List.of();
     }
-    while (!sealsWithReleasedFiles.isEmpty()) {
-      evictSeal(sealsWithReleasedFiles.first());
-      sealsWithReleasedFiles.removeFirst();
+    long firstPendingSeal =
+        catalog.listPendingCorrections().stream()
+            .findFirst()
+            .map(ManifestId::sealNumber)
+            .orElse(Long.MAX_VALUE);
+    List<ManifestId> ids =
+        catalog.listCompleteCorrections(lastFullyArchivedSeal + 1, lastSeal).stream()
+            .filter(id -> !archivedCorrections.contains(id))
+            .toList();
+    for (ManifestId id : ids) {
+      archiveManifest(id);
+      archivedCorrections.add(id);
     }
-    while (lastEvictedSeal < lastArchivedSeal - retainedSealCount) {
-      evictSeal(lastEvictedSeal + 1);
-      lastEvictedSeal++;
+    long sealNumber = Math.min(lastSeal, firstPendingSeal - 1);
+    if (sealNumber != lastFullyArchivedSeal) {
+      lastFullyArchivedSeal = sealNumber;
+      highestArchivedSeal = Math.max(highestArchivedSeal, sealNumber);
+      archivedCorrections.removeIf(id -> id.sealNumber() <= sealNumber);
+      writeProgress(sealNumber);
+    }
+    return ids;
+  }
+
+  private void archiveManifest(ManifestId id) throws IOException {
+    Optional<Manifest> manifest = catalog.findReadableManifest(id);
+    if (manifest.isEmpty() && id.sealNumber() > highestArchivedSeal) {
+      throw new IOException("cannot archive " + id.formatPath() + ": the local copy is unreadable");
+    }
+    if (manifest.isPresent() && !writer.hasManifest(manifest.get())) {
+      writer.writeManifest(manifest.get(), id.sealNumber() <= highestArchivedSeal);
     }
   }
 
-  private void uploadSeal(long sealNumber) throws IOException {
-    for (StoredFile file : catalog.getManifest(sealNumber).listAllFiles()) {
-      ensureArchived(file);
-    }
-    String path = ManifestFiles.formatPath(sealNumber);
-    if (!isArchived(sealNumber)) {
-      archive.uploadFile(
-          path,
-          cache.findManifestFile(path).orElseThrow(() -> new IOException(path + " is missing")));
-      if (!isArchived(sealNumber)) {
-        throw new IOException(path + " is missing from " + archive + " after its upload");
-      }
-    }
-  }
-
-  private void evictSeal(long sealNumber) throws IOException {
-    for (StoredFile file : catalog.getManifest(sealNumber).listAllFiles()) {
-      if (cache.isEvictable(file)) {
-        ensureArchived(file);
-        cache.evictFile(file);
-      }
-    }
-  }
-
-  private void ensureArchived(StoredFile file) throws IOException {
-    if (!FileCache.isIntact(archive, file)) {
-      archive.uploadFile(file.path(), cache.fetchFile(file, true));
-      if (!FileCache.isIntact(archive, file)) {
-        throw new IOException(file.path() + " in " + archive + " differs from what was uploaded");
-      }
-    }
-  }
-
-  private boolean isArchived(long sealNumber) throws IOException {
-    Optional<SealManifest> archived = ManifestFiles.readManifest(archive, sealNumber);
-    if (archived.isPresent()
-        && !archived.get().listAllFiles().equals(catalog.getManifest(sealNumber).listAllFiles())) {
-      throw new IOException(
-          archive
-              + " holds a different seal "
-              + sealNumber
-              + "; it belongs to another cluster or history");
-    }
-    return archived.isPresent();
+  private boolean isAbsent(ManifestId id) throws IOException {
+    Optional<Manifest> manifest = catalog.findReadableManifest(id);
+    return manifest.isPresent() && !writer.hasManifest(manifest.get());
   }
 }

@@ -1,6 +1,5 @@
 package com.rubicell.settler.archive;
 
-import com.rubicell.attestation.TrustFile;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
@@ -17,27 +16,35 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What this settler has published. Thread-safe.
  *
- * <p>A seal is <em>open</em> from its checkpoint's quorum until all of its statements have theirs,
- * and then <em>complete</em>. Only complete seals are on disk: after a restart the replay repeats
- * the open ones with identical results. Memory holds one seal number for each revision.
+ * <p>A seal is <em>open</em> from its checkpoint's quorum until revision 0 of each of its periods
+ * has one too, and then <em>complete</em>. Its corrections are <em>pending</em> until each is
+ * complete by itself. Only complete manifests are on disk: after a restart the replay repeats the
+ * open ones with identical results. Memory holds one seal number for each revision.
  */
 public final class Catalog {
   private static final Logger LOGGER = LoggerFactory.getLogger(Catalog.class);
-  private static final int CACHED_MANIFEST_COUNT = 256;
+  private static final int CACHED_MANIFEST_COUNT = 1024;
   private static final int PAGE_STATEMENT_COUNT = 500;
 
   private final DirectoryArchive store;
   private final Map<Long, SealManifest> openSeals = new TreeMap<>();
-  private final LinkedHashMap<Long, SealManifest> cachedManifests = new LinkedHashMap<>();
+  private final Map<ManifestId, CorrectionManifest> openCorrections = new TreeMap<>();
+  private final NavigableSet<ManifestId> pendingCorrections = new TreeSet<>();
+  private final NavigableSet<ManifestId> completeCorrections = new TreeSet<>();
+  private final NavigableSet<ManifestId> unreadableManifests = new TreeSet<>();
+  private final LinkedHashMap<ManifestId, Manifest> cachedManifests = new LinkedHashMap<>();
   private final NavigableMap<Long, LongList> sealNumbersByPeriod = new TreeMap<>();
 
   /** Serializes the writers of manifests without blocking readers during fsync. */
@@ -49,41 +56,41 @@ public final class Catalog {
     this.store = new DirectoryArchive(storeDirectory);
   }
 
-  /** Reads the local manifests up to the first that is missing or damaged. */
-  public void loadLocalManifests() {
-    try {
-      while (true) {
-        Optional<SealManifest> manifest = ManifestFiles.readManifest(store, lastCompleteSeal + 1);
-        if (manifest.isEmpty()) {
-          return;
+  /** Reads the local manifests after the last complete seal. */
+  public void loadLocalManifests() throws IOException {
+    List<ManifestId> ids;
+    try (Stream<Path> files =
+        Files.list(
+            Files.createDirectories(store.rootDirectory().resolve(ManifestFiles.DIRECTORY)))) {
+      ids =
+          files
+              .flatMap(file -> ManifestId.parseFileName(file.getFileName().toString()).stream())
+              .filter(id -> id.sealNumber() > lastCompleteSeal)
+              .sorted()
+              .toList();
+    }
+    synchronized (this) {
+      ids.stream().filter(id -> !id.isSeal()).forEach(completeCorrections::add);
+    }
+    for (ManifestId id : ids) {
+      try {
+        if (id.isSeal()) {
+          ManifestFiles.readManifest(store, id).ifPresent(file -> markComplete(file.manifest()));
         }
-        markComplete(manifest.get());
+      } catch (IOException e) {
+        LOGGER.warn("seal {} will be fetched or replayed: {}", id.sealNumber(), e.getMessage());
       }
-    } catch (IOException e) {
-      LOGGER.warn(
-          "seals after {} will be fetched or replayed: {}", lastCompleteSeal, e.getMessage());
     }
   }
 
-  /**
-   * Takes over the seals that a quorum completed without this settler. Files are fetched on use.
-   */
-  public void adoptManifests(FileSource source, TrustFile trustFile) throws IOException {
-    while (true) {
-      Optional<SealManifest> manifest =
-          ManifestFiles.readSignedManifest(source, lastCompleteSeal + 1, trustFile);
-      if (manifest.isEmpty()) {
-        return;
-      }
-      synchronized (completionLock) {
-        if (manifest.get().sealNumber() > lastCompleteSeal) {
-          // A local file of an incomplete seal may be torn, or may differ from the quorum's.
-          for (StoredFile file : manifest.get().listAllFiles()) {
-            Files.deleteIfExists(store.resolvePath(file.path()));
-          }
-          writeManifest(manifest.get());
-        }
-      }
+  /** Stores a manifest that a quorum completed, in place of this settler's own if it has one. */
+  void adoptManifest(ManifestFiles.EncodedManifest encoded) throws IOException {
+    synchronized (completionLock) {
+      store.writeFile(
+          encoded.manifest().computeId().formatPath(),
+          new ByteArrayInputStream(encoded.bytes()),
+          Optional.empty());
+      markComplete(encoded.manifest());
     }
   }
 
@@ -95,44 +102,91 @@ public final class Catalog {
   public synchronized void openSeal(SealManifest manifest) {
     if (manifest.sealNumber() > lastCompleteSeal) {
       openSeals.putIfAbsent(manifest.sealNumber(), manifest);
+      registerCorrections(manifest);
     }
   }
 
-  /** Publishes a statement of an open seal, and returns false if it was already published. */
+  /** Publishes a statement, and returns false if it was already published. */
   public synchronized boolean addStatement(PublishedStatement statement) {
-    SealManifest manifest = openSeals.get(statement.summary().seal());
-    if (manifest == null || manifest.findStatement(statement.summary().period()).isPresent()) {
+    var id = new ManifestId(statement.summary().seal(), statement.summary().period());
+    SealManifest seal = openSeals.get(id.sealNumber());
+    if (pendingCorrections.contains(id) && !openCorrections.containsKey(id)) {
+      openCorrections.put(id, new CorrectionManifest(statement));
+    } else if (statement.summary().revision() == 0
+        && seal != null
+        && seal.findStatement(id.period()).isEmpty()) {
+      openSeals.put(id.sealNumber(), seal.addStatement(statement));
+    } else {
       return false;
     }
-    openSeals.put(manifest.sealNumber(), manifest.addStatement(statement));
-    indexStatement(statement.summary());
+    indexRevision(id.sealNumber(), id.period());
     return true;
   }
 
   /** Makes the first open seal durable. Does nothing if {@code sealNumber} is already complete. */
   public void completeSeal(long sealNumber) throws IOException {
-    synchronized (completionLock) {
-      if (sealNumber == lastCompleteSeal + 1) {
-        SealManifest manifest = getManifest(sealNumber);
-        store.syncFiles(manifest.listAllFiles().stream().map(StoredFile::path).toList());
-        writeManifest(manifest);
-      }
+    if (sealNumber == lastCompleteSeal + 1) {
+      completeManifest(getManifest(sealNumber));
+    }
+  }
+
+  /** Makes a published correction of a complete seal durable. */
+  public void completeCorrection(ManifestId id) throws IOException {
+    completeManifest(getManifest(id));
+  }
+
+  /** Returns the corrections that are not complete, by seal and then period. */
+  public synchronized List<ManifestId> listPendingCorrections() {
+    return List.copyOf(pendingCorrections);
+  }
+
+  /** Returns the complete manifests of which this settler has no intact copy. */
+  public synchronized List<ManifestId> listUnreadableManifests() {
+    return List.copyOf(unreadableManifests);
+  }
+
+  /** Returns the readable manifests of a complete seal and of its complete corrections. */
+  public List<Manifest> listManifests(long sealNumber) {
+    var ids = new ArrayList<>(List.of(ManifestId.forSeal(sealNumber)));
+    ids.addAll(listCompleteCorrections(sealNumber, sealNumber));
+    return ids.stream().flatMap(id -> findReadableManifest(id).stream()).toList();
+  }
+
+  synchronized List<ManifestId> listCompleteCorrections(long firstSeal, long lastSeal) {
+    return List.copyOf(
+        completeCorrections.subSet(
+            ManifestId.forSeal(firstSeal), ManifestId.forSeal(lastSeal + 1)));
+  }
+
+  /** Returns empty for one of {@link #listUnreadableManifests}. */
+  Optional<Manifest> findReadableManifest(ManifestId id) {
+    try {
+      return findManifest(id);
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 
   /** Returns the manifest of an open or complete seal. */
-  public synchronized Optional<SealManifest> findManifest(long sealNumber) throws IOException {
-    if (sealNumber < 1 || sealNumber > lastCompleteSeal) {
-      return Optional.ofNullable(openSeals.get(sealNumber));
+  public Optional<SealManifest> findManifest(long sealNumber) throws IOException {
+    return findManifest(ManifestId.forSeal(sealNumber)).map(SealManifest.class::cast);
+  }
+
+  private synchronized Optional<Manifest> findManifest(ManifestId id) throws IOException {
+    if (!isComplete(id)) {
+      return Optional.ofNullable(
+          id.isSeal() ? openSeals.get(id.sealNumber()) : openCorrections.get(id));
     }
-    SealManifest manifest = cachedManifests.get(sealNumber);
+    Manifest manifest = cachedManifests.get(id);
     if (manifest == null) {
+      unreadableManifests.add(id);
       manifest =
-          ManifestFiles.readManifest(store, sealNumber)
-              .orElseThrow(
-                  () -> new IOException(ManifestFiles.formatPath(sealNumber) + " is missing"));
+          ManifestFiles.readManifest(store, id)
+              .orElseThrow(() -> new IOException(id.formatPath() + " is missing"))
+              .manifest();
+      unreadableManifests.remove(id);
     }
-    cachedManifests.putLast(sealNumber, manifest);
+    cachedManifests.putLast(id, manifest);
     if (cachedManifests.size() > CACHED_MANIFEST_COUNT) {
       cachedManifests.pollFirstEntry();
     }
@@ -140,8 +194,45 @@ public final class Catalog {
   }
 
   public SealManifest getManifest(long sealNumber) throws IOException {
-    return findManifest(sealNumber)
-        .orElseThrow(() -> new IllegalStateException("seal " + sealNumber + " is not published"));
+    return (SealManifest) getManifest(ManifestId.forSeal(sealNumber));
+  }
+
+  private Manifest getManifest(ManifestId id) throws IOException {
+    return findManifest(id)
+        .orElseThrow(() -> new IllegalStateException(id.formatPath() + " is not published"));
+  }
+
+  /** Returns the revision of {@code period} that a seal yielded, if it is published. */
+  public Optional<PublishedStatement> findStatement(long sealNumber, long period)
+      throws IOException {
+    return findManifest(resolveOwner(new ManifestId(sealNumber, period)))
+        .flatMap(manifest -> manifest.findStatement(period));
+  }
+
+  public Optional<StoredFile> findFile(String path) throws IOException {
+    Optional<ManifestId> owner = findOwner(path);
+    return owner.isEmpty()
+        ? Optional.empty()
+        : findManifest(owner.get()).flatMap(manifest -> manifest.findFile(path));
+  }
+
+  /** As {@link #findFile}, but returns empty if the manifest is unreadable. */
+  public Optional<StoredFile> findReadableFile(String path) {
+    return findOwner(path)
+        .flatMap(this::findReadableManifest)
+        .flatMap(manifest -> manifest.findFile(path));
+  }
+
+  /** Returns the manifest that would list {@code path}. */
+  Optional<ManifestId> findOwner(String path) {
+    return ManifestId.parseStorePath(path).map(this::resolveOwner);
+  }
+
+  /** Revision 0 is in the seal's manifest, and in format version 1 corrections are too. */
+  private synchronized ManifestId resolveOwner(ManifestId revision) {
+    return pendingCorrections.contains(revision) || completeCorrections.contains(revision)
+        ? revision
+        : ManifestId.forSeal(revision.sealNumber());
   }
 
   /** Returns the published seal whose range contains the dispatch entry {@code index}. */
@@ -151,6 +242,9 @@ public final class Catalog {
     long high = lastCompleteSeal + openSeals.size() + 1;
     while (low < high) {
       long middle = (low + high) / 2;
+      while (middle > low && unreadableManifests.contains(ManifestId.forSeal(middle))) {
+        middle--;
+      }
       if (getManifest(middle).cutIndexes().get(JournalIds.DISPATCH) < index) {
         low = middle + 1;
       } else {
@@ -175,31 +269,62 @@ public final class Catalog {
   private List<StatementSummary> listRevisions(long period) throws IOException {
     var revisions = new ArrayList<StatementSummary>();
     for (long sealNumber : Objects.requireNonNull(sealNumbersByPeriod.get(period))) {
-      revisions.add(getManifest(sealNumber).findStatement(period).orElseThrow().summary());
+      revisions.add(findStatement(sealNumber, period).orElseThrow().summary());
     }
     revisions.sort(Comparator.comparingInt(StatementSummary::revision));
     return revisions;
   }
 
-  private void writeManifest(SealManifest manifest) throws IOException {
-    store.writeFile(
-        ManifestFiles.formatPath(manifest.sealNumber()),
-        new ByteArrayInputStream(ManifestFiles.encodeManifest(manifest)),
-        Optional.empty());
-    markComplete(manifest);
+  private void completeManifest(Manifest manifest) throws IOException {
+    if (!isComplete(manifest.computeId())) {
+      store.syncFiles(manifest.listAllFiles().stream().map(StoredFile::path).toList());
+      adoptManifest(ManifestFiles.encodeManifest(manifest));
+    }
   }
 
-  private synchronized void markComplete(SealManifest manifest) {
-    manifest.statements().forEach(statement -> indexStatement(statement.summary()));
-    openSeals.remove(manifest.sealNumber());
-    lastCompleteSeal = manifest.sealNumber();
+  private synchronized boolean isComplete(ManifestId id) {
+    return id.isSeal()
+        ? id.sealNumber() >= 1 && id.sealNumber() <= lastCompleteSeal
+        : completeCorrections.contains(id);
   }
 
-  private void indexStatement(StatementSummary statement) {
-    LongList sealNumbers =
-        sealNumbersByPeriod.computeIfAbsent(statement.period(), _ -> new LongArrayList(1));
-    if (!sealNumbers.contains(statement.seal())) {
-      sealNumbers.add(statement.seal());
+  private synchronized void markComplete(Manifest manifest) {
+    ManifestId id = manifest.computeId();
+    for (PublishedStatement statement : manifest.statements()) {
+      var revision = new ManifestId(id.sealNumber(), statement.summary().period());
+      indexRevision(id.sealNumber(), revision.period());
+      pendingCorrections.remove(revision);
+      openCorrections.remove(revision);
+    }
+    cachedManifests.remove(id);
+    unreadableManifests.remove(id);
+    if (manifest instanceof SealManifest seal) {
+      registerCorrections(seal);
+      for (long skipped = lastCompleteSeal + 1; skipped < id.sealNumber(); skipped++) {
+        unreadableManifests.add(ManifestId.forSeal(skipped));
+      }
+      openSeals.keySet().removeIf(number -> number <= id.sealNumber());
+      lastCompleteSeal = Math.max(lastCompleteSeal, id.sealNumber());
+    } else {
+      completeCorrections.add(id);
+    }
+  }
+
+  private void registerCorrections(SealManifest seal) {
+    for (long period : seal.correctedPeriods()) {
+      var id = new ManifestId(seal.sealNumber(), period);
+      if (completeCorrections.contains(id)) {
+        indexRevision(seal.sealNumber(), period);
+      } else {
+        pendingCorrections.add(id);
+      }
+    }
+  }
+
+  private void indexRevision(long sealNumber, long period) {
+    LongList sealNumbers = sealNumbersByPeriod.computeIfAbsent(period, _ -> new LongArrayList(1));
+    if (!sealNumbers.contains(sealNumber)) {
+      sealNumbers.add(sealNumber);
     }
   }
 }

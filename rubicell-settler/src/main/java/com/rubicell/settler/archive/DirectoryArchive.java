@@ -2,9 +2,11 @@ package com.rubicell.settler.archive;
 
 import com.rubicell.model.statement.RelativePaths;
 import com.rubicell.verifier.store.SyncingOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -32,12 +34,25 @@ public record DirectoryArchive(Path rootDirectory) implements Archive {
     writeFile(path, Files.newInputStream(source), Optional.empty());
   }
 
+  @Override
+  public boolean createFile(String path, byte[] content) throws IOException {
+    return storeFile(
+        path, new ByteArrayInputStream(content), Optional.empty(), /* replacesFile= */ false);
+  }
+
   /**
    * Replaces {@code path} atomically and durably with {@code content}, and closes that.
    *
-   * @throws IOException without changing {@code path}, if the content is not {@code expected}
+   * @throws DamagedFileException without changing {@code path}, if the content is not {@code
+   *     expected}
    */
   void writeFile(String path, InputStream content, Optional<StoredFile> expected)
+      throws IOException {
+    storeFile(path, content, expected, /* replacesFile= */ true);
+  }
+
+  private boolean storeFile(
+      String path, InputStream content, Optional<StoredFile> expected, boolean replacesFile)
       throws IOException {
     Path file = resolvePath(path);
     Path temporaryFile = file.resolveSibling("." + UUID.randomUUID() + ".tmp");
@@ -48,12 +63,22 @@ public record DirectoryArchive(Path rootDirectory) implements Archive {
               temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
         StoredFile actual = StoredFile.copyStream(path, content, new SyncingOutputStream(channel));
         if (expected.isPresent() && !expected.get().equals(actual)) {
-          throw new IOException("expected " + expected.get() + ", but read " + actual);
+          throw new DamagedFileException("expected " + expected.get() + ", but read " + actual);
         }
         channel.force(true);
       }
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      if (replacesFile) {
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        try {
+          // Unlike a rename, a link fails atomically if its name exists.
+          Files.createLink(file, temporaryFile);
+        } catch (FileAlreadyExistsException _) {
+          return false;
+        }
+      }
       syncDirectories(List.of(path));
+      return true;
     } finally {
       Files.deleteIfExists(temporaryFile);
     }

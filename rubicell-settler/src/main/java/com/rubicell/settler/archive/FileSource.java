@@ -13,4 +13,28 @@ public interface FileSource {
    * @throws IOException if the source cannot tell whether the file exists
    */
   Optional<InputStream> openFile(String path) throws IOException;
+
+  default Optional<byte[]> readFile(String path) throws IOException {
+    Optional<InputStream> content = openFile(path);
+    if (content.isEmpty()) {
+      return Optional.empty();
+    }
+    try (InputStream input = content.get()) {
+      return Optional.of(input.readAllBytes());
+    }
+  }
+
+  default boolean hasIntactFile(StoredFile file) throws IOException {
+    Optional<InputStream> content = openFile(file.path());
+    return content.isPresent()
+        && StoredFile.describeStream(file.path(), content.get()).equals(file);
+  }
+
+  default boolean hasFile(String path) throws IOException {
+    Optional<InputStream> content = openFile(path);
+    if (content.isPresent()) {
+      content.get().close();
+    }
+    return content.isPresent();
+  }
 }

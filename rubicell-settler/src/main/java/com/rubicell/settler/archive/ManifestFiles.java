@@ -1,18 +1,19 @@
 package com.rubicell.settler.archive;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.protocol.Digest;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Names, encodes and finds the files that hold {@link SealManifest} values. */
+/** Encodes and finds the files that hold {@link Manifest} values. */
 public final class ManifestFiles {
   static final String DIRECTORY = "manifests/";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MAX_BYTES = 256 << 20;
 
   /** How far beyond a missing manifest to look for evidence that it was lost, not unwritten. */
@@ -21,47 +22,80 @@ public final class ManifestFiles {
   /** Seven years of half-hour periods. */
   private static final long MAX_SEARCH_STEP = 1 << 17;
 
+  /** A manifest, and the bytes of its file. */
+  record EncodedManifest(Manifest manifest, byte[] bytes) {}
+
   record Version(int formatVersion) {}
 
   /**
    * {@code sha256} covers the JSON of {@code manifest} and detects damage to its unsigned parts.
    */
-  record Document(int formatVersion, String sha256, SealManifest manifest) {}
+  record Document(int formatVersion, String sha256, ObjectNode manifest) {}
 
   private ManifestFiles() {}
 
-  static String formatPath(long sealNumber) {
-    return String.format(Locale.ROOT, "%s%010d.json", DIRECTORY, sealNumber);
-  }
-
-  static byte[] encodeManifest(SealManifest manifest) throws IOException {
-    return StatementJson.encodeValue(
-        new Document(FORMAT_VERSION, computeChecksum(manifest), manifest));
+  static EncodedManifest encodeManifest(Manifest manifest) throws IOException {
+    ObjectNode json =
+        StatementJson.decodeValue(StatementJson.encodeValue(manifest), ObjectNode.class);
+    return new EncodedManifest(
+        manifest,
+        StatementJson.encodeValue(new Document(FORMAT_VERSION, computeChecksum(json), json)));
   }
 
   /** Reads a manifest that this process did not write, and verifies its signatures. */
   public static Optional<SealManifest> readSignedManifest(
       FileSource source, long sealNumber, TrustFile trustFile) throws IOException {
-    Optional<SealManifest> manifest = readManifest(source, sealNumber);
-    try {
-      manifest.ifPresent(present -> present.verifySignatures(trustFile));
-    } catch (AttestationException e) {
-      throw createError(source, sealNumber, e);
-    }
-    return manifest;
+    return readSignedManifest(source, ManifestId.forSeal(sealNumber), trustFile)
+        .map(encoded -> (SealManifest) encoded.manifest());
   }
 
-  static Optional<SealManifest> readManifest(FileSource source, long sealNumber)
+  static Optional<EncodedManifest> readSignedManifest(
+      FileSource source, ManifestId id, TrustFile trustFile) throws IOException {
+    Optional<EncodedManifest> encoded = readManifest(source, id);
+    if (encoded.isPresent()) {
+      verifySignatures(source, encoded.get().manifest(), trustFile);
+    }
+    return encoded;
+  }
+
+  static void verifySignatures(FileSource source, Manifest manifest, TrustFile trustFile)
       throws IOException {
-    Optional<InputStream> content = source.openFile(formatPath(sealNumber));
+    try {
+      manifest.verifySignatures(trustFile);
+    } catch (AttestationException e) {
+      throw new IOException(describeError(source, manifest.computeId(), e.getMessage()), e);
+    }
+  }
+
+  /**
+   * Reads a manifest without verifying its signatures.
+   *
+   * @throws DamagedFileException if it is malformed. One of an unknown version is not damaged.
+   */
+  static Optional<EncodedManifest> readManifest(FileSource source, ManifestId id)
+      throws IOException {
+    Optional<InputStream> content = source.openFile(id.formatPath());
     if (content.isEmpty()) {
       return Optional.empty();
     }
+    byte[] bytes;
     try (InputStream input = content.get()) {
-      return Optional.of(decodeManifest(input.readNBytes(MAX_BYTES), sealNumber));
-    } catch (IOException e) {
-      throw createError(source, sealNumber, e);
+      bytes = input.readNBytes(MAX_BYTES);
     }
+    int version;
+    try {
+      version = StatementJson.decodeValue(bytes, Version.class).formatVersion();
+      if (version >= 1 && version <= FORMAT_VERSION) {
+        return Optional.of(new EncodedManifest(decodeManifest(bytes, id), bytes));
+      }
+    } catch (IOException e) {
+      throw new DamagedFileException(describeError(source, id, e.getMessage()));
+    }
+    throw new IOException(
+        describeError(
+            source,
+            id,
+            "format_version must be from 1 to " + FORMAT_VERSION + ", but was " + version));
   }
 
   /**
@@ -94,35 +128,32 @@ public final class ManifestFiles {
     return sealNumber;
   }
 
-  public static boolean hasManifest(FileSource source, long sealNumber) throws IOException {
-    Optional<InputStream> content = source.openFile(formatPath(sealNumber));
-    if (content.isPresent()) {
-      content.get().close();
-    }
-    return content.isPresent();
+  private static boolean hasManifest(FileSource source, long sealNumber) throws IOException {
+    return source.hasFile(ManifestId.forSeal(sealNumber).formatPath());
   }
 
-  private static SealManifest decodeManifest(byte[] json, long sealNumber) throws IOException {
-    int version = StatementJson.decodeValue(json, Version.class).formatVersion();
-    if (version != FORMAT_VERSION) {
-      throw new IOException("format_version must be " + FORMAT_VERSION + ", but was " + version);
-    }
-    Document document = StatementJson.decodeValue(json, Document.class);
+  private static Manifest decodeManifest(byte[] bytes, ManifestId id) throws IOException {
+    Document document = StatementJson.decodeValue(bytes, Document.class);
     if (!document.sha256().equals(computeChecksum(document.manifest()))) {
       throw new IOException("the content does not match its sha256");
     }
-    if (document.manifest().sealNumber() != sealNumber) {
-      throw new IOException("seal_number is " + document.manifest().sealNumber());
+    if (document.formatVersion() == 1) {
+      document.manifest().withArrayProperty("corrected_periods");
     }
-    return document.manifest();
+    Class<? extends Manifest> type = id.isSeal() ? SealManifest.class : CorrectionManifest.class;
+    Manifest manifest =
+        StatementJson.decodeValue(StatementJson.encodeValue(document.manifest()), type);
+    if (!manifest.computeId().equals(id)) {
+      throw new IOException("the content is that of " + manifest.computeId().formatPath());
+    }
+    return manifest;
   }
 
-  private static String computeChecksum(SealManifest manifest) throws IOException {
+  private static String computeChecksum(ObjectNode manifest) throws IOException {
     return Digest.compute(StatementJson.encodeValue(manifest)).toHex();
   }
 
-  private static IOException createError(FileSource source, long sealNumber, Exception cause) {
-    return new IOException(
-        formatPath(sealNumber) + " in " + source + ": " + cause.getMessage(), cause);
+  private static String describeError(FileSource source, ManifestId id, @Nullable String reason) {
+    return id.formatPath() + " in " + source + ": " + reason;
   }
 }

@@ -2,6 +2,7 @@ package com.rubicell.settler.archive;
 
 import io.minio.GetObjectArgs;
 import io.minio.MinioClient;
+import io.minio.PutObjectArgs;
 import io.minio.UploadObjectArgs;
 import io.minio.credentials.AwsConfigProvider;
 import io.minio.errors.ErrorResponseException;
@@ -10,7 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.ProviderException;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * An archive in an S3-compatible bucket. It contacts only {@code endpoint}, and reads the
@@ -20,6 +23,10 @@ final class S3Archive implements Archive {
   private static final long CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final long IDLE_TIMEOUT_MILLIS = 30_000;
   private static final long PART_BYTES = 32 << 20;
+
+  /** The errors of a conditional write whose object exists, or is being written concurrently. */
+  private static final Set<String> EXISTING_OBJECT_CODES =
+      Set.of("PreconditionFailed", "ConditionalRequestConflict");
 
   private final MinioClient client;
   private final String bucket;
@@ -62,6 +69,26 @@ final class S3Archive implements Archive {
               .filename(source.toString(), PART_BYTES)
               .build());
     } catch (MinioException | IllegalStateException | ProviderException e) {
+      throw new IOException("cannot write " + this + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public boolean createFile(String path, byte[] content) throws IOException {
+    try {
+      client.putObject(
+          PutObjectArgs.builder()
+              .bucket(bucket)
+              .object(keyPrefix + path)
+              .data(content, content.length)
+              .extraHeaders(Map.of("If-None-Match", "*"))
+              .build());
+      return true;
+    } catch (MinioException | IllegalStateException | ProviderException e) {
+      if (e instanceof ErrorResponseException response
+          && EXISTING_OBJECT_CODES.contains(response.errorResponse().code())) {
+        return false;
+      }
       throw new IOException("cannot write " + this + path + ": " + e.getMessage(), e);
     }
   }

@@ -11,19 +11,19 @@ import com.rubicell.model.statement.StatementSummary;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Everything that was published for one seal. It is stored after the files that it lists, so its
- * presence in a directory or bucket means that the seal is complete there.
+ * What was published for one seal, apart from its corrections.
  *
  * @param cutIndexes the seal's cut in each journal, by journal id
  * @param startFrontier the text of the Merkle frontier at the previous seal's dispatch cut
  * @param endFrontier the same at this seal's dispatch cut
  * @param checkpoint the text of the signed checkpoint
  * @param files the entries and carried state of the sealed range
- * @param statements the revisions that the seal yielded, by ascending period
+ * @param statements revision 0 of each period that the seal closed, ascending. Format version 1
+ *     also has the corrections.
+ * @param correctedPeriods the periods that get a {@link CorrectionManifest}
  */
 public record SealManifest(
     long sealNumber,
@@ -32,7 +32,9 @@ public record SealManifest(
     String endFrontier,
     String checkpoint,
     List<StoredFile> files,
-    List<PublishedStatement> statements) {
+    List<PublishedStatement> statements,
+    List<Long> correctedPeriods)
+    implements Manifest {
 
   /** One revision, with the text of its DSSE envelope and its own files. */
   public record PublishedStatement(
@@ -40,6 +42,22 @@ public record SealManifest(
     public Attestation parseAttestation() {
       return Attestation.decodeEnvelope(attestation.getBytes(StandardCharsets.UTF_8));
     }
+
+    void verifySignatures(TrustFile trustFile, long sealNumber) {
+      Attestation parsed = parseAttestation();
+      parsed.verifyQuorum(trustFile);
+      StatementClaim claim = parsed.claim();
+      if (claim.sealNumber() != sealNumber
+          || claim.period() != summary.period()
+          || !claim.statementDigest().toHex().equals(summary.sha256())) {
+        throw new AttestationException(claim + " does not match " + summary);
+      }
+    }
+  }
+
+  @Override
+  public ManifestId computeId() {
+    return ManifestId.forSeal(sealNumber);
   }
 
   /** Returns a copy that also has {@code statement}. */
@@ -53,31 +71,19 @@ public record SealManifest(
         files,
         Stream.concat(statements.stream(), Stream.of(statement))
             .sorted(Comparator.comparingLong(published -> published.summary().period()))
-            .toList());
+            .toList(),
+        correctedPeriods);
   }
 
-  public Optional<StoredFile> findFile(String path) {
-    return listAllFiles().stream().filter(file -> file.path().equals(path)).findFirst();
-  }
-
-  public Optional<PublishedStatement> findStatement(long period) {
-    return statements.stream()
-        .filter(statement -> statement.summary().period() == period)
-        .findFirst();
-  }
-
-  /** Returns the files of the range and of every statement. Settlers that agree list the same. */
+  @Override
   public List<StoredFile> listAllFiles() {
     return Stream.concat(
             files.stream(), statements.stream().flatMap(statement -> statement.files().stream()))
         .toList();
   }
 
-  /**
-   * Throws an {@link AttestationException} unless a quorum signed the checkpoint and each
-   * statement.
-   */
-  void verifySignatures(TrustFile trustFile) {
+  @Override
+  public void verifySignatures(TrustFile trustFile) {
     SignedCheckpoint signedCheckpoint = SignedCheckpoint.parse(checkpoint);
     signedCheckpoint.verifyQuorum(trustFile);
     MerkleFrontier tree = MerkleFrontier.parse(endFrontier);
@@ -87,14 +93,6 @@ public record SealManifest(
       throw new AttestationException(
           "expected " + expected + ", but found " + signedCheckpoint.checkpoint());
     }
-    for (PublishedStatement statement : statements) {
-      Attestation attestation = statement.parseAttestation();
-      attestation.verifyQuorum(trustFile);
-      StatementClaim claim = attestation.claim();
-      if (claim.sealNumber() != sealNumber
-          || !claim.statementDigest().toHex().equals(statement.summary().sha256())) {
-        throw new AttestationException(claim + " does not match " + statement.summary());
-      }
-    }
+    statements.forEach(statement -> statement.verifySignatures(trustFile, sealNumber));
   }
 }

@@ -15,6 +15,11 @@ public record StoredFile(String path, long sizeBytes, String sha256) {
     RelativePaths.checkPath(path);
   }
 
+  /** Returns whether {@code path} holds the headers or payloads of a sealed range. */
+  public static boolean isRangeFile(String path) {
+    return path.endsWith(".headers") || path.endsWith(".payloads");
+  }
+
   /** Reads {@code input} to its end, closes it and describes its content. */
   public static StoredFile describeStream(String path, InputStream input) throws IOException {
     return copyStream(path, input, OutputStream.nullOutputStream());

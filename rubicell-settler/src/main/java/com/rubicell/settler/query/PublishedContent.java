@@ -3,7 +3,6 @@ package com.rubicell.settler.query;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementPage;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Optional;
 
 /** What one settler has published. Methods may block, and are called from several threads. */
@@ -15,13 +14,12 @@ public interface PublishedContent {
 
   Optional<String> findConsistencyProof(long oldSize, long newSize) throws IOException;
 
-  /** Returns a published file that is not stored, but computed on request. */
-  Optional<byte[]> findReproducedFile(String path) throws IOException;
-
   /**
-   * Returns the local copy of a published file, which is fetched first if necessary.
+   * Returns up to {@code maxLength} intact bytes of a published file, which is fetched or computed
+   * first if necessary.
    *
    * @param mayQueryPeers false when serving another settler, so that requests cannot form a cycle
    */
-  Optional<Path> findFile(String path, boolean mayQueryPeers) throws IOException;
+  Optional<SettlerAnswer.Chunk> readChunk(
+      String path, long offset, int maxLength, boolean mayQueryPeers) throws IOException;
 }

@@ -4,10 +4,6 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -80,7 +76,13 @@ public final class QueryServer {
             case SettlerQuery.GetProof(long oldSize, long newSize) ->
                 content.findConsistencyProof(oldSize, newSize).map(SettlerAnswer.Proof::new);
             case SettlerQuery.ReadChunk(String path, long offset) ->
-                readChunk(source, path, offset);
+                content
+                    .readChunk(
+                        path,
+                        offset,
+                        SettlerQuery.MAX_CHUNK_BYTES,
+                        source.role() != NodeRole.SETTLER)
+                    .map(SettlerAnswer.Body.class::cast);
           };
       return answer.orElseGet(SettlerAnswer.NotFound::new);
     } catch (IOException e) {
@@ -89,31 +91,6 @@ public final class QueryServer {
     } catch (RuntimeException e) {
       LOGGER.error("{} from {} failed", query, source, e);
       return new SettlerAnswer.Unavailable(e.toString());
-    }
-  }
-
-  private Optional<SettlerAnswer.Body> readChunk(NodeId source, String path, long offset)
-      throws IOException {
-    Optional<byte[]> reproduced = content.findReproducedFile(path);
-    if (reproduced.isPresent()) {
-      byte[] bytes = reproduced.get();
-      int start = (int) Math.min(offset, bytes.length);
-      int length = Math.min(bytes.length - start, SettlerQuery.MAX_CHUNK_BYTES);
-      return Optional.of(
-          new SettlerAnswer.Chunk(bytes.length, Arrays.copyOfRange(bytes, start, start + length)));
-    }
-    Optional<Path> file = content.findFile(path, source.role() != NodeRole.SETTLER);
-    if (file.isEmpty()) {
-      return Optional.empty();
-    }
-    try (InputStream input = Files.newInputStream(file.get())) {
-      long sizeBytes = Files.size(file.get());
-      input.skipNBytes(Math.min(offset, sizeBytes));
-      byte[] bytes = new byte[Math.clamp(sizeBytes - offset, 0, SettlerQuery.MAX_CHUNK_BYTES)];
-      if (input.readNBytes(bytes, 0, bytes.length) < bytes.length) {
-        throw new IOException(path + " is shorter than its size, " + sizeBytes);
-      }
-      return Optional.of(new SettlerAnswer.Chunk(sizeBytes, bytes));
     }
   }
 }

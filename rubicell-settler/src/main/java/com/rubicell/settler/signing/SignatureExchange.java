@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -68,8 +69,8 @@ public final class SignatureExchange {
     offerProposal(pending);
   }
 
-  public void cancelProposals() {
-    pendingProposals.clear();
+  public void cancelProposals(Predicate<SubjectId> filter) {
+    pendingProposals.keySet().removeIf(filter);
   }
 
   private void offerProposal(PendingProposal pending) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,12 +39,19 @@ class S3ArchiveTest {
       assertEquals(3, store.archiver.getLastArchivedSeal());
       assertFalse(store.hasIntactCopy(largeFile));
 
+      Archive archive = server.createArchive();
+      assertTrue(archive.createFile("object", new byte[] {1}));
+      assertFalse(archive.createFile("object", new byte[] {2}));
+      try (InputStream input = archive.openFile("object").orElseThrow()) {
+        assertEquals(1, input.read());
+      }
+
       var replacement =
           new TestStore(directory.resolve("second"), server.createArchive(), TestStore.NO_PEERS);
-      replacement.catalog.adoptManifests(server.createArchive(), TestStore.TRUST_FILE);
+      replacement.storage.fetcher().fetchAllManifests();
       assertEquals(3, replacement.catalog.getLastCompleteSeal());
       for (StoredFile file : new StoredFile[] {largeFile, emptyFile}) {
-        replacement.cache.fetchFile(file, false);
+        replacement.cache.fetchFile(file);
         assertTrue(replacement.hasIntactCopy(file));
       }
     }

@@ -8,17 +8,21 @@ import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.verifier.bundle.SealFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 
 /** One settler's catalog, cache and archiver. Each seal has one file, and one seal is retained. */
-final class TestStore {
-  static final FileSource NO_PEERS = _ -> Optional.empty();
+public final class TestStore {
+  public static final FileSource NO_PEERS = _ -> Optional.empty();
   private static final SigningKey KEY = SigningKey.generate(new SecureRandom());
   static final TrustFile TRUST_FILE =
       new TrustFile(
@@ -30,50 +34,83 @@ final class TestStore {
   final Catalog catalog;
   final FileCache cache;
   final Archiver archiver;
+  public final Storage storage;
+  final Set<String> requiredPaths = new HashSet<>();
+  public long usableBytes = Long.MAX_VALUE;
+
+  /** Varies the bytes of a manifest, as another set of signers does. */
+  int signatureCount = 1;
+
   private long nowNanos;
 
-  TestStore(Path directory, Archive archive, FileSource peers) {
+  public TestStore(Path directory, Archive archive, FileSource peers) throws IOException {
     this.directory = directory;
     catalog = new Catalog(directory);
-    cache = new FileCache(directory, archive, peers, () -> nowNanos);
-    archiver =
-        new Archiver(
-            catalog, cache, archive, 1, path -> Long.parseLong(path.substring("files/".length())));
+    cache = new FileCache(directory, archive, peers, (_, _) -> {}, () -> nowNanos);
+    storage =
+        Storage.createStorage(
+            new Storage.Sources(directory, archive, peers, () -> TRUST_FILE),
+            new DiskReserve(catalog, () -> usableBytes),
+            cache,
+            (_, _) -> requiredPaths,
+            1);
+    archiver = storage.archiver();
     catalog.loadLocalManifests();
   }
 
-  StoredFile completeNextSeal(int sizeBytes) throws IOException {
+  public StoredFile completeNextSeal(int sizeBytes, Long... correctedPeriods) throws IOException {
     long sealNumber = catalog.getLastCompleteSeal() + 1;
     byte[] content = new byte[sizeBytes];
     new Random(sealNumber).nextBytes(content);
-    var file = new StoredFile("files/" + sealNumber, sizeBytes, Digest.compute(content).toHex());
-    Files.createDirectories(directory.resolve("files"));
+    var file =
+        new StoredFile(
+            SealFiles.getPath(sealNumber, "file"), sizeBytes, Digest.compute(content).toHex());
+    Files.createDirectories(directory.resolve(file.path()).getParent());
     Files.write(directory.resolve(file.path()), content);
     var checkpoint = new Checkpoint("test", 0, MerkleFrontier.EMPTY.computeRootHash(), sealNumber);
     var signature =
         SignedCheckpoint.NoteSignature.create(
             TRUST_FILE.keys().getFirst(), KEY.signMessage(checkpoint.encodeSignedMessage()));
     String frontier = MerkleFrontier.EMPTY.format();
-    String checkpointText = new SignedCheckpoint(checkpoint, List.of(signature)).format();
+    String checkpointText =
+        new SignedCheckpoint(checkpoint, Collections.nCopies(signatureCount, signature)).format();
     catalog.openSeal(
         new SealManifest(
-            sealNumber, List.of(0L), frontier, frontier, checkpointText, List.of(file), List.of()));
+            sealNumber,
+            List.of(0L),
+            frontier,
+            frontier,
+            checkpointText,
+            List.of(file),
+            List.of(),
+            List.of(correctedPeriods)));
     catalog.completeSeal(sealNumber);
     return file;
   }
 
-  void archiveAllSeals() throws IOException {
-    while (archiver.archiveNextSeal()) {
-      archiver.evictFiles();
-    }
+  public void archiveAllSeals() throws IOException {
+    storage.archiveAndEvict();
   }
 
   void evictAfterIdleTimeout() throws IOException {
-    nowNanos += FileCache.IDLE_TIMEOUT_NANOS;
-    archiver.evictFiles();
+    evictAfterDelay(Evictor.IDLE_TIMEOUT_NANOS);
+  }
+
+  void evictAfterDelay(long delayNanos) throws IOException {
+    nowNanos += delayNanos;
+    storage.evictor().evictFiles();
+  }
+
+  void catchUp() throws IOException {
+    storage.fetcher().fetchAllManifests();
+    storage.prefetcher().copyFiles(storage.reserve());
+  }
+
+  void checkWholeArchive() throws IOException {
+    storage.scrubber().checkArchive(Integer.MAX_VALUE);
   }
 
   boolean hasIntactCopy(StoredFile file) throws IOException {
-    return FileCache.isIntact(new DirectoryArchive(directory), file);
+    return new DirectoryArchive(directory).hasIntactFile(file);
   }
 }

@@ -1,0 +1,38 @@
+# Restore
+
+## Problem
+
+The first restore read only the archive and replayed it from index 1. Three faults followed from that (A5, A6, B16).
+It discarded every entry after the last archived seal, even from healthy journals. An instruction that had been ceased in
+that tail ran again and was billed, and an exclusion was undone. And at 14.5 ns a reading, a year of 180,000 batteries
+would have taken 23 hours.
+
+## Decisions
+
+These were decided by argument. The rejected options were not built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which copy to keep | The directory of the best replica. One corrupt frame or a deleted prefix makes it useless, and it ignores the settlers, whose spools hold committed entries of every journal. | Merge entry by entry. The hash chain makes any intact copy as good as another. Signed entries take precedence, then committed ones, then tails in Raft's order. |
+| An uncertain tail | Drop it. With fewer than a majority of disks, nothing shows that it was not acknowledged. | Keep it and name it. |
+| Starting idle | Let the new leader append a cease. Gateways could be sent the old setpoints first, and the instruction would be billed for the whole outage. Or give the epoch entry that meaning, which the frozen algorithms would ignore. | The restore writes an ordinary cease into the new logs. No verifier changes. |
+| The time of the cease | Always the last dispatch entry. An idle journal can be minutes old while batteries deliver, so a lost shard would cost legitimate revenue. | That time only if entries may be lost. Otherwise the last entry of any journal. |
+| A seal whose readings are lost | End the dispatch journal before it, which discards acknowledged instructions. Or journal an annulment, which keeps receipts valid but changes the seal rules in both verifiers for a double failure. | Replace it by an empty entry and link the chain again. Indexes stay, because readings name them. Receipts after it no longer match, and the report lists them. |
+| Readings of a battery whose enrolment is lost | Keep them. The replay then fails, or pays them to the next battery that gets the index. | Remove them from their batches and count them. |
+| Exclusions after the last archived seal | Archive the whole unsealed dispatch journal each second: 86,400 objects a day that are never deleted. | Archive only exclusions and revocations at once. They only restrict, so they need no signature. |
+| Who makes archived snapshots | Settlers run the state machines, which costs each of them the memory of all shards. Or replicas upload, which gives 17 more nodes the archive's credentials. | A settler downloads a follower's existing file, and signs its digest. The restore checks that its last entry is on the recovered chain. |
+| How often | At each seal. A quiet dispatch journal's snapshot is larger than its period. | After 16 times its size in entries, or 48 seals. |
+
+A snapshot has one settler's signature, not a quorum's, because replicas take theirs at different indexes. Statements do not
+depend on it: settlers replay the entries, and check each seal's carried-state digest.
+
+## Wrong guesses
+
+- Keeping each journal whole seemed to be independent of the others. It is not: seals name shards' entries, and readings
+  name enrolments. Both directions needed a rule.
+- Surviving shards turned out to be evidence too. A reading that names an instruction beyond the recovered dispatch journal
+  shows that its disks are old copies, so the journal is then not reported as complete.
+
+## Still open
+
+A gap in the dispatch journal after its last snapshot ends that journal, since later entries depend on the lost state.

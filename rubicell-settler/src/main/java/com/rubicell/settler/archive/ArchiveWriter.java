@@ -1,0 +1,177 @@
+package com.rubicell.settler.archive;
+
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.settler.archive.ManifestFiles.EncodedManifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the archive hold intact copies of published files and manifests, and records the damage
+ * that it finds. It never replaces an intact object. Thread-safe.
+ */
+public final class ArchiveWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveWriter.class);
+
+  private final DirectoryArchive store;
+  private final Catalog catalog;
+  private final FileCache cache;
+  private final Archive archive;
+  private final Supplier<TrustFile> trustFile;
+  private final Set<StoredFile> lostFiles = ConcurrentHashMap.newKeySet();
+  private final AtomicLong repairCount = new AtomicLong();
+
+  public ArchiveWriter(
+      Path storeDirectory,
+      Catalog catalog,
+      FileCache cache,
+      Archive archive,
+      Supplier<TrustFile> trustFile) {
+    this.store = new DirectoryArchive(storeDirectory);
+    this.catalog = catalog;
+    this.cache = cache;
+    this.archive = archive;
+    this.trustFile = trustFile;
+  }
+
+  /** Returns the paths that are missing or damaged in the archive and could not be repaired. */
+  public List<String> listLostPaths() {
+    return Stream.concat(
+            lostFiles.stream().map(StoredFile::path),
+            catalog.listUnreadableManifests().stream().map(ManifestId::formatPath))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the number of objects that this process has had to archive again. */
+  public long getRepairCount() {
+    return repairCount.get();
+  }
+
+  boolean isLost(StoredFile file) {
+    return lostFiles.contains(file);
+  }
+
+  List<StoredFile> listLostFiles() {
+    return List.copyOf(lostFiles);
+  }
+
+  /**
+   * Archives the files of {@code manifest}, and then the manifest.
+   *
+   * @param isRepair whether they were archived before, so that any absence is damage
+   */
+  void writeManifest(Manifest manifest, boolean isRepair) throws IOException {
+    for (StoredFile file : manifest.listAllFiles()) {
+      writeFile(file, isRepair);
+    }
+    if (hasManifest(manifest)) {
+      return;
+    }
+    String path = manifest.computeId().formatPath();
+    if (readLocalManifest(manifest.computeId()).isEmpty()) {
+      catalog.adoptManifest(ManifestFiles.encodeManifest(manifest));
+    }
+    // Settlers hold different signatures, so the first to arrive decides the archived bytes.
+    boolean isWritten = archive.createFile(path, Files.readAllBytes(store.resolvePath(path)));
+    if (!isWritten && isDamaged(manifest.computeId())) {
+      archive.uploadFile(path, store.resolvePath(path));
+      isWritten = true;
+    }
+    if (!hasManifest(manifest)) {
+      throw new IOException(path + " is missing from " + archive + " after its upload");
+    }
+    if (isRepair && isWritten) {
+      recordRepair(path);
+    }
+  }
+
+  /**
+   * Returns whether the archive now has an intact copy of {@code file}. A lost file is no error: it
+   * can be lost only after the replicas have deleted its entries, so waiting would protect nothing.
+   */
+  boolean writeFile(StoredFile file, boolean isRepair) throws IOException {
+    if (!archive.hasIntactFile(file)) {
+      try {
+        archive.uploadAndVerify(file, cache.fetchFile(file));
+      } catch (LostFileException e) {
+        if (lostFiles.add(file)) {
+          LOGGER.error("the archive has lost {}: {}", file.path(), e.getMessage());
+        }
+        return false;
+      }
+      if (isRepair) {
+        recordRepair(file.path());
+      }
+    }
+    lostFiles.remove(file);
+    return true;
+  }
+
+  /**
+   * Returns whether the archive has an intact manifest with the files of {@code manifest}. If so,
+   * that becomes the local one, so that every settler serves, and repairs with, the same bytes.
+   */
+  boolean hasManifest(Manifest manifest) throws IOException {
+    ManifestId id = manifest.computeId();
+    Optional<EncodedManifest> archived;
+    try {
+      archived = ManifestFiles.readManifest(archive, id);
+    } catch (DamagedFileException _) {
+      return false;
+    }
+    if (archived.isEmpty()) {
+      return false;
+    }
+    if (!archived.get().manifest().listAllFiles().equals(manifest.listAllFiles())) {
+      throw new IOException(
+          archive
+              + " holds a different seal "
+              + id.sealNumber()
+              + "; it belongs to another cluster or history");
+    }
+    if (readLocalManifest(id)
+        .filter(local -> Arrays.equals(local.bytes(), archived.get().bytes()))
+        .isEmpty()) {
+      ManifestFiles.verifySignatures(archive, archived.get().manifest(), trustFile.get());
+      catalog.adoptManifest(archived.get());
+    }
+    return true;
+  }
+
+  long findLastSealNumber() throws IOException {
+    return ManifestFiles.findLastSealNumber(archive);
+  }
+
+  private boolean isDamaged(ManifestId id) throws IOException {
+    try {
+      ManifestFiles.readManifest(archive, id);
+      return false;
+    } catch (DamagedFileException _) {
+      return true;
+    }
+  }
+
+  private Optional<EncodedManifest> readLocalManifest(ManifestId id) throws IOException {
+    try {
+      return ManifestFiles.readManifest(store, id);
+    } catch (DamagedFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  private void recordRepair(String path) {
+    repairCount.incrementAndGet();
+    LOGGER.warn("{} was missing or damaged in {}, and has been repaired", path, archive);
+  }
+}

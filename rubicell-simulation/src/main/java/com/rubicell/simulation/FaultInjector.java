@@ -322,6 +322,9 @@ final class FaultInjector {
   }
 
   private boolean tryMarkDamaged(ReplicaNode replica) {
+    if (context.scenario() == Scenario.RESTORE) {
+      return false; // That scenario selects the disks that are lost.
+    }
     ReplicaNode damaged = damagedReplicaByJournal.get(replica.journalId);
     if (damaged != null && !damaged.equals(replica) && !damaged.isRepaired()) {
       return false;

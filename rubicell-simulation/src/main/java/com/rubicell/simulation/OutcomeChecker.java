@@ -4,6 +4,7 @@ import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
@@ -33,6 +34,9 @@ final class OutcomeChecker {
   private final Set<Digest> unforwardedDigests = new HashSet<>();
   private final Map<Integer, Long> lastIssuedMillisByRegion = new HashMap<>();
 
+  /** The index of the one instruction that no operator requested. */
+  private long restoreCeaseIndex;
+
   OutcomeChecker(CommittedJournals journals) {
     journals.addDispatchListener(
         (header, payload) -> {
@@ -41,12 +45,16 @@ final class OutcomeChecker {
             recordDecision(
                 instruction.instructionId(),
                 new Decision(header, instruction.requestDigest(), null));
-            checkInstruction(header, instruction, payload instanceof SpanInstruction);
+            if (header.index() != restoreCeaseIndex) {
+              checkInstruction(header, instruction, payload instanceof SpanInstruction);
+            }
           } else if (payload instanceof Cancellation cancellation) {
             recordDecision(
                 cancellation.instructionId(),
                 new Decision(header, cancellation.requestDigest(), null));
             checkCancellation(cancellation);
+          } else if (payload instanceof EpochChange) {
+            restoreCeaseIndex = header.index() + 1;
           } else if (payload instanceof Refusal refusal) {
             recordDecision(
                 refusal.instructionId(),

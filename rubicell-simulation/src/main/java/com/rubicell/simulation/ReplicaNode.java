@@ -104,6 +104,10 @@ final class ReplicaNode extends SimulatedNode {
                 bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains(headerBytes));
   }
 
+  void replaceDisk(SimulatedDisk replacement) {
+    disk = replacement;
+  }
+
   void restartWithEmptyDisk() {
     hasLostState = true;
     disk = new SimulatedDisk(context.simulation());

@@ -4,7 +4,9 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.testkit.Simulation;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -12,12 +14,17 @@ import java.util.random.RandomGenerator;
 record RunContext(
     Scenario scenario,
     Simulation simulation,
-    ClusterSettings settings,
+    AtomicReference<ClusterSettings> currentSettings,
     int firstAlgorithmVersion,
     Statistics statistics,
     boolean printsTrace) {
   /** The barrier assumes that two monotonic clocks differ by at most 1/512. */
   private static final int MAX_DRIFT_PPM = 900;
+
+  /** Returns the settings, whose epoch a restore changes. */
+  ClusterSettings settings() {
+    return Objects.requireNonNull(currentSettings.get());
+  }
 
   void traceEvent(Supplier<String> description) {
     if (printsTrace) {

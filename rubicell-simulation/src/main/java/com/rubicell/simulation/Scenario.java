@@ -10,6 +10,7 @@ import java.util.List;
  */
 enum Scenario {
   RANDOM_FAULTS(18),
+  RESTORE(0),
   HELD_FAULT(0),
   LONG_OUTAGE(1),
   CLOCK_STEP(1);
@@ -23,6 +24,10 @@ enum Scenario {
 
   Scenario(int seedsPerCycle) {
     this.seedsPerCycle = seedsPerCycle;
+  }
+
+  boolean checksLiveness() {
+    return this != RANDOM_FAULTS && this != RESTORE;
   }
 
   static Scenario forSeed(long seed) {

@@ -75,6 +75,9 @@ final class SettlerNode extends ClientNode implements EntryListener {
   }
 
   private void reportArchivedSeal(Seal seal) {
+    if (context.scenario() == Scenario.RESTORE && context.settings().epoch() == 1) {
+      return; // The archive is not simulated, so a restore needs whole logs.
+    }
     var progress =
         new ArchiveProgress(
             nodeId.index(), seal.number(), seal.cuts().stream().mapToLong(Cut::index).toArray());

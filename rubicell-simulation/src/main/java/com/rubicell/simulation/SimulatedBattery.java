@@ -44,6 +44,10 @@ final class SimulatedBattery implements BatteryDevice {
   private final NavigableMap<Long, Reading> bufferedReadings = new TreeMap<>();
   private final List<Reading> acknowledgedReadings = new ArrayList<>();
   private BatteryState state;
+
+  /** The last entry that was started by a setpoint, and not by a continuation. */
+  private long startedIndex;
+
   private long bootNanos;
   private long nextSecond;
   private boolean deliversPower = true;
@@ -186,7 +190,9 @@ final class SimulatedBattery implements BatteryDevice {
     cluster.setpointChecker.checkReceivedSetpoint(batteryId, setpoint);
     long uptimeMillis = getUptimeMillis();
     boolean isRunning =
-        state.isActive(uptimeMillis) && state.getSetpointIndex() == setpoint.setpointIndex();
+        state.isActive(uptimeMillis)
+            && state.getSetpointIndex() == setpoint.setpointIndex()
+            && startedIndex == setpoint.setpointIndex();
     ConfirmationResult result = state.applySetpoint(setpoint, uptimeMillis);
     context.statistics().incrementCount("setpoints: " + result.name().toLowerCase(Locale.ROOT));
     context.traceEvent(
@@ -201,6 +207,7 @@ final class SimulatedBattery implements BatteryDevice {
                 + setpoint.pointWatts(0)
                 + " W");
     if (result == ConfirmationResult.APPLIED && !isRunning) {
+      startedIndex = setpoint.setpointIndex();
       cluster.setpointChecker.checkStartedSetpoint(batteryId, setpoint);
     }
     return result;

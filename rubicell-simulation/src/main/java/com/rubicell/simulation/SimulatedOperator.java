@@ -32,7 +32,7 @@ final class SimulatedOperator {
   private final double statedStartProbability;
   private long lastBookingEndMillis;
   private int instructionCount;
-  private long latestIssueMillis;
+
   private boolean checksLatency;
 
   SimulatedOperator(RunContext context, SimulatedCluster cluster) {
@@ -61,7 +61,7 @@ final class SimulatedOperator {
     var request =
         InstructionRequest.createConstant(
             "i" + instructionCount++,
-            Math.max(latestIssueMillis + 1, context.simulation().getTimeMillis()),
+            context.simulation().getTimeMillis(),
             List.of(),
             1,
             watts,
@@ -111,12 +111,19 @@ final class SimulatedOperator {
     }
     return new InstructionRequest(
         instructionId,
-        nowMillis + (context.drawBoolean(0.03) ? random.nextInt(-7000, 2000) : 0),
+        nowMillis + drawClockErrorMillis(),
         regionIds,
         random.nextLong(-1_000_000_000L, 10_000_000_000L),
         drawStart(nowMillis, offsetsMillis[offsetsMillis.length - 1]),
         offsetsMillis,
         watts);
+  }
+
+  /** An issue time in the future would make the liveness check's next instruction out of order. */
+  private int drawClockErrorMillis() {
+    return context.drawBoolean(0.03)
+        ? context.getRandom().nextInt(-7000, context.scenario().checksLiveness() ? 0 : 2000)
+        : 0;
   }
 
   /** Draws no start, a recent one, one that is adjacent to the last booking, or a future one. */
@@ -155,7 +162,7 @@ final class SimulatedOperator {
 
     void start() {
       checker.recordRequest(request);
-      latestIssueMillis = Math.max(latestIssueMillis, request.issuedAtMillis());
+
       unresolvedSubmissions.add(this);
       if (checksLatency) {
         context.statistics().incrementCount("instructions timed through a single fault");

@@ -5,6 +5,7 @@ import com.rubicell.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -27,7 +28,7 @@ final class SimulationRun {
     Scenario scenario = Scenario.forSeed(seed);
     int periodSeconds =
         switch (scenario) {
-          case RANDOM_FAULTS, CLOCK_STEP -> random.nextInt(2, 4);
+          case RANDOM_FAULTS, RESTORE, CLOCK_STEP -> random.nextInt(2, 4);
           case HELD_FAULT -> 30;
           case LONG_OUTAGE ->
               random.nextInt(3) == 0
@@ -54,7 +55,12 @@ final class SimulationRun {
     int firstAlgorithmVersion = simulation.getRandom().nextInt(3) == 0 ? 1 : 2;
     context =
         new RunContext(
-            scenario, simulation, settings, firstAlgorithmVersion, new Statistics(), printsTrace);
+            scenario,
+            simulation,
+            new AtomicReference<>(settings),
+            firstAlgorithmVersion,
+            new Statistics(),
+            printsTrace);
   }
 
   RunContext getContext() {
@@ -68,12 +74,17 @@ final class SimulationRun {
     var operator = new SimulatedOperator(context, cluster);
     var faults = new FaultInjector(context, cluster, operator);
     var liveness = new LivenessChecker(context, cluster, operator);
-    if (context.scenario() != Scenario.RANDOM_FAULTS) {
+    if (context.scenario().checksLiveness()) {
       waitForAcknowledgements(cluster, faults, context.simulation().getTimeMillis() / 1000 + 3);
       liveness.runUncheckedLoad(Duration.ofSeconds(2));
     }
     switch (context.scenario()) {
       case RANDOM_FAULTS -> runRandomFaults(administrator, operator, faults);
+      case RESTORE -> {
+        runRandomFaults(administrator, operator, faults);
+        faults.stopFaults();
+        new DisasterRecovery(context, cluster).runScenario();
+      }
       case HELD_FAULT -> new HeldFault(context, cluster, faults).runScenario(liveness);
       case CLOCK_STEP -> ClockStep.runScenario(context, cluster, liveness);
       case LONG_OUTAGE -> {

@@ -3,11 +3,9 @@ package com.rubicell.api;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.RevisionRequest;
-import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.transport.NodeContext;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 
 /** Endpoints that journal one administrative entry with its caller. */
@@ -15,18 +13,7 @@ public final class AdministrationRoutes {
   private AdministrationRoutes() {}
 
   public static void register(ApiRouter router, DispatchAccess access, NodeContext node) {
-    addEndpoint(
-        router,
-        access,
-        "/v1/revocations",
-        request ->
-            new Revocation(
-                request.getCaller().toString(),
-                new JsonFields(request.parseJsonBody(), List.of("serial_number"))
-                    .getText("serial_number")
-                    .toLowerCase(Locale.ROOT)
-                    .replace(":", "")
-                    .replaceFirst("^0+", "")));
+    RevocationRoute.register(router, access);
     addEndpoint(
         router,
         access,

@@ -161,6 +161,7 @@ final class OutcomeFormatter {
           EXPIRED,
           ISSUED_IN_FUTURE,
           MISSING_PRICES,
+          TOO_MANY_SETPOINTS,
           TOO_MANY_UNEXPIRED ->
           422;
       case NO_QUORUM, OVERLOADED -> 503;

@@ -1,6 +1,8 @@
 package com.rubicell.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
@@ -13,7 +15,6 @@ import com.rubicell.transport.Pem;
 import com.rubicell.transport.PrivateFiles;
 import com.rubicell.transport.SigningRequests;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -21,6 +22,7 @@ import java.security.KeyPair;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -177,31 +179,64 @@ public final class CertificateCommand {
 
   @Command(
       name = "revoke",
-      description = "Revoke a certificate through the journal, and close its connections.")
+      description = "Revoke one certificate, or all of an identity, and close their connections.")
   static final class Revoke implements Callable<Integer> {
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
     @Parameters(
-        paramLabel = "SERIAL|PATH",
-        description = "The 32-digit serial number, the certificate file or its directory.")
+        paramLabel = "ROLE:NAME|SERIAL|PATH",
+        description = "An identity, or one certificate by its serial number, file or directory.")
     private String target = "";
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       Path path = Path.of(target);
-      BigInteger serialNumber =
-          target.matches("\\p{XDigit}{32}")
-              ? new BigInteger(target, 16)
-              : Pem.readCertificate(
-                      Files.isDirectory(path) ? path.resolve(Credentials.CERTIFICATE_FILE) : path)
-                  .getSerialNumber();
-      try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
-        client.postJson(
-            "/v1/revocations",
-            JsonNodeFactory.instance.objectNode().put("serial_number", serialNumber.toString(16)));
+      if (target.matches("\\p{XDigit}{32}")) {
+        System.out.println("Revoked serial " + revokeSerialNumber(target));
+      } else if (target.contains(":") && !Files.exists(path)) {
+        revokeIdentity(Identity.parse(target));
+      } else {
+        X509Certificate certificate =
+            Pem.readCertificate(
+                Files.isDirectory(path) ? path.resolve(Credentials.CERTIFICATE_FILE) : path);
+        Identity identity = Identity.fromCertificate(certificate);
+        System.out.println(
+            "Revoked serial " + revokeSerialNumber(certificate.getSerialNumber().toString(16)));
+        System.out.println(
+            "Any other certificate of "
+                + identity
+                + " stays valid; 'certificate revoke "
+                + identity
+                + "' revokes them all.");
       }
-      System.out.println("Revoked serial " + serialNumber.toString(16));
       return 0;
+    }
+
+    private String revokeSerialNumber(String serialNumber) throws IOException {
+      return postRevocation(
+              JsonNodeFactory.instance.objectNode().put("serial_number", serialNumber))
+          .path("serial_number")
+          .asText();
+    }
+
+    /** Uses this machine's clock, which also dated the certificates. */
+    private void revokeIdentity(Identity identity) throws IOException, InterruptedException {
+      Instant issuedUntil = Instant.ofEpochSecond(Instant.now().getEpochSecond());
+      postRevocation(
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("identity", identity.toString())
+              .put("issued_until", issuedUntil.getEpochSecond()));
+      // A replacement that the next command issues must have a later second.
+      Thread.sleep(Duration.between(Instant.now(), issuedUntil.plusSeconds(1)));
+      System.out.println(
+          "Revoked every certificate of " + identity + " issued up to " + issuedUntil);
+    }
+
+    private JsonNode postRevocation(ObjectNode body) throws IOException {
+      try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+        return client.postJson("/v1/revocations", body);
+      }
     }
   }
 }

@@ -9,5 +9,10 @@ public enum Admission {
   /** Too many bytes are appended but not yet applied. */
   OVERLOADED,
   /** The disk's free space is below the reserve. */
-  DISK_FULL
+  DISK_FULL;
+
+  /** Returns whether an entry may be appended that is entitled to the disk's reserve. */
+  public boolean allowsReserve() {
+    return this == OPEN || this == DISK_FULL;
+  }
 }

@@ -172,12 +172,10 @@ final class Consensus {
     if (leadership == null || !established || retiring) {
       return Admission.NOT_LEADER;
     }
-    if (!leadership.hasDiskSpace()) {
-      return Admission.DISK_FULL;
+    if (exceedsPendingLimit(Math.min(applier.getAppliedIndex(), state.log.getDurableIndex()))) {
+      return Admission.OVERLOADED;
     }
-    return exceedsPendingLimit(Math.min(applier.getAppliedIndex(), state.log.getDurableIndex()))
-        ? Admission.OVERLOADED
-        : Admission.OPEN;
+    return leadership.hasDiskSpace() ? Admission.OPEN : Admission.DISK_FULL;
   }
 
   private boolean exceedsPendingLimit(long completedIndex) {

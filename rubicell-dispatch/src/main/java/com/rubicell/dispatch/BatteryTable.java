@@ -56,6 +56,13 @@ final class BatteryTable {
     return pages.size() * PAGE_SIZE + tail.size();
   }
 
+  /** Returns the size of the full pages. */
+  long computeSnapshotBytes() {
+    return pages.stream()
+        .mapToLong(page -> page.bytes().length + (long) Integer.BYTES * page.starts().length)
+        .sum();
+  }
+
   Battery getBattery(int index) {
     int row = index % PAGE_SIZE;
     if (index / PAGE_SIZE == pages.size()) {

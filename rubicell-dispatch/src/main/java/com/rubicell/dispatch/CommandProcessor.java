@@ -21,7 +21,7 @@ import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.RevisionRequest;
-import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
@@ -198,7 +198,7 @@ final class CommandProcessor {
           SystemPrice _,
           SystemPriceVersion _,
           RulesetWithdrawal _,
-          Revocation _,
+          RevocationEntry _,
           ShardAddition _,
           RevisionRequest _,
           FleetImportPart _,
@@ -215,7 +215,7 @@ final class CommandProcessor {
   private void appendOnce(Item item, DispatchEntry entry, long timeMillis) {
     Optional<Registry.Fact> fact = state.getRegistry().findFact(entry);
     if (fact.isPresent()
-        && (entry instanceof Revocation
+        && (entry instanceof RevocationEntry
             || fact.get().payloadHash().equals(Digest.compute(entry.encode())))) {
       item.responder().accept(describeCommit(fact.get().index(), entry));
     } else if (entry instanceof ShardAddition addition

@@ -214,7 +214,7 @@ final class DispatchLeader {
     // one.
     if (state.getFleet().hasDueChange(state.getPeriod(log.getTimeMillis()))
         && fleetChangeIndex <= log.getAppliedIndex()
-        && log.isOpen()) {
+        && log.canUseReserve()) {
       fleetChangeIndex = log.appendEntry(new AvailabilityEntry(List.of()), log.getTimeMillis());
     }
   }

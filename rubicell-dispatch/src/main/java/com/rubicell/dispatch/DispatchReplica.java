@@ -9,6 +9,7 @@ import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
@@ -39,7 +40,7 @@ import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.RevisionRequest;
-import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
@@ -59,7 +60,6 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.VersionedCodec;
 import com.rubicell.settlement.Ruleset;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -113,7 +113,7 @@ public final class DispatchReplica implements StateMachine {
    * Creates a replica.
    *
    * @param parallelLoop splits the regions of a large instruction; it cannot change the result
-   * @param revocationListener receives each revoked serial number at least once
+   * @param revocationListener receives each {@link RevocationEntry#getKey} at least once
    */
   public DispatchReplica(
       Environment environment,
@@ -135,8 +135,12 @@ public final class DispatchReplica implements StateMachine {
         DispatchCall.class, Set.of(NodeRole.API, NodeRole.SETTLER), this::handleCall);
     environment.registerHandler(
         AdmissionProbe.class,
-        Set.of(NodeRole.API, NodeRole.SETTLER, NodeRole.METERING),
-        this::handleProbe);
+        Set.of(NodeRole.API, NodeRole.SETTLER),
+        (source, _) -> handleProbe(source));
+    environment.registerHandler(
+        RevocationFollower.RevocationPoll.class,
+        Set.of(NodeRole.values()),
+        this::handleRevocationPoll);
   }
 
   public long getLastSealNumber() {
@@ -181,7 +185,12 @@ public final class DispatchReplica implements StateMachine {
       delivery.invalidateBatteries(
           state.getFleet().applyDueChange(header.index()), /* leavesRegion= */ true);
     }
-    DispatchEntry.decode(entry).ifPresent(payload -> applyPayload(entry, payload));
+    DispatchEntry.decode(entry)
+        .ifPresent(
+            payload -> {
+              applyPayload(entry, payload);
+              state.limitSnapshotSize(payload, header.timeMillis());
+            });
     delivery.endEntry();
     seals.applyEntry(entry);
     if (leader != null) {
@@ -239,7 +248,7 @@ public final class DispatchReplica implements StateMachine {
             .map(Schedule.Assignment::toRegionSetpoints)
             .toList());
     seals.restoreSnapshot(lastHeader, snapshot.seals());
-    state.getRevokedSerialNumbers().forEach(revocationListener);
+    state.getRegistry().getRevocationKeys().forEach(revocationListener);
     journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));
   }
 
@@ -303,10 +312,7 @@ public final class DispatchReplica implements StateMachine {
       }
       case BatteryRetirement retirement -> fleet.planRetirement(retirement);
       case BatteryExclusion exclusion -> fleet.applyExclusion(exclusion);
-      case Revocation revocation -> {
-        delivery.invalidateRevocations();
-        revocationListener.accept(revocation.serialNumber());
-      }
+      case RevocationEntry revocation -> revocationListener.accept(revocation.getKey());
       case ArchiveProgress _ ->
           journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));
       // A restore loses the outcomes after the last archived seal, and a retry of one must not be
@@ -353,17 +359,16 @@ public final class DispatchReplica implements StateMachine {
     }
   }
 
-  private void handleProbe(NodeId source, AdmissionProbe probe) {
+  private void handleProbe(NodeId source) {
     if (leader != null) {
-      List<String> serialNumbers = state.getRegistry().getRevokedSerialNumbers();
-      int firstIndex = Math.clamp(probe.knownRevocationCount(), 0, serialNumbers.size());
-      environment.send(
-          source,
-          new AdmissionReport(
-              leaderTerm,
-              leader.getAdmission(),
-              firstIndex,
-              List.copyOf(serialNumbers.subList(firstIndex, serialNumbers.size()))));
+      environment.send(source, new AdmissionReport(leaderTerm, leader.getAdmission()));
+    }
+  }
+
+  private void handleRevocationPoll(NodeId source, RevocationFollower.RevocationPoll poll) {
+    if (leader != null) {
+      poll.createPage(state.getRegistry().getRevocationKeys())
+          .ifPresent(page -> environment.send(source, page));
     }
   }
 }

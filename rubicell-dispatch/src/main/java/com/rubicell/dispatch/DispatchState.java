@@ -7,6 +7,10 @@ import com.rubicell.dispatch.market.MarketLedger;
 import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.FleetImportEnd;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Since;
@@ -77,7 +81,19 @@ final class DispatchState implements DeliveryHost, SealContext {
                 .market()
                 .orElseGet(() -> MarketLedger.Snapshot.createEmpty(registry.listPricedPeriods())));
     imports = new ImportLedger(snapshot.imports());
+    events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(fleet, imports));
     wear = new WearLedger(snapshot.wear());
+  }
+
+  /** Makes room in the snapshot if the applied {@code entry} changed the size of the fleet. */
+  void limitSnapshotSize(DispatchEntry entry, long timeMillis) {
+    if (entry instanceof FleetImportPart
+        || entry instanceof FleetImportEnd
+        || entry instanceof Enrolment
+        || entry instanceof RatingChange) {
+      events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(fleet, imports));
+      events.expireChunks(timeMillis);
+    }
   }
 
   long getPeriod(long timeMillis) {
@@ -190,11 +206,6 @@ final class DispatchState implements DeliveryHost, SealContext {
   @Override
   public BitSet getReachableOffsets(int regionIndex) {
     return fleet.getRegion(regionIndex).getReachableOffsets();
-  }
-
-  @Override
-  public List<String> getRevokedSerialNumbers() {
-    return List.copyOf(registry.getRevokedSerialNumbers());
   }
 
   @Override

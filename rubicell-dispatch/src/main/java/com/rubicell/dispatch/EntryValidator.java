@@ -96,7 +96,8 @@ final class EntryValidator {
                   + " batteries",
               List.of()));
     }
-    return Optional.empty();
+    return SizeLimits.findImportExcess(fleet, state.getImports(), part)
+        .map(detail -> new Rejected(detail, List.of()));
   }
 
   /** Throws an {@link IllegalArgumentException} where {@link #findError} returns its message. */

@@ -22,14 +22,12 @@ import java.util.Optional;
 final class EventStore {
   static final long RETENTION_MILLIS = 86_400_000;
 
-  /** Keeps a snapshot within one array. It is reached after about 9,000,000 events. */
-  private static final long MAX_SNAPSHOT_BYTES = 1_700_000_000L;
-
   private final ArrayDeque<EventChunk> chunks = new ArrayDeque<>();
 
   /** Instructions that have left the feed, in ascending order of index. */
   private final List<RetainedChunk> retainedChunks = new ArrayList<>();
 
+  private long maxSnapshotBytes = SizeLimits.SHARED_SNAPSHOT_BYTES;
   private long expiredIndex;
   private long expiredTimeMillis;
 
@@ -88,18 +86,7 @@ final class EventStore {
 
   void addEvent(long index, long timeMillis, DispatchEvent event) {
     if (chunks.isEmpty() || chunks.getLast().getEventCount() == EventChunk.MAX_EVENT_COUNT) {
-      long byteCount = chunks.stream().mapToLong(EventChunk::getSnapshotBytes).sum();
-      while (!chunks.isEmpty()
-          && (chunks.getFirst().getLastTimeMillis() < timeMillis - RETENTION_MILLIS
-              || byteCount > MAX_SNAPSHOT_BYTES)) {
-        EventChunk expired = chunks.removeFirst();
-        byteCount -= expired.getSnapshotBytes();
-        expiredIndex = expired.getLastIndex();
-        markIncompleteUntil(expired.getLastTimeMillis());
-        retainedChunks.add(new RetainedChunk(expired, 0));
-      }
-      retainedChunks.replaceAll(this::dropEndedInstructions);
-      retainedChunks.removeIf(retained -> retained.chunk().getEventCount() == 0);
+      expireChunks(timeMillis);
       chunks.add(new EventChunk(EventChunk.Snapshot.EMPTY));
     }
     chunks.getLast().addEvent(index, timeMillis, event);
@@ -216,5 +203,25 @@ final class EventStore {
     endsMillis.sort(null);
     return new RetainedChunk(
         remaining, endsMillis.isEmpty() ? 0 : endsMillis.getLong((endsMillis.size() - 1) / 2));
+  }
+
+  void setMaxSnapshotBytes(long byteCount) {
+    maxSnapshotBytes = byteCount;
+  }
+
+  /** Discards the chunks that are too old, and the oldest of those that exceed the byte limit. */
+  void expireChunks(long timeMillis) {
+    long byteCount = chunks.stream().mapToLong(EventChunk::getSnapshotBytes).sum();
+    while (!chunks.isEmpty()
+        && (chunks.getFirst().getLastTimeMillis() < timeMillis - RETENTION_MILLIS
+            || byteCount > maxSnapshotBytes)) {
+      EventChunk expired = chunks.removeFirst();
+      byteCount -= expired.getSnapshotBytes();
+      expiredIndex = expired.getLastIndex();
+      markIncompleteUntil(expired.getLastTimeMillis());
+      retainedChunks.add(new RetainedChunk(expired, 0));
+    }
+    retainedChunks.replaceAll(this::dropEndedInstructions);
+    retainedChunks.removeIf(retained -> retained.chunk().getEventCount() == 0);
   }
 }

@@ -68,6 +68,10 @@ final class Fleet {
     return batteries.getBatteryCount();
   }
 
+  long computeSnapshotBytes() {
+    return batteries.computeSnapshotBytes();
+  }
+
   Battery getBattery(int batteryIndex) {
     return batteries.getBattery(batteryIndex);
   }

@@ -56,6 +56,10 @@ final class ImportLedger {
     return List.copyOf(parts);
   }
 
+  long computeStagedBytes() {
+    return parts.stream().mapToLong(part -> part.payload().length).sum();
+  }
+
   int countStagedParts(long importId) {
     return !parts.isEmpty() && parts.getFirst().importId() == importId ? parts.size() : 0;
   }

@@ -158,6 +158,11 @@ final class InstructionDecision {
     if (result instanceof Splitter.Infeasible infeasible) {
       return createCapacityRefusal(infeasible, isBooking);
     }
+    List<RegionSplit> splits = ((Splitter.Feasible) result).regions();
+    Optional<String> excess = SizeLimits.findSetpointExcess(splits);
+    if (excess.isPresent()) {
+      return createRefusal(RefusalReason.TOO_MANY_SETPOINTS, excess.get());
+    }
     var instruction =
         new Instruction(
             request.instructionId(),
@@ -170,7 +175,7 @@ final class InstructionDecision {
             startMillis,
             points.offsetsMillis(),
             points.watts(),
-            ((Splitter.Feasible) result).regions());
+            splits);
     if (!hasSpanRule) {
       return instruction;
     }

@@ -55,6 +55,14 @@ final class LeaderLog {
   }
 
   /**
+   * Returns whether there is room for work that was already admitted, if need be in the disk's
+   * reserve.
+   */
+  boolean canUseReserve() {
+    return journal.getAdmission().allowsReserve();
+  }
+
+  /**
    * Appends an entry that was decided at journal time {@code timeMillis}, and returns its index.
    */
   long appendEntry(DispatchEntry entry, long timeMillis) {

@@ -9,7 +9,7 @@ import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.RefusedAttempts;
-import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
@@ -34,7 +34,7 @@ final class Registry {
 
   private final IntArrayList shardSizes;
   private final Map<Integer, ArchiveProgress> progressBySettler = new TreeMap<>();
-  private final List<String> revokedSerialNumbers;
+  private final List<String> revocationKeys;
   private final LinkedHashMap<String, Fact> factBySubject = new LinkedHashMap<>();
   private int epoch;
 
@@ -46,7 +46,7 @@ final class Registry {
       int[] shardSizes,
       List<ArchiveProgress> archiveProgress,
       List<RulesetEntry> rulesets,
-      List<String> revokedSerialNumbers,
+      List<String> revocationKeys,
       List<Fact> facts) {
     static final Snapshot EMPTY =
         new Snapshot(1, new int[0], List.of(), List.of(), List.of(), List.of());
@@ -59,7 +59,7 @@ final class Registry {
         .archiveProgress()
         .forEach(progress -> progressBySettler.put(progress.settlerIndex(), progress));
 
-    revokedSerialNumbers = new ArrayList<>(snapshot.revokedSerialNumbers());
+    revocationKeys = new ArrayList<>(snapshot.revocationKeys());
     snapshot.facts().forEach(fact -> factBySubject.put(fact.subject(), fact));
   }
 
@@ -69,7 +69,7 @@ final class Registry {
         copyShardSizes(),
         List.copyOf(progressBySettler.values()),
         List.copyOf(rulesets),
-        List.copyOf(revokedSerialNumbers),
+        List.copyOf(revocationKeys),
         List.copyOf(factBySubject.values()));
   }
 
@@ -84,7 +84,7 @@ final class Registry {
           case ArchiveProgress progress -> Optional.of(progress.settlerIndex());
           case KeyAnnouncement announcement ->
               Optional.of(announcement.signerName() + "/" + announcement.firstSeal());
-          case Revocation revocation -> Optional.of(revocation.serialNumber());
+          case RevocationEntry revocation -> Optional.of(revocation.getKey());
           case RefusedAttempts attempts -> Optional.of(attempts.apiIndex());
           default -> Optional.empty();
         };
@@ -108,7 +108,7 @@ final class Registry {
       case RulesetEntry ruleset ->
           factBySubject.remove(
               DispatchEntryType.RULESET_WITHDRAWAL.getNumber() + "/" + ruleset.effectivePeriod());
-      case Revocation revocation -> revokedSerialNumbers.add(revocation.serialNumber());
+      case RevocationEntry revocation -> revocationKeys.add(revocation.getKey());
       case ArchiveProgress progress ->
           progressBySettler.merge(
               progress.settlerIndex(),
@@ -164,7 +164,7 @@ final class Registry {
         .orElse(0L);
   }
 
-  List<String> getRevokedSerialNumbers() {
-    return Collections.unmodifiableList(revokedSerialNumbers);
+  List<String> getRevocationKeys() {
+    return Collections.unmodifiableList(revocationKeys);
   }
 }

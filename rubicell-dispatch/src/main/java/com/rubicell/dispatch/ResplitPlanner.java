@@ -75,13 +75,15 @@ final class ResplitPlanner {
     int regionCount = state.getRegionCount();
     long timeMillis = log.getTimeMillis();
     long batteryCount = 0;
-    for (int i = 0; i < regionCount && batteryCount < BATTERIES_PER_TURN && log.isOpen(); i++) {
+    for (int i = 0;
+        i < regionCount && batteryCount < BATTERIES_PER_TURN && log.canUseReserve();
+        i++) {
       int regionIndex = nextRegionIndex % regionCount;
       nextRegionIndex = regionIndex + 1;
       // A re-split after an unapplied instruction would bring back the level that it replaces.
       if (!log.hasUnappliedSplit(regionIndex)
           && (starter.followSchedule(regionIndex, timeMillis)
-              || planRegion(regionIndex, timeMillis))) {
+              || (log.isOpen() && planRegion(regionIndex, timeMillis)))) {
         batteryCount += state.getBatteryCount(regionIndex);
       }
     }

@@ -141,14 +141,14 @@ final class SubmissionQueue {
     while (!readyItems.isEmpty()
         && itemCount++ < maxItemCount
         && setpointCount < SETPOINTS_PER_TURN
-        && log.isOpen()) {
+        && log.canUseReserve()) {
       Item item = readyItems.removeFirst();
       readyIds.remove(item.getId());
       setpointCount += processor.processSubmission(item.submission, item.responder);
     }
     if (!readyItems.isEmpty() || setpointCount >= SETPOINTS_PER_TURN) {
       isTurnScheduled = true;
-      log.schedule(log.isOpen() ? 50_000 : RETRY_DELAY_NANOS, nextTurn);
+      log.schedule(log.canUseReserve() ? 50_000 : RETRY_DELAY_NANOS, nextTurn);
     }
     if (batchCompletion != null && readyItems.isEmpty()) {
       batchCompletion.run();

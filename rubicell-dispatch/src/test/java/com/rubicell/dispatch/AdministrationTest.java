@@ -5,15 +5,18 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Committed;
 import com.rubicell.dispatch.request.DispatchReply.Imported;
 import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.FleetImportPart.Row;
+import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
@@ -25,9 +28,9 @@ import com.rubicell.settlement.Ruleset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdministrationTest {
@@ -230,13 +233,42 @@ class AdministrationTest {
   }
 
   @Test
-  void passesEachRevocationToClientOnce() {
-    List<String> serialNumbers = new ArrayList<>();
-    fixture.client.setRevocationListener(serialNumbers::add);
-    Stream.of("a1", "b2", "a1")
-        .forEach(serialNumber -> fixture.appendEntry(new Revocation(CALLER, serialNumber)));
-    fixture.runForMillis(200);
-    assertEquals(List.of("a1", "b2"), serialNumbers);
+  void passesEachRevocationToRunningAndNewNodesOnceAndInPages() {
+    List<Integer> pageSizes = new ArrayList<>();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof RevocationFollower.RevocationPage page)
+                    || pageSizes.add(page.keys().size()));
+    List<String> runningKeys = followRevocations(1);
+    List<String> expectedKeys = new ArrayList<>();
+    for (int index = 0; index < 1_100; index++) {
+      fixture.appendEntry(new Revocation(CALLER, "a" + index));
+      expectedKeys.add("a" + index);
+    }
+    List<String> newKeys = followRevocations(2);
+    fixture.runForMillis(1_000);
+    assertEquals(1_024, Collections.max(pageSizes));
+
+    pageSizes.clear();
+    fixture.appendEntry(new Revocation(CALLER, "a1"));
+    fixture.appendEntry(new IdentityRevocation(CALLER, "operator", "room", 5));
+    expectedKeys.add("operator:room@5");
+    fixture.runForMillis(1_000);
+    assertEquals(List.of(1, 1), pageSizes);
+    assertEquals(expectedKeys, runningKeys);
+    assertEquals(expectedKeys, newKeys);
+  }
+
+  private List<String> followRevocations(int gatewayIndex) {
+    List<String> keys = new ArrayList<>();
+    var environment = fixture.simulation.startNode(NodeId.of(NodeRole.GATEWAY, gatewayIndex));
+    var _ =
+        new RevocationFollower(
+            environment, new LeaderTracker(environment, DispatchFixture.SETTINGS), keys::add);
+    return keys;
   }
 
   private static FleetImportPart createPart(

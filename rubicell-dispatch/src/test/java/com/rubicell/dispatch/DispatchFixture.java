@@ -352,9 +352,6 @@ final class DispatchFixture implements BatterySink {
         .ifPresent(batteryId -> gatewayEnvironment.execute(() -> disconnectBattery(batteryId)));
   }
 
-  @Override
-  public void setRevokedSerialNumbers(List<String> serialNumbers) {}
-
   private long getUptimeMillis() {
     return simulation.getElapsedNanos() / 1_000_000;
   }

@@ -362,7 +362,7 @@ final class DeviceConnection extends MqttConnection {
     if (isClosed()) {
       return;
     }
-    if (!gateway.delivery.isReady()) {
+    if (!gateway.delivery.isReady() || !gateway.revocationFollower.hasLoaded()) {
       terminate(
           Disconnect.SERVER_BUSY, "the gateway has not registered with the dispatch journal yet");
     } else if (parsed.identity().role() == AccessRole.HUB) {

@@ -2,6 +2,7 @@ package com.rubicell.gateway;
 
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.delivery.GatewayDelivery;
+import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.metering.ReadingUploader;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
@@ -43,6 +44,7 @@ public final class Gateway {
 
   final RecoveryGate recoveryGate = new RecoveryGate(RECOVERY_HOLD_MILLIS);
   final Revocations revocations;
+  final RevocationFollower revocationFollower;
   final DeviceRegistry devices;
   final WriteScheduler writes;
   final CreditScheduler credits;
@@ -68,11 +70,12 @@ public final class Gateway {
     this.revocations = revocations;
     originNanos = environment.getMonotonicNanos();
     devices = new DeviceRegistry();
-    writes = new WriteScheduler(environment, devices, revocations);
+    writes = new WriteScheduler(environment, devices);
     credits = new CreditScheduler();
     reports = new ReportProcessor(this);
     submitter = new ReadingSubmitter(this);
     leaderTracker = new LeaderTracker(environment, settings);
+    revocationFollower = new RevocationFollower(environment, leaderTracker, revocations::revoke);
     delivery = new GatewayDelivery(environment, settings, leaderTracker, writes);
     uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, submitter);
     clocks = new BatteryClocks(delivery);

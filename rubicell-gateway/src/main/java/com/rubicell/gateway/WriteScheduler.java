@@ -6,7 +6,6 @@ import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.protocol.Environment;
-import com.rubicell.transport.Revocations;
 import com.rubicell.transport.mqtt.ByteStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +36,6 @@ final class WriteScheduler implements BatterySink {
 
   private final Environment environment;
   private final DeviceRegistry devices;
-  private final Revocations revocations;
 
   private final List<DeviceConnection> slice = new ArrayList<>();
   private final ArrayDeque<DeviceConnection> flushQueue = new ArrayDeque<>();
@@ -54,11 +52,10 @@ final class WriteScheduler implements BatterySink {
   /** Whether the last slice since the previous tick was full. */
   private boolean isFanOutActive;
 
-  WriteScheduler(Environment environment, DeviceRegistry devices, Revocations revocations) {
+  WriteScheduler(Environment environment, DeviceRegistry devices) {
 
     this.environment = environment;
     this.devices = devices;
-    this.revocations = revocations;
   }
 
   @Override
@@ -127,11 +124,6 @@ final class WriteScheduler implements BatterySink {
     devices
         .getDeviceByHandle(session.getHandle())
         .closeSlot(DeviceRegistry.getSlot(session.getHandle()), reason);
-  }
-
-  @Override
-  public void setRevokedSerialNumbers(List<String> serialNumbers) {
-    serialNumbers.forEach(revocations::revoke);
   }
 
   /** Writes the connection's output once the current input has been handled. */

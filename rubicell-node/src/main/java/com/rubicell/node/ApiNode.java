@@ -13,6 +13,7 @@ import com.rubicell.api.RulesetRoutes;
 import com.rubicell.api.StatementRoutes;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.protocol.Environment;
 import com.rubicell.transport.NodeContext;
@@ -21,11 +22,10 @@ import com.rubicell.verifier.command.ExplanationWorker;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Assembles an api node. */
 public final class ApiNode {
-  private static final long QUORUM_POLL_NANOS = 10_000_000;
+
   private static final List<String> REPLAY_JVM_OPTIONS =
       List.of(
           "-XX:+UseParallelGC",
@@ -46,13 +46,13 @@ public final class ApiNode {
     var leaderTracker = new LeaderTracker(environment, context.getSettings());
     var client = new DispatchClient(environment, context.getSettings(), leaderTracker);
     LinkHealthReporter.registerSource(context, leaderTracker::listLinkHealth);
-    client.setRevocationListener(context.getRevocations()::revoke);
+    var revocations =
+        new RevocationFollower(environment, leaderTracker, context.getRevocations()::revoke);
+    client.setStartCondition(revocations::hasLoaded);
     var access = new DispatchAccess(environment, client);
     var instructionRoutes = new InstructionRoutes(context, client, access);
     var statementRoutes = new StatementRoutes(context);
-    // The leader's first report brings the revocations.
-    var hasLoadedRevocations = new AtomicBoolean();
-    waitForQuorum(environment, client, () -> hasLoadedRevocations.set(true));
+
     CompletableFuture<Void> warmUp =
         NodeMain.sharesFewCores(context)
             ? CompletableFuture.allOf()
@@ -66,7 +66,7 @@ public final class ApiNode {
     ApiServer server =
         ApiServer.start(
             context,
-            hasLoadedRevocations::get,
+            revocations::hasLoaded,
             router -> {
               console.registerLinkRoute(router);
               instructionRoutes.register(router);
@@ -77,18 +77,7 @@ public final class ApiNode {
               new MarketRoutes(context.getSettings(), access).register(router);
             });
     context.setStatusSource(
-        () ->
-            new NodeStatus(
-                warmUp.isDone() && hasLoadedRevocations.get() && client.hasQuorum(),
-                server.getStatusDetails()));
+        () -> new NodeStatus(warmUp.isDone() && client.hasQuorum(), server.getStatusDetails()));
     return server.getEndpoints();
-  }
-
-  private static void waitForQuorum(Environment environment, DispatchClient client, Runnable task) {
-    if (client.hasQuorum()) {
-      task.run();
-    } else {
-      environment.schedule(QUORUM_POLL_NANOS, () -> waitForQuorum(environment, client, task));
-    }
   }
 }

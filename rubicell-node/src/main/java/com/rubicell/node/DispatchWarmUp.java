@@ -212,7 +212,4 @@ final class DispatchWarmUp implements BatterySink {
 
   @Override
   public void closeSession(BatterySession session, String reason) {}
-
-  @Override
-  public void setRevokedSerialNumbers(List<String> serialNumbers) {}
 }

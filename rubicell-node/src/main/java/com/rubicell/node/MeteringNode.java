@@ -2,7 +2,7 @@ package com.rubicell.node;
 
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.LeaderTracker;
-import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.replica.Replicas;
 import com.rubicell.transport.NodeContext;
@@ -22,8 +22,9 @@ public final class MeteringNode {
     replica.start(stateMachine);
     context.setStatusSource(() -> describeStatus(replica, stateMachine));
     var leaderTracker = new LeaderTracker(context.getEnvironment(), context.getSettings());
-    new DispatchClient(context.getEnvironment(), context.getSettings(), leaderTracker)
-        .setRevocationListener(context.getRevocations()::revoke);
+    var _ =
+        new RevocationFollower(
+            context.getEnvironment(), leaderTracker, context.getRevocations()::revoke);
     LinkHealthReporter.registerSource(
         context,
         () -> List.of(leaderTracker.listLinkHealth().getFirst(), replica.getStatus().peerLinks()));

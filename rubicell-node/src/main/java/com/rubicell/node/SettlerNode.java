@@ -3,6 +3,7 @@ package com.rubicell.node;
 import com.rubicell.consensus.JournalSubscriber;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.settler.Settler;
@@ -19,7 +20,7 @@ public final class SettlerNode {
     var leaderTracker = new LeaderTracker(environment, settings);
     var dispatchClient = new DispatchClient(environment, settings, leaderTracker);
     LinkHealthReporter.registerSource(context, leaderTracker::listLinkHealth);
-    dispatchClient.setRevocationListener(context.getRevocations()::revoke);
+    var _ = new RevocationFollower(environment, leaderTracker, context.getRevocations()::revoke);
     Settler.startSettler(context, new JournalSubscriber(environment, settings), dispatchClient);
   }
 }

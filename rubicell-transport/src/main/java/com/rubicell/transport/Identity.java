@@ -19,6 +19,15 @@ public record Identity(AccessRole role, String name) {
     }
   }
 
+  /** Parses {@code role:name}. */
+  public static Identity parse(String text) {
+    String[] parts = text.split(":", 2);
+    if (parts.length < 2) {
+      throw new IllegalArgumentException("identity must be ROLE:NAME, but was '" + text + "'");
+    }
+    return new Identity(AccessRole.parse(parts[0]), parts[1]);
+  }
+
   public static Identity forNode(NodeId nodeId) {
     return new Identity(AccessRole.NODE, nodeId.toString());
   }

@@ -100,9 +100,6 @@ final class InMemoryGateway implements BatterySink {
   @Override
   public void closeSession(BatterySession session, String reason) {}
 
-  @Override
-  public void setRevokedSerialNumbers(List<String> serialNumbers) {}
-
   private void queueAnswer(BatterySession session, long setpointIndex, long deadlineMillis) {
     unflushedFields.add(session.getHandle());
     unflushedFields.add(setpointIndex);

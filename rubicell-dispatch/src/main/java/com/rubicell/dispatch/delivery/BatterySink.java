@@ -52,7 +52,4 @@ public interface BatterySink {
 
   /** Disconnects a battery whose session is already detached. */
   void closeSession(BatterySession session, String reason);
-
-  /** Replaces the list of revoked certificates. */
-  void setRevokedSerialNumbers(List<String> serialNumbers);
 }

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import com.rubicell.model.dispatch.RegionDelivery;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.protocol.RecordCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +23,12 @@ final class DeliveryCollector {
    */
   private static final long CLOSE_TIMEOUT_MILLIS = 30_000;
 
+  /**
+   * An entry ends after this many bytes of bitmaps, and further records wait for the next tick. It
+   * is four times what a tick produces at 7,000,000 setpoints a second.
+   */
+  static final int MAX_ENTRY_BYTES = 2 << 20;
+
   private static final class Bitmaps {
     private final BitSet applied;
     private final BitSet unconfirmed;
@@ -41,6 +48,7 @@ final class DeliveryCollector {
   private final DeliveryLedger ledger;
   private final Map<DeliveryKey, Bitmaps> bitmapsByKey = new TreeMap<>();
   private long tickCount;
+  private boolean hasBacklog;
 
   DeliveryCollector(DeliveryHost host, DeliveryLedger ledger) {
     this.host = host;
@@ -79,7 +87,13 @@ final class DeliveryCollector {
   Optional<SparseDeliveryEntry> createEntry(List<GatewayFeed> activeFeeds, long journalTimeMillis) {
     tickCount++;
     List<SparseDeliveryEntry.Region> records = new ArrayList<>();
+    long byteCount = 0;
+    hasBacklog = false;
     for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
+      if (byteCount >= MAX_ENTRY_BYTES) {
+        hasBacklog = true;
+        break;
+      }
       long finishedMillis = journalTimeMillis - delivery.finishMillis();
       if (finishedMillis >= CLOSE_TIMEOUT_MILLIS
           || (finishedMillis >= 0
@@ -89,9 +103,17 @@ final class DeliveryCollector {
         bitmapsByKey.remove(delivery.key());
       } else if (getBitmaps(delivery).dueTick <= tickCount) {
         records.add(createRecord(delivery, false));
+      } else {
+        continue;
       }
+      byteCount += RecordCodec.of(SparseDeliveryEntry.Region.class).computeSize(records.getLast());
     }
     return records.isEmpty() ? Optional.empty() : Optional.of(new SparseDeliveryEntry(records));
+  }
+
+  /** Returns whether the last entry may have left out records that are due. */
+  boolean hasBacklog() {
+    return hasBacklog;
   }
 
   private void markUnconfirmed(OpenDelivery delivery, GatewayFeed feed) {
@@ -99,8 +121,13 @@ final class DeliveryCollector {
       return;
     }
     Bitmaps bitmaps = getBitmaps(delivery);
-    bitmaps.unconfirmed.or(feed.findPossibleRecipients(delivery.key(), delivery.batteryCount()));
-    bitmaps.dueTick = tickCount;
+    BitSet added = feed.findPossibleRecipients(delivery.key(), delivery.batteryCount());
+    added.andNot(bitmaps.applied);
+    added.andNot(bitmaps.unconfirmed);
+    if (!added.isEmpty()) {
+      bitmaps.unconfirmed.or(added);
+      bitmaps.dueTick = tickCount;
+    }
   }
 
   private SparseDeliveryEntry.Region createRecord(OpenDelivery delivery, boolean isClosed) {

@@ -82,12 +82,6 @@ public final class DeliveryCoordinator {
     }
   }
 
-  /** Sends {@link DeliveryHost#getRevokedSerialNumbers} to gateways. */
-  public void invalidateRevocations() {
-    feedState.recordRevocation();
-    scheduleUpdates();
-  }
-
   public void applyRegistration(GatewayRegistration registration) {
     GatewayKey key = new GatewayKey(registration.gatewayIndex(), registration.incarnation());
     if (registration.registered()) {
@@ -167,7 +161,7 @@ public final class DeliveryCoordinator {
   public DeliverySnapshot captureSnapshot() {
     return new DeliverySnapshot(
         feedState.getAppliedIndex(),
-        feedState.getRevocationIndex(),
+        0,
         feedState.getFleetChangeIndex(),
         barrier.getRegisteredGateways(),
         ledger.getOpenDeliveries());

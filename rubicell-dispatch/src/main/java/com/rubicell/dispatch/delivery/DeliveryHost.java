@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -28,8 +27,6 @@ public interface DeliveryHost {
 
   /** Returns the offsets whose state is neither offline nor slow link, without copying. */
   BitSet getReachableOffsets(int regionIndex);
-
-  List<String> getRevokedSerialNumbers();
 
   /** Adds the final counts of one region of the instruction, or of one of its re-splits. */
   void addClosedDelivery(long instructionIndex, DeliveryCounts counts);

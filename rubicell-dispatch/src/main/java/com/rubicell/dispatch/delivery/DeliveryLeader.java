@@ -213,8 +213,7 @@ final class DeliveryLeader {
   }
 
   private GatewayFeed getFeed(GatewayKey key) {
-    return feeds.computeIfAbsent(
-        key, _ -> new GatewayFeed(key, state, host, environment, settings));
+    return feeds.computeIfAbsent(key, _ -> new GatewayFeed(key, state, environment, settings));
   }
 
   private void sendUpdates() {
@@ -283,9 +282,15 @@ final class DeliveryLeader {
     deliveryCollector
         .createEntry(activeFeeds, journal.getNextEntryTimeMillis())
         .ifPresent(this::appendEntry);
-    for (GatewayFeed feed : silentFeeds) {
-      feed.registration = GatewayFeed.Registration.DEREGISTERING;
-      appendEntry(new GatewayRegistration(feed.key.gatewayIndex(), feed.key.incarnation(), false));
+    if (!deliveryCollector.hasBacklog()) {
+      for (GatewayFeed feed : silentFeeds) {
+        feed.registration = GatewayFeed.Registration.DEREGISTERING;
+        appendEntry(
+            new GatewayRegistration(feed.key.gatewayIndex(), feed.key.incarnation(), false));
+      }
+    }
+    if (journal.getAdmission() != Admission.OPEN) {
+      return; // Availability changes without end, and would use up the disk's reserve.
     }
     availabilityCollector
         .createEntry(feeds.values(), tickCount * TICK_MILLIS)
@@ -301,7 +306,7 @@ final class DeliveryLeader {
   }
 
   private boolean canAppend() {
-    return journal.getAdmission() == Admission.OPEN;
+    return journal.getAdmission().allowsReserve();
   }
 
   private void appendEntry(DispatchEntry entry) {

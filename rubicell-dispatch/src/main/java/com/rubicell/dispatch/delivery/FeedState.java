@@ -21,7 +21,6 @@ final class FeedState {
   private long appliedIndex;
   private long lastSetpointIndex;
   private long appliedTerm;
-  private long revocationIndex;
 
   /** The last fleet change that {@link #fleetChanges} no longer holds. */
   private long discardedChangeIndex;
@@ -60,14 +59,6 @@ final class FeedState {
     setpointsByRegion.put(setpoints.regionIndex(), setpoints);
   }
 
-  long getRevocationIndex() {
-    return revocationIndex;
-  }
-
-  void recordRevocation() {
-    revocationIndex = appliedIndex;
-  }
-
   long getFleetChangeIndex() {
     return fleetChanges.isEmpty() ? discardedChangeIndex : fleetChanges.getLast().index();
   }
@@ -103,7 +94,7 @@ final class FeedState {
   void restoreSnapshot(DeliverySnapshot snapshot, List<RegionSetpoints> currentSetpoints) {
     appliedTerm = 0;
     appliedIndex = snapshot.appliedIndex();
-    revocationIndex = snapshot.revocationIndex();
+
     discardedChangeIndex = snapshot.fleetChangeIndex();
     fleetChanges.clear();
     setpointsByRegion.clear();

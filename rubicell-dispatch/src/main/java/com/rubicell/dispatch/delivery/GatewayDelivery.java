@@ -283,7 +283,7 @@ public final class GatewayDelivery implements EnrolmentView {
       return;
     }
     update.enrolmentChanges().ifPresent(this::applyEnrolmentChanges);
-    update.revokedSerialNumbers().ifPresent(sink::setRevokedSerialNumbers);
+
     long dueMillis = clock.getNowMillis() + (long) DUE_MILLIS_PER_REGION * update.regions().size();
     for (RegionFeed feed : update.regions()) {
       getRegion(feed.key().regionIndex())

@@ -59,7 +59,7 @@ final class GatewayFeed {
   private final int windowMillis;
   private final long feedId;
   private final FeedState state;
-  private final DeliveryHost host;
+
   private final Environment environment;
   private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
@@ -71,18 +71,14 @@ final class GatewayFeed {
   private long reportedIndex;
   private List<GatewayReport.RegionSummary> summaries = List.of();
 
-  GatewayFeed(
-      GatewayKey key,
-      FeedState state,
-      DeliveryHost host,
-      Environment environment,
-      ClusterSettings settings) {
+  GatewayFeed(GatewayKey key, FeedState state, Environment environment, ClusterSettings settings) {
+
     usableGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
     promptGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
     windowMillis = settings.deliveryWindowMillis();
     this.key = key;
     this.state = state;
-    this.host = host;
+
     this.environment = environment;
     this.feedId = state.getAppliedIndex();
   }
@@ -204,10 +200,7 @@ final class GatewayFeed {
       RegionRoster roster = getRoster(setpoints.regionIndex());
       regions.add(() -> selectSetpoints(setpoints, roster));
     }
-    Optional<List<String>> revocations =
-        state.getRevocationIndex() > previousIndex
-            ? Optional.of(List.copyOf(host.getRevokedSerialNumbers()))
-            : Optional.empty();
+
     Optional<GatewayUpdate.EnrolmentChanges> changes =
         state.findEnrolmentChangesAfter(previousIndex);
     Optional<GatewayUpdate.ReportReceipt> receipt = unsentReceipt;
@@ -223,7 +216,6 @@ final class GatewayFeed {
                 previousIndex,
                 index,
                 regions.stream().map(Supplier::get).toList(),
-                revocations,
                 changes,
                 grant,
                 receipt));

@@ -21,7 +21,6 @@ public record GatewayUpdate(
     long previousIndex,
     long index,
     List<RegionFeed> regions,
-    Optional<List<String>> revokedSerialNumbers,
     Optional<EnrolmentChanges> enrolmentChanges,
     Optional<Grant> grant,
     Optional<ReportReceipt> receipt)

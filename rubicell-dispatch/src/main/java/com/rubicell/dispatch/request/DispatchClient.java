@@ -11,7 +11,11 @@ import com.rubicell.dispatch.request.DispatchReply.CommandResult;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.RevocationEntry;
+import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +57,7 @@ public final class DispatchClient {
   private final LeaderTracker leaderTracker;
   private final long submitTimeoutNanos;
   private final Map<Long, Call> openCalls = new LinkedHashMap<>();
-  private Consumer<String> revocationListener = _ -> {};
-  private int revocationCount;
+  private BooleanSupplier startCondition = () -> true;
   private long nextRequestId;
 
   /** The latest known leader or candidate. */
@@ -152,9 +156,9 @@ public final class DispatchClient {
     startCall(query, ANSWER_TIMEOUT_NANOS, reply -> callback.accept(reply.map(replyType::cast)));
   }
 
-  /** Sets the receiver of every revoked serial number. Call it directly after construction. */
-  public void setRevocationListener(Consumer<String> listener) {
-    revocationListener = listener;
+  /** Makes the client behave as if there were no quorum until {@code condition} holds. */
+  public void setStartCondition(BooleanSupplier condition) {
+    startCondition = condition;
   }
 
   /** Returns whether a leader has answered within the last second. */
@@ -210,11 +214,24 @@ public final class DispatchClient {
     }
   }
 
-  /** Returns false for reads, and for archive progress, which is what frees a full disk. */
+  /**
+   * Returns false for what a full or overloaded journal must still take: reads, requests that stop
+   * batteries or shut out a client, and each step towards archiving, which frees the disk.
+   */
   public static boolean needsAdmission(DispatchRequest request) {
-    return !(request instanceof DispatchRequest.Query
-        || (request instanceof DispatchRequest.Append append
-            && append.entry() instanceof ArchiveProgress));
+    return switch (request) {
+      case DispatchRequest.Query _ -> false;
+      case DispatchRequest.Submit submission ->
+          submission.instruction() instanceof InstructionRequest instruction
+              && !instruction.isCease();
+      case DispatchRequest.Append append ->
+          switch (append.entry()) {
+            case ArchiveProgress _, StatementDigest _, KeyAnnouncement _, RevocationEntry _ ->
+                false;
+            default -> true;
+          };
+      default -> true;
+    };
   }
 
   private boolean isReportValid() {
@@ -222,19 +239,12 @@ public final class DispatchClient {
   }
 
   private void sendProbe(NodeId destination) {
-    environment.send(destination, new AdmissionProbe(revocationCount));
+    environment.send(destination, new AdmissionProbe());
   }
 
   private void handleReport(NodeId source, AdmissionReport report) {
-    List<String> serialNumbers = report.revokedSerialNumbers();
-    if (report.firstRevocationIndex() > revocationCount) {
-      return; // It answers a probe of this node's previous process.
-    }
-    while (revocationCount < report.firstRevocationIndex() + serialNumbers.size()) {
-      revocationListener.accept(
-          serialNumbers.get(revocationCount++ - report.firstRevocationIndex()));
-    }
-    if (report.admission() == Admission.NOT_LEADER
+    if (!startCondition.getAsBoolean()
+        || report.admission() == Admission.NOT_LEADER
         || !leaderTracker.findLeader(JournalIds.DISPATCH).equals(Optional.of(source))) {
       return;
     }

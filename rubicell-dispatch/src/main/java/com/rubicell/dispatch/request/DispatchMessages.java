@@ -3,7 +3,6 @@ package com.rubicell.dispatch.request;
 import com.rubicell.consensus.Admission;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
-import java.util.List;
 
 /** The messages between {@link DispatchClient} and the dispatch leader. */
 public final class DispatchMessages {
@@ -23,13 +22,9 @@ public final class DispatchMessages {
 
   /** Asks the leader whether it takes requests. */
   @MessageId(202)
-  public record AdmissionProbe(int knownRevocationCount) implements Message {}
+  public record AdmissionProbe() implements Message {}
 
-  /**
-   * Answers a probe, with the revoked serial numbers from position {@code firstRevocationIndex}.
-   */
+  /** Answers a probe. */
   @MessageId(203)
-  public record AdmissionReport(
-      long term, Admission admission, int firstRevocationIndex, List<String> revokedSerialNumbers)
-      implements Message {}
+  public record AdmissionReport(long term, Admission admission) implements Message {}
 }

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -329,17 +328,6 @@ final class GatewayDeliveryTest {
             new RegionTelemetry(0, 0, 10, RegionOutput.ZERO),
             new RegionTelemetry(1, 10_045, 10, new RegionOutput(10_045, 10_045, 0, 0))),
         cluster.awaitLeader().coordinator.getRegionTelemetry());
-  }
-
-  @Test
-  void revocationsReachRunningAndNewGateways() {
-    cluster.awaitLeader().appendCommand(new TestReplica.Revoke("0a1b"));
-    cluster.runForMillis(20);
-    assertEquals(List.of("0a1b"), cluster.gateways.get(0).revokedSerialNumbers);
-
-    TestGateway added = new TestGateway(cluster, 2);
-    cluster.simulation.runUntil(added.delivery::isReady, Duration.ofSeconds(1));
-    assertEquals(List.of("0a1b"), added.revokedSerialNumbers);
   }
 
   private long countActiveBatteries() {

@@ -19,7 +19,6 @@ final class TestGateway implements BatterySink {
 
   final SimulatedEnvironment environment;
   final GatewayDelivery delivery;
-  List<String> revokedSerialNumbers = List.of();
 
   /** The time that each setpoint takes at a bottleneck that all batteries share. */
   long bottleneckNanos;
@@ -82,10 +81,5 @@ final class TestGateway implements BatterySink {
   @Override
   public void closeSession(BatterySession session, String reason) {
     cluster.batteries.get(session.getHandle()).handleClosed(this, session);
-  }
-
-  @Override
-  public void setRevokedSerialNumbers(List<String> serialNumbers) {
-    revokedSerialNumbers = serialNumbers;
   }
 }

@@ -18,7 +18,6 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedEnvironment;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +34,12 @@ final class TestReplica implements StateMachine, DeliveryHost {
   static final int CAPACITY_WATT_HOURS = 16_000;
   private static final int COMMAND_TYPE = 63;
 
-  sealed interface Command permits Instruct, Move, Revoke {}
+  sealed interface Command permits Instruct, Move {}
 
   record Instruct(int regionIndex, int baseWatts, int durationMillis) implements Command {}
 
   /** Moves one battery to the spare offset at the end of region 1. */
   record Move(int batteryIndex) implements Command {}
-
-  record Revoke(String serialNumber) implements Command {}
 
   final SimulatedEnvironment environment;
   final SimulatedDisk disk;
@@ -52,7 +49,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
   private final byte[][] availability;
   private final byte[][] powerLimits;
   private final Map<Long, DeliveryCounts> closedCounts = new TreeMap<>();
-  private final List<String> revokedSerialNumbers = new ArrayList<>();
+
   private int movedBatteryIndex = -1;
 
   TestReplica(DeliveryCluster cluster, NodeId nodeId) {
@@ -143,10 +140,6 @@ final class TestReplica implements StateMachine, DeliveryHost {
         movedBatteryIndex = batteryIndex;
         coordinator.invalidateBatteries(new int[] {batteryIndex}, /* leavesRegion= */ true);
       }
-      case Revoke(String serialNumber) -> {
-        revokedSerialNumbers.add(serialNumber);
-        coordinator.invalidateRevocations();
-      }
     }
   }
 
@@ -221,11 +214,6 @@ final class TestReplica implements StateMachine, DeliveryHost {
           offset, RegionAvailability.getCategory(states[offset]) > RegionAvailability.SLOW_LINK);
     }
     return offsets;
-  }
-
-  @Override
-  public List<String> getRevokedSerialNumbers() {
-    return revokedSerialNumbers;
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.rubicell.model.dispatch;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.RecordCodec;
 import java.util.Optional;
 
@@ -50,7 +51,8 @@ public sealed interface DispatchEntry
         TrimmedResplit,
         RulesetWithdrawal,
         RatingRestatement,
-        SystemPriceVersion {
+        SystemPriceVersion,
+        IdentityRevocation {
 
   /** Returns the type number for the entry's header. */
   default int getType() {
@@ -72,6 +74,7 @@ public sealed interface DispatchEntry
     return Optional.empty();
   }
 
+  /** Throws for a type that a peer may not know yet; see {@link FormatVersion#COMMON}. */
   default byte[] encode() {
     return encodeAs(getClass(), this);
   }
@@ -110,6 +113,6 @@ public sealed interface DispatchEntry
   }
 
   private static <T> byte[] encodeAs(Class<T> type, DispatchEntry payload) {
-    return RecordCodec.of(type).encode(type.cast(payload));
+    return RecordCodec.of(type, FormatVersion.COMMON).encode(type.cast(payload));
   }
 }

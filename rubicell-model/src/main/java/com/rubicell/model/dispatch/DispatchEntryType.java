@@ -45,7 +45,8 @@ public enum DispatchEntryType {
   POWER_LIMITS(57, PowerLimitEntry.class),
   SPARSE_DELIVERY(58, SparseDeliveryEntry.class),
   TRIMMED_RESPLIT(59, TrimmedResplit.class),
-  SEAL_DELAY(71, SealDelay.class);
+  SEAL_DELAY(71, SealDelay.class),
+  IDENTITY_REVOCATION(80, IdentityRevocation.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

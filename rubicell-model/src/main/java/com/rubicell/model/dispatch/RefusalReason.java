@@ -21,7 +21,9 @@ public enum RefusalReason {
   /** The ruleset in force cannot settle a cancellation. */
   UNSUPPORTED_BY_RULESET(true),
   /** A region has no bid and offer prices for a period under {@code gb-balancing}. */
-  MISSING_PRICES(true);
+  MISSING_PRICES(true),
+  /** The setpoints do not fit in one journal entry. */
+  TOO_MANY_SETPOINTS(true);
 
   private final boolean isFinal;
 

@@ -5,7 +5,8 @@ import java.util.regex.Pattern;
 /**
  * Revokes the certificate with a serial number, in lower-case hexadecimal without leading zeros.
  */
-public record Revocation(String caller, String serialNumber) implements DispatchEntry {
+public record Revocation(String caller, String serialNumber)
+    implements DispatchEntry, RevocationEntry {
   private static final Pattern SERIAL_NUMBER = Pattern.compile("[1-9a-f][0-9a-f]{0,39}");
 
   public Revocation {
@@ -17,5 +18,10 @@ public record Revocation(String caller, String serialNumber) implements Dispatch
               + Fields.abbreviateText(serialNumber)
               + "'");
     }
+  }
+
+  @Override
+  public String getKey() {
+    return serialNumber;
   }
 }

@@ -1,5 +1,6 @@
 package com.rubicell.api;
 
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
 import io.vertx.core.Vertx;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Registers endpoints. Each names the roles that may call it, which are checked before its body is
- * read.
+ * read. A path may end with the query parameters that it takes, as in {@code
+ * /v1/events?after&limit}, and any other parameter is refused.
  */
 public final class ApiRouter {
   /** The roles that may read. */
@@ -39,7 +41,14 @@ public final class ApiRouter {
   /**
    * A registered endpoint. {@code path} has Vert.x's syntax, such as {@code /v1/instructions/:id}.
    */
-  public record Endpoint(HttpMethod method, String path, Set<AccessRole> allowedRoles) {}
+  public record Endpoint(
+      HttpMethod method, String path, List<String> queryParameters, Set<AccessRole> allowedRoles) {
+    static Endpoint parseTemplate(
+        HttpMethod method, String template, Set<AccessRole> allowedRoles) {
+      List<String> parts = List.of(template.split("[?&]", -1));
+      return new Endpoint(method, parts.getFirst(), parts.subList(1, parts.size()), allowedRoles);
+    }
+  }
 
   /** Identifies the sender of a request, or throws {@link ApiException}. */
   @FunctionalInterface
@@ -81,12 +90,12 @@ public final class ApiRouter {
    * Adds a GET endpoint. The handler runs on the HTTP thread and may throw {@link ApiException}.
    */
   public void addGet(String path, Set<AccessRole> allowedRoles, Consumer<ApiRequest> handler) {
-    addEndpoint(new Endpoint(HttpMethod.GET, path, allowedRoles), 0, handler);
+    addEndpoint(Endpoint.parseTemplate(HttpMethod.GET, path, allowedRoles), 0, handler);
   }
 
   public void addPost(
       String path, Set<AccessRole> allowedRoles, int maxBodyBytes, Consumer<ApiRequest> handler) {
-    addEndpoint(new Endpoint(HttpMethod.POST, path, allowedRoles), maxBodyBytes, handler);
+    addEndpoint(Endpoint.parseTemplate(HttpMethod.POST, path, allowedRoles), maxBodyBytes, handler);
   }
 
   /** Adds a route that needs no identity. Its body is never read. */
@@ -119,8 +128,30 @@ public final class ApiRouter {
         .route(endpoint.method(), endpoint.path())
         .handler(authorization)
         .handler(BodyHandler.create(false).setBodyLimit(maxBodyBytes))
-        .handler(routing -> handler.accept(new ApiRequest(routing, routing.get(CALLER_KEY))))
+        .handler(
+            routing -> {
+              checkQueryParameters(routing, endpoint);
+              handler.accept(new ApiRequest(routing, routing.get(CALLER_KEY)));
+            })
         .failureHandler(routing -> sendProblem(routing, describeFailure(routing, maxBodyBytes)));
+  }
+
+  private static void checkQueryParameters(RoutingContext routing, Endpoint endpoint) {
+    if (routing.request().query() == null) {
+      return;
+    }
+    for (String name : routing.queryParams().names()) {
+      if (!endpoint.queryParameters().contains(name)) {
+        throw ApiException.createInvalid(
+            "unknown query parameter '"
+                + Fields.abbreviateText(name)
+                + "'; the parameters are "
+                + endpoint.queryParameters());
+      }
+      if (routing.queryParam(name).size() > 1) {
+        throw ApiException.createInvalid("the query parameter " + name + " is repeated");
+      }
+    }
   }
 
   private Identity authorizeCaller(RoutingContext routing, Endpoint endpoint) {

@@ -81,16 +81,19 @@ public final class ConsoleServer {
     ConsoleAssets.register(router);
     login.registerSessionRoutes(router);
     statements.register(router);
-    statements.addRoute(router, "/explanations/:period/:revision", explanations::sendExplanation);
+    statements.addRoute(
+        router,
+        "/explanations/:period/:revision?region&instruction&battery",
+        explanations::sendExplanation);
     router.addGet(
-        "/overview",
+        "/overview?region",
         ApiRouter.READERS,
         request ->
             request.sendJson(
                 200,
                 ConsoleOverview.formatOverview(
                     monitor.pollSamples(), request.findParameter("region"), Instant.now())));
-    router.addGet("/day", ApiRouter.READERS, this::sendDay);
+    router.addGet("/day?date", ApiRouter.READERS, this::sendDay);
     router.addPost(
         "/cease",
         Set.of(AccessRole.OPERATOR),

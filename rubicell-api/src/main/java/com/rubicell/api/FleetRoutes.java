@@ -41,7 +41,10 @@ public final class FleetRoutes {
 
   public void register(ApiRouter router) {
     router.addPost(
-        "/v1/fleet", ApiRouter.ADMINISTRATORS, CsvReader.MAX_FILE_BYTES, this::handleImport);
+        "/v1/fleet?allow_changes&enrolled_from",
+        ApiRouter.ADMINISTRATORS,
+        CsvReader.MAX_FILE_BYTES,
+        this::handleImport);
     for (DispatchRequest.BatteryAction action : DispatchRequest.BatteryAction.values()) {
       router.addPost(
           "/v1/fleet/" + action.name().toLowerCase(Locale.ROOT),
@@ -58,7 +61,7 @@ public final class FleetRoutes {
     }
     router.addGet("/v1/batteries/:id", ApiRouter.READERS, this::handleBattery);
     router.addGet(
-        "/v1/regions",
+        "/v1/regions?duration_s&start_at",
         ApiRouter.READERS,
         request ->
             access.sendQuery(

@@ -112,7 +112,7 @@ public final class InstructionRoutes {
     router.addPost("/v1/instruction-batches", OPERATORS, 16 * MAX_BODY_BYTES, this::handleBatch);
     router.addGet("/v1/instructions/:id", ApiRouter.READERS, this::handleStatus);
     router.addGet("/v1/regions/:id/schedule", ApiRouter.READERS, this::handleSchedule);
-    router.addGet("/v1/events", ApiRouter.READERS, this::handleEvents);
+    router.addGet("/v1/events?after&limit&wait_s", ApiRouter.READERS, this::handleEvents);
   }
 
   void registerSubmission(ApiRouter router) {

@@ -64,7 +64,10 @@ public final class MarketRoutes {
                   FleetStatus.class,
                   fleet -> importFile(request, input, fleet)));
     }
-    router.addGet("/v1/regions/:id/market-inputs", ApiRouter.READERS, this::listValues);
+    router.addGet(
+        "/v1/regions/:id/market-inputs?first_period&period_count",
+        ApiRouter.READERS,
+        this::listValues);
   }
 
   /** Parses on a worker thread, because the HTTP thread also carries instructions. */

@@ -43,7 +43,8 @@ public final class RulesetRoutes {
                 new DispatchRequest.ListRulesets(),
                 DispatchReply.Rulesets.class,
                 this::formatRulesets));
-    router.addPost(PATH, ApiRouter.ADMINISTRATORS, MAX_BODY_BYTES, this::publishRuleset);
+    router.addPost(
+        PATH + "?effective_period", ApiRouter.ADMINISTRATORS, MAX_BODY_BYTES, this::publishRuleset);
     router.addPost(
         PATH + "/:effective_period/withdraw",
         ApiRouter.ADMINISTRATORS,

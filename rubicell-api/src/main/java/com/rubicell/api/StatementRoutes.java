@@ -49,7 +49,7 @@ public final class StatementRoutes {
 
   public void register(ApiRouter router) {
     String statementPath = "/v1/statements/:period/:revision";
-    addRoute(router, "/v1/statements", (request, _) -> sendStatementPage(request));
+    addRoute(router, "/v1/statements?from&to", (request, _) -> sendStatementPage(request));
     addRoute(
         router,
         statementPath,
@@ -64,8 +64,11 @@ public final class StatementRoutes {
         router,
         statementPath + "/bundle/:name",
         (request, output) -> sendBundleFile(request, request.getPathParameter("name"), output));
-    addRoute(router, "/v1/statement-files", this::sendFileRange);
-    addRoute(router, "/v1/consistency-proof", (request, _) -> sendConsistencyProof(request));
+    addRoute(router, "/v1/statement-files?source&offset&length", this::sendFileRange);
+    addRoute(
+        router,
+        "/v1/consistency-proof?old_size&new_size",
+        (request, _) -> sendConsistencyProof(request));
   }
 
   /** Adds a GET endpoint whose handler runs on a virtual thread. */

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Checks JSON against the OpenAPI document. It is stricter than the document: a member that is not
@@ -53,6 +54,16 @@ final class OpenApiDocument {
                                 .sorted()
                                 .toList())));
     return roles;
+  }
+
+  /** Returns the names of an operation's query parameters. */
+  Set<String> getQueryParameters(String method, String target) {
+    return findOperation(method, target)
+        .path("parameters")
+        .valueStream()
+        .filter(parameter -> parameter.path("in").asText().equals("query"))
+        .map(parameter -> parameter.path("name").asText())
+        .collect(Collectors.toSet());
   }
 
   void assertValidRequest(String method, String target, JsonNode body) {

@@ -36,6 +36,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -201,7 +202,13 @@ class OperatorApiTest {
         post(operator, "/v1/instruction-batches", batch, 200).findValues("index"));
     post(operator, "/v1/instructions", createInstruction("batch-1", "'cease': true"), 409);
     JsonNode page = get("/v1/events?after=" + (outcomes.at("/outcomes/0/index").asLong() - 1), 200);
-    assertEquals(List.of("batch-1", "batch-2", "batch-3"), page.findValuesAsText("instruction_id"));
+    assertEquals(
+        List.of("batch-1", "batch-2", "batch-3"),
+        page.get("events")
+            .valueStream()
+            .map(event -> event.path("instruction_id").asText())
+            .filter(id -> !id.isEmpty())
+            .toList());
     assertEquals(
         "insufficient_capacity", get("/v1/instructions/batch-2", 200).get("reason").asText());
     get("/v1/instructions/absent", 404);
@@ -223,7 +230,11 @@ class OperatorApiTest {
 
   @Test
   void limitsConcurrentFeedRequestsOfOneCaller() throws IOException {
-    URI uri = operator.getEndpoints().getFirst().resolve("/v1/events?wait_s=3&after=999999999");
+    URI uri =
+        operator
+            .getEndpoints()
+            .getFirst()
+            .resolve("/v1/events?wait_s=3&after=" + get("/v1/regions", 200).get("index"));
     var responses =
         Stream.generate(
                 () -> operator.sendAsync(uri, "GET", "", new byte[0], Duration.ofSeconds(30)))
@@ -282,6 +293,18 @@ class OperatorApiTest {
                                 .map(AccessRole::getLabel)
                                 .sorted()
                                 .toList()))));
+  }
+
+  @Test
+  void documentsEveryQueryParameter() {
+    for (ApiRouter.Endpoint endpoint : endpoints) {
+      if (endpoint.path().startsWith("/v1/")) {
+        assertEquals(
+            Set.copyOf(endpoint.queryParameters()),
+            document.getQueryParameters(endpoint.method().name(), endpoint.path()),
+            endpoint.path());
+      }
+    }
   }
 
   @Test

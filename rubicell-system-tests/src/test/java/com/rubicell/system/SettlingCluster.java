@@ -70,14 +70,16 @@ final class SettlingCluster implements AutoCloseable {
   }
 
   void startFleet() throws IOException, InterruptedException {
+    startFleet("first,north,5000,5000,13500,9000,0\nsecond,north,5000,5000,13500,9000,0\n");
+  }
+
+  /** Enrols and simulates the batteries of these rows of a workload's {@code fleet.csv}. */
+  void startFleet(String fleetRows) throws IOException, InterruptedException {
     Path workload = Files.createDirectories(directory.resolve("workload"));
     Files.writeString(
         workload.resolve("fleet.csv"),
-        """
-        battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,initial_soc_wh,link_rtt_ms
-        first,north,5000,5000,13500,9000,0
-        second,north,5000,5000,13500,9000,0
-        """);
+        "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,initial_soc_wh,link_rtt_ms\n"
+            + fleetRows);
     // The fleet runs until the workload's last instruction, which no operator process submits.
     Files.writeString(
         workload.resolve("instructions.csv"),

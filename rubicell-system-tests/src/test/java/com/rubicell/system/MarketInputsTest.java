@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
-import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
@@ -40,12 +39,14 @@ class MarketInputsTest {
   @TempDir private static Path directory;
   private static SettlingCluster fixture;
   private static ApiClient administrator;
+  private static long defaultRulesetPeriod;
 
   @BeforeAll
   static void startCluster() throws Exception {
     fixture = new SettlingCluster(directory);
     administrator = fixture.cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR);
     fixture.startFleet();
+    defaultRulesetPeriod = fixture.dispatchAndWaitForDelivery().period();
   }
 
   @AfterAll
@@ -56,20 +57,6 @@ class MarketInputsTest {
 
   @Test
   @Order(1)
-  void aSystemPriceCorrectsNoPeriodThatDoesNotUseIt() throws Exception {
-    StatementSummary summary = fixture.dispatchAndWaitForDelivery();
-    JsonNode result = importSystemPrice(summary.period(), "2020-01-01T00:00:00Z", "1");
-    assertEquals("unused_by_ruleset", result.at("/refused/0/reason").asText(), result::toString);
-    waitForStatement(getCurrentPeriod() + 1, _ -> true);
-    Path bundle = fixture.exportBundles("--period", summary.period());
-    try (Stream<Path> files = Files.walk(bundle)) {
-      assertEquals(
-          List.of(), files.filter(file -> file.toString().contains("journal-0-period-")).toList());
-    }
-  }
-
-  @Test
-  @Order(2)
   void aPendingRulesetIsShownAndCanBeWithdrawn() throws Exception {
     Instant mistakeStart = getPeriodStart(getCurrentPeriod() + 300);
     publishRuleset(new Ruleset.GbBalancing(2, 999, 30), "--from=" + mistakeStart).requireSuccess();
@@ -85,7 +72,7 @@ class MarketInputsTest {
   }
 
   @Test
-  @Order(3)
+  @Order(2)
   void aRegionWithoutPricesAcceptsOnlyACease() throws Exception {
     TestCluster.waitUntil(
         "gb-balancing/2 is in force",
@@ -103,7 +90,7 @@ class MarketInputsTest {
   }
 
   @Test
-  @Order(4)
+  @Order(3)
   void anAcceptedBookingKeepsItsPricesAndBothHalvesOfItsBaseline() throws Exception {
     long period = getCurrentPeriod() + 4;
     Instant start = getPeriodStart(period);
@@ -138,11 +125,11 @@ class MarketInputsTest {
   }
 
   @Test
-  @Order(5)
+  @Order(4)
   void anOlderFileDoesNotUndoARevisedSystemPrice() throws Exception {
     long period = getCurrentPeriod() - 1;
     Statement first = waitForStatement(period, _ -> true);
-    assertEquals(0, first.revision());
+    assertEquals(new Statement.AppliedSystemPrice(0, true), first.systemPrice());
     importSystemPrice(period, "2020-01-02T00:00:00Z", "66.150000000000005684");
     JsonNode revision = importSystemPrice(period, "2020-01-03T00:00:00Z", "70");
     assertEquals("66.15000", revision.at("/changed/0/previous/system_price_per_mwh").asText());
@@ -156,6 +143,19 @@ class MarketInputsTest {
     assertFalse(correction.systemPrice().provisional());
     assertEquals(first.ruleset(), correction.ruleset());
     fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
+  }
+
+  @Test
+  @Order(5)
+  void aSystemPriceCorrectsNoPeriodThatDoesNotUseIt() throws Exception {
+    JsonNode result = importSystemPrice(defaultRulesetPeriod, "2020-01-04T00:00:00Z", "1");
+    assertEquals("unused_by_ruleset", result.at("/refused/0/reason").asText(), result::toString);
+    waitForStatement(getCurrentPeriod() + 1, _ -> true);
+    Path bundle = fixture.exportBundles("--period", defaultRulesetPeriod);
+    try (Stream<Path> files = Files.walk(bundle)) {
+      assertEquals(
+          List.of(), files.filter(file -> file.toString().contains("journal-0-period-")).toList());
+    }
   }
 
   private static CommandResult publishRuleset(Ruleset ruleset, String... options) throws Exception {

@@ -86,20 +86,43 @@ groups:
           summary: "{{ $labels.instance }} computed another result than a peer"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellSettlerFailing
-        expr: rubicell_settler_replay_failing + rubicell_settler_keys_failing + rubicell_settler_report_failing > 0
+        expr: rubicell_settler_replay_failing + rubicell_settler_keys_failing + rubicell_settler_report_failing + rubicell_settler_prefetch_failing > 0
         for: 10m
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.instance }} cannot replay, sign or report"
+          summary: "{{ $labels.instance }} cannot replay, sign, report or copy files"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellArchiveFailing
-        expr: rubicell_settler_archive_failing == 1
+        expr: rubicell_settler_archive_failing + rubicell_settler_restrictions_failing + rubicell_settler_snapshots_failing + rubicell_settler_scrub_failing > 0
         for: 10m
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.instance }} cannot write to the archive"
+          summary: "{{ $labels.instance }} cannot write or check the archive"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellArchiveRepaired
+        expr: delta(rubicell_settler_archive_repaired_files[1h]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} repaired a missing or damaged object in the archive"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellArchiveDataLost
+        expr: rubicell_settler_archive_lost_files > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair a missing or damaged object in the archive"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellCorrectionFailing
+        expr: rubicell_settler_corrections_failing == 1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot compute a correction"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellDiskFilling
         expr: disk_free_bytes{job="rubicell"} / disk_total_bytes < 0.15

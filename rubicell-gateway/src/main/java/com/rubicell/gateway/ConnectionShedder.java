@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,9 +40,11 @@ public final class ConnectionShedder {
   /** Gateways that regain service after a common outage do so within this time of each other. */
   private static final int MIN_HEALTHY_MILLIS = 5000;
 
-  /** Asks another gateway for a {@link ConnectionOffer}. */
+  /**
+   * Asks another gateway for a {@link ConnectionOffer}, if it reaches {@code shardCount} shards.
+   */
   @MessageId(260)
-  public record ConnectionOfferRequest() implements Message {}
+  public record ConnectionOfferRequest(int shardCount) implements Message {}
 
   /** States that the sender is healthy and accepts {@code connectionCount} more connections. */
   @MessageId(261)
@@ -78,7 +81,9 @@ public final class ConnectionShedder {
     environment.registerHandler(
         ConnectionOfferRequest.class,
         Set.of(NodeRole.GATEWAY),
-        (peer, _) -> {
+        (peer, request) -> {
+          // A gateway without batteries would otherwise look healthy during a shard's outage.
+          IntStream.range(0, request.shardCount()).forEach(gateway.uploader::trackShard);
           if (outages.getMillisSinceTimeout() >= MIN_HEALTHY_MILLIS && canServe(windowMillis / 4)) {
             environment.send(
                 peer, new ConnectionOffer(maxConnectionCount - gateway.connectionCount.get()));
@@ -120,7 +125,10 @@ public final class ConnectionShedder {
       probeMillis = nowMillis;
       gatewaySource.get().stream()
           .filter(peer -> !peer.equals(environment.getNodeId()))
-          .forEach(peer -> environment.send(peer, new ConnectionOfferRequest()));
+          .forEach(
+              peer ->
+                  environment.send(
+                      peer, new ConnectionOfferRequest(gateway.uploader.getShardCount())));
     }
     boolean wasShedding = isShedding;
     isShedding = outages.hasFailed() && countOfferedConnections() > gateway.connectionCount.get();

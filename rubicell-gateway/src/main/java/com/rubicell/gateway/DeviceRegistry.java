@@ -92,7 +92,8 @@ final class DeviceRegistry {
 
   /** Ends every connection of a battery that has its own. */
   void terminateConnections(Identity identity, String reason) {
-    for (DeviceConnection connection : connectionsByIdentity.getOrDefault(identity, List.of())) {
+    for (DeviceConnection connection :
+        List.copyOf(connectionsByIdentity.getOrDefault(identity, List.of()))) {
       connection.flushOutput();
       connection.terminate(Disconnect.ADMINISTRATIVE_ACTION, reason);
     }

@@ -42,6 +42,9 @@ final class ReadingSubmitter implements UploadListener {
   /** The answer then precedes the 6 s after which a client changes gateway. */
   private static final int HOLD_TIMEOUT_MILLIS = 5000;
 
+  /** Longer than a failover, and shorter than the time after which a shard counts as stalled. */
+  private static final int CUT_OFF_GRANT_AGE_MILLIS = 2000;
+
   /** 24 MiB, about the size of one upload queue. */
   private static final int MAX_HELD_READING_COUNT = 1 << 20;
 
@@ -115,7 +118,8 @@ final class ReadingSubmitter implements UploadListener {
         createMessageKey(getSource().id, packetId)
             | ((oldestSecond & SECOND_MASK) << SECOND_SHIFT)
             | (isLive ? 0 : BACKLOG_FLAG);
-    gateway.uploader.submitReadings(token, isBacklog, getSource().checksReasonCodes(), readings);
+    gateway.uploader.submitReadings(
+        token, isBacklog, getSource().checksReasonCodes() && !isCutOff(), readings);
     if (held != null && held.readings.getReadingCount() > 0) {
       scheduleRetry(held);
     }
@@ -247,13 +251,18 @@ final class ReadingSubmitter implements UploadListener {
 
   private void scheduleRetry(HeldMessage message) {
     int readingCount = message.readings.getReadingCount();
-    if (gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS
+    if ((gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS && !isCutOff())
         || heldReadingCount + readingCount > MAX_HELD_READING_COUNT) {
       abandonReadings(message);
     } else {
       heldReadingCount += readingCount;
       retryQueue.add(message);
     }
+  }
+
+  /** Such a gateway stays silent, because any PUBACK keeps a client from changing gateway. */
+  private boolean isCutOff() {
+    return gateway.delivery.getGrantAgeMillis() >= CUT_OFF_GRANT_AGE_MILLIS;
   }
 
   private void abandonReadings(HeldMessage message) {

@@ -56,9 +56,25 @@ class ReadingRetentionTest {
 
     sendRecords(battery, formatReading(0, second + 2, 7000), formatReading(0, second + 1, 1));
 
-    battery.expectPacket("DISCONNECT", 0x97, "cannot be checked yet");
-    assertEquals(Optional.empty(), battery.findEvent("PUBACK"));
+    fixture.simulation.runFor(Duration.ofSeconds(8));
     assertEquals(1, countCommittedReadings());
+    fixture.simulation.getNetwork().removeFilter(noUpdates);
+    battery.expectPacket("DISCONNECT", 0x98, "enrolment changed");
+    assertEquals(Optional.empty(), battery.findEvent("PUBACK"));
+  }
+
+  @Test
+  void isolatedGatewayStaysSilentSoThatItsClientsLeave() {
+    JsonClient hub = connectHub();
+    fixture.simulation.getNetwork().isolateNodes(List.of(GatewayFixture.GATEWAY));
+
+    for (int offset = 0; offset < 10; offset++) {
+      sendRecords(hub, formatReading(0, second + offset, 1));
+      sendRecords(hub, formatReading(1, second + offset, 99_999));
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertEquals(Optional.empty(), hub.findEvent("PUBACK"));
   }
 
   @Test

@@ -115,6 +115,11 @@ public final class ReadingUploader {
     getShardQueues(shardIndex);
   }
 
+  /** Returns the number of shards that this gateway tracks. */
+  public int getShardCount() {
+    return shards.size();
+  }
+
   /** Returns how many more backlog readings a shard's batteries may be invited to send. */
   public int getBacklogCredit(int shardIndex) {
     return Math.max(0, computeBacklogRoom(getShardQueues(shardIndex)));

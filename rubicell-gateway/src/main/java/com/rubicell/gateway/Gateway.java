@@ -39,7 +39,6 @@ public final class Gateway {
 
   final GatewayCounters counters = new GatewayCounters();
 
-  /** {@link MqttListener} counts a connection from before its handshake. */
   final AtomicInteger connectionCount = new AtomicInteger();
 
   final RecoveryGate recoveryGate = new RecoveryGate(RECOVERY_HOLD_MILLIS);
@@ -83,6 +82,11 @@ public final class Gateway {
         TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);
     environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
     revocations.addListener(() -> environment.execute(() -> hasNewRevocation = true));
+  }
+
+  /** Counts a connection from before its handshake, and returns the number of connections. */
+  public int countNewConnection() {
+    return connectionCount.incrementAndGet();
   }
 
   /**

@@ -144,7 +144,7 @@ public final class MqttListener implements AutoCloseable {
   private final class LimitHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
-      if (gateway.connectionCount.incrementAndGet() > maxConnectionCount) {
+      if (gateway.countNewConnection() > maxConnectionCount) {
         countFailure(GatewayCounter.CONNECTIONS_OVER_LIMIT);
         // The channel has no event loop yet, which close() needs.
         ((Channel) accepted).unsafe().closeForcibly();

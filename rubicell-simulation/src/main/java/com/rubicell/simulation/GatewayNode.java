@@ -1,5 +1,6 @@
 package com.rubicell.simulation;
 
+import com.rubicell.gateway.ConnectionShedder;
 import com.rubicell.gateway.Gateway;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -10,12 +11,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway machine that runs the production {@link Gateway}. Connections end with its process. */
 final class GatewayNode extends SimulatedNode {
+  static final int MAX_GATEWAY_COUNT = 3;
+
+  private static final int MAX_CONNECTION_COUNT = 1000;
+
   private final List<SimulatedSocket> sockets = new ArrayList<>();
   private @Nullable Gateway gateway;
+  private @Nullable ConnectionShedder shedder;
 
   GatewayNode(RunContext context, int index) {
     super(context, NodeId.of(NodeRole.GATEWAY, index));
@@ -26,6 +33,17 @@ final class GatewayNode extends SimulatedNode {
     sockets.forEach(SimulatedSocket::sendEndOfStream);
     sockets.clear();
     gateway = new Gateway(newEnvironment, context.settings(), new Revocations());
+    List<NodeId> gatewayIds =
+        IntStream.range(0, MAX_GATEWAY_COUNT)
+            .mapToObj(index -> NodeId.of(NodeRole.GATEWAY, index))
+            .toList();
+    shedder =
+        new ConnectionShedder(
+            newEnvironment, context.settings(), gateway, () -> gatewayIds, MAX_CONNECTION_COUNT);
+  }
+
+  boolean acceptsConnections() {
+    return !isCrashed() && shedder != null && shedder.acceptsConnections();
   }
 
   /** Connects {@code clientSocket} to the running process. */
@@ -34,6 +52,7 @@ final class GatewayNode extends SimulatedNode {
     var socket = new SimulatedSocket(context, getEnvironment()::execute, delayNanosSupplier);
     socket.connectTo(clientSocket);
     sockets.add(socket);
+    process.countNewConnection();
     getEnvironment()
         .execute(() -> socket.startReceiving(process.acceptStream(socket, Optional.empty())));
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** One fault on one node, against all its peers or those of one role, that lasts for minutes. */
 final class HeldFault {
@@ -64,12 +65,12 @@ final class HeldFault {
     node = selectNode();
     kind =
         context.drawElement(
-            Arrays.stream(Kind.values())
+            Stream.concat(Stream.of(Kind.DELAY, Kind.DELAY), Arrays.stream(Kind.values()))
                 .filter(
                     candidate ->
                         node instanceof ReplicaNode || candidate.compareTo(Kind.SLOW_DISK) < 0)
                 .toList());
-    List<NodeRole> roles = List.of(NodeRole.values());
+    List<NodeRole> roles = listPeerRoles(node.nodeId.role());
     peerRoles =
         kind.compareTo(Kind.PARTITION) > 0 || context.drawBoolean(0.3)
             ? roles
@@ -85,7 +86,8 @@ final class HeldFault {
             + target
             + " "
             + node.nodeId
-            + (peerRoles.size() == 1 ? " against " + peerRoles : "");
+            + " against "
+            + (peerRoles.size() == 1 ? peerRoles.getFirst() : "all");
     context.traceEvent(() -> "fault " + description);
     restartNodeRepeatedly();
     liveness.runUncheckedLoad(target == Target.GATEWAY ? GATEWAY_RECOVERY_TIME : RECOVERY_TIME);
@@ -93,6 +95,17 @@ final class HeldFault {
         description, Duration.ofSeconds(context.getRandom().nextInt(60, 180)), _ -> true);
     hasEnded = true;
     network.resetAllLinks();
+  }
+
+  private static List<NodeRole> listPeerRoles(NodeRole role) {
+    return switch (role) {
+      case DISPATCH -> List.of(NodeRole.values());
+      case METERING ->
+          List.of(NodeRole.DISPATCH, NodeRole.METERING, NodeRole.GATEWAY, NodeRole.SETTLER);
+      case GATEWAY -> List.of(NodeRole.DISPATCH, NodeRole.METERING, NodeRole.GATEWAY);
+      case SETTLER -> List.of(NodeRole.DISPATCH, NodeRole.METERING);
+      case API -> List.of(NodeRole.DISPATCH);
+    };
   }
 
   private SimulatedNode selectNode() {

@@ -69,7 +69,11 @@ final class SimulatedCluster {
       addJournal();
     }
     int gatewayCount =
-        context.getRandom().nextInt(context.scenario() == Scenario.HELD_FAULT ? 2 : 1, 4);
+        context
+            .getRandom()
+            .nextInt(
+                context.scenario() == Scenario.HELD_FAULT ? 2 : 1,
+                GatewayNode.MAX_GATEWAY_COUNT + 1);
     for (int index = 0; index < gatewayCount; index++) {
       gateways.add(startNode(new GatewayNode(context, index)));
     }

@@ -115,7 +115,7 @@ final class SimulatedDevice {
       EventLoop eventLoop,
       Function<ByteStream, ByteStream.Receiver> receiverFactory) {
     GatewayNode gateway = gateways.get((address.getPort() + gatewayIndexOffset) % gateways.size());
-    if (gateway.isCrashed()) {
+    if (!gateway.acceptsConnections()) {
       return eventLoop.newFailedFuture(new IOException(gateway.nodeId + " refused the connection"));
     }
     context.traceEvent(

@@ -52,6 +52,9 @@ public final class CorrectionCost implements Callable<Integer> {
   @Option(names = "--missing-share", description = "The share of other readings that never arrive.")
   private double missingShare;
 
+  @Option(names = "--algorithm-version")
+  private int algorithmVersion = Ruleset.LATEST_ALGORITHM_VERSION;
+
   @Option(names = "--bundles", description = "Also write every bundle of the period.")
   private boolean writesBundles;
 
@@ -70,7 +73,7 @@ public final class CorrectionCost implements Callable<Integer> {
         new SyntheticJournals(
             new Genesis(
                 BundleSigner.CLUSTER_ID, PERIOD_SECONDS, PERIOD * PERIOD_SECONDS, shardCount),
-            Ruleset.createDefault(60),
+            Ruleset.createDefault(algorithmVersion, 60),
             settler::appendEntry);
     List<Reading> lateReadings = writePeriod(journals);
     sealAndSettle(journals, settler);

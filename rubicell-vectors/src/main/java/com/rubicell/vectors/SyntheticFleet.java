@@ -1,6 +1,7 @@
 package com.rubicell.vectors;
 
 import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ public final class SyntheticFleet {
   private static final int INSTRUCTION_INTERVAL_MILLIS = 30;
   private static final int BATCH_MILLIS = 400;
   private static final int NOISE_JOULES = 25;
+  private static final BatteryRating RATING = new BatteryRating(11_040, 11_040, 13_500, "");
 
   /** What a battery can deliver: four ratings at four states of charge. */
   private static final int[] AVAILABLE_WATTS =
@@ -62,7 +64,11 @@ public final class SyntheticFleet {
         run -> (int) ((runCount + 4L * run) * run * batteryCount / (5 * runCount * runCount)));
     for (int run = 0; run < runCount; run++) {
       journals.enrolBatteries(
-          "region-" + run / shardCount, run % shardCount, runStarts[run + 1] - runStarts[run], 0);
+          "region-" + run / shardCount,
+          run % shardCount,
+          runStarts[run + 1] - runStarts[run],
+          0,
+          RATING);
     }
     Arrays.fill(currentLevels, new Level(0, 0));
   }

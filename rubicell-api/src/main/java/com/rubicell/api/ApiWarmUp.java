@@ -194,6 +194,7 @@ public final class ApiWarmUp {
             startMillis,
             startMillis + 1000,
             1000,
+            /* isUnsent= */ false,
             new ScheduleChange(
                 List.of(
                     new ScheduleChange.Displacement(

@@ -1,5 +1,6 @@
 package com.rubicell.api;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.Receipt;
@@ -33,6 +34,7 @@ final class OutcomeFormatter {
               .put("start_at", formatTime(accepted.startMillis()))
               .put("end_at", formatTime(accepted.endMillis()))
               .put("barrier_wait_us", accepted.barrierWaitMicros())
+              .put("unsent", accepted.isUnsent())
               .<ObjectNode>setAll(ScheduleFormatter.formatChange(accepted.change(), accepted.ids()))
               .set(
                   "receipt",
@@ -129,6 +131,17 @@ final class OutcomeFormatter {
             .put("first_period", seal.firstPeriod())
             .put("last_period", seal.lastPeriod());
         Arrays.stream(seal.missingShards()).forEach(json.putArray("missing_shards")::add);
+      }
+      case DispatchEvent.InstructionsUnsent unsent -> {
+        ArrayNode instructions = json.put("event", "unsent").putArray("instructions");
+        unsent
+            .instructions()
+            .forEach(
+                instruction ->
+                    instructions
+                        .addObject()
+                        .put("instruction_id", instruction.instructionId())
+                        .put("instruction_index", instruction.index()));
       }
       case DispatchEvent.StatementPublished(StatementDigest statement) ->
           json.put("event", "statement")

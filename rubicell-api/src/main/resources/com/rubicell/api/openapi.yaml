@@ -91,7 +91,7 @@ paths:
                   events:
                     type: array
                     items:
-                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}, {$ref: "#/components/schemas/SealIncompleteEvent"}]
+                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}, {$ref: "#/components/schemas/UnsentEvent"}, {$ref: "#/components/schemas/SealIncompleteEvent"}]
         "410": {$ref: "#/components/responses/Problem", description: Some events after that index are no longer retained.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/regions:
@@ -506,7 +506,7 @@ components:
         after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100}
     Acceptance:
       type: object
-      required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, displaced, at_risk, receipt]
+      required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, unsent, displaced, at_risk, receipt]
       properties:
         instruction_id: {$ref: "#/components/schemas/Id"}
         outcome: {enum: [accepted]}
@@ -515,6 +515,7 @@ components:
         start_at: {type: string, format: date-time}
         end_at: {type: string, format: date-time}
         barrier_wait_us: {type: integer, format: int64, description: "From the commit to this answer, up to about one delivery window."}
+        unsent: {type: boolean, description: "Whether the instruction has already ended without reaching any battery, as after an outage. It is settled all the same."}
         displaced: {type: array, items: {$ref: "#/components/schemas/Displacement"}, description: Every part of an older instruction that this one took out of force.}
         at_risk: {type: array, items: {$ref: "#/components/schemas/EnergyDeficit"}, description: The bookings whose missing energy this one increased.}
         skipped_regions: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The regions that a cease left unchanged, because they had accepted an instruction issued later."}
@@ -665,6 +666,22 @@ components:
         start_at: {type: string, format: date-time}
         end_at: {type: string, format: date-time}
         regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    UnsentEvent:
+      type: object
+      description: Accepted instructions that ended without reaching any battery. One that was replaced within 3 s is not listed.
+      required: [event, index, time, instructions]
+      properties:
+        event: {enum: [unsent]}
+        index: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        instructions:
+          type: array
+          items:
+            type: object
+            required: [instruction_id, instruction_index]
+            properties:
+              instruction_id: {$ref: "#/components/schemas/Id"}
+              instruction_index: {type: integer, format: int64}
     AtRiskEvent:
       type: object
       required: [event, index, time, caused_by, instruction_index, region_id, missing_wh]

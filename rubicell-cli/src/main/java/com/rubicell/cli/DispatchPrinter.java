@@ -19,6 +19,9 @@ final class DispatchPrinter {
         .path("displaced")
         .forEach(span -> System.out.println("  " + describeDisplacement(span)));
     outcome.path("at_risk").forEach(deficit -> System.out.println("  " + describeDeficit(deficit)));
+    if (outcome.path("unsent").asBoolean()) {
+      System.out.println("  NOT sent: it ended without reaching any battery");
+    }
     if (outcome.has("skipped_regions")) {
       System.out.println(
           "  NOT ceased, because an instruction issued later came first: "
@@ -43,6 +46,13 @@ final class DispatchPrinter {
       case "outcome" -> printSummary(event);
       case "displaced" -> System.out.println("  " + describeDisplacement(event));
       case "at_risk" -> System.out.println("  " + describeDeficit(event));
+      case "unsent" ->
+          event
+              .path("instructions")
+              .forEach(
+                  reference ->
+                      System.out.println(
+                          describeInstruction(reference) + " ended without reaching any battery"));
       case "statement" ->
           System.out.println(
               "statement of period "

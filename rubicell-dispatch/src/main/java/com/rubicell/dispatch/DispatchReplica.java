@@ -156,6 +156,11 @@ public final class DispatchReplica implements StateMachine {
     return seals.getLastClosedPeriod();
   }
 
+  /** Returns the journal time at which an instruction was last found to have gone unsent, or 0. */
+  public long getLastUnsentMillis() {
+    return state.getEvents().getLastUnsentMillis();
+  }
+
   /** Returns the number of batteries ever enrolled. */
   public int getBatteryCount() {
     return state.getFleet().getBatteryCount();
@@ -191,6 +196,7 @@ public final class DispatchReplica implements StateMachine {
               applyPayload(entry, payload);
               state.limitSnapshotSize(payload, header.timeMillis());
             });
+    UnsentInstructions.addFeedEvent(state.getEvents(), delivery, header);
     delivery.endEntry();
     seals.applyEntry(entry);
     if (leader != null) {

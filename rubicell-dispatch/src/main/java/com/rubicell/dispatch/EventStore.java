@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The outcomes and published statements of the last 24 hours. Events expire a chunk at a time, and
@@ -28,6 +30,14 @@ final class EventStore {
   private final List<RetainedChunk> retainedChunks = new ArrayList<>();
 
   private long maxSnapshotBytes = SizeLimits.SHARED_SNAPSHOT_BYTES;
+
+  /**
+   * The instructions that have had setpoints closed as undelivered or superseded since the last
+   * drain.
+   */
+  private final Set<Long> incompleteIndexes = new TreeSet<>();
+
+  private long lastUnsentMillis;
   private long expiredIndex;
   private long expiredTimeMillis;
 
@@ -42,11 +52,15 @@ final class EventStore {
       long expiredIndex,
       long expiredTimeMillis,
       List<EventChunk.Snapshot> chunks,
-      @Since(2) List<RetainedSnapshot> retainedChunks) {
-    static final Snapshot EMPTY = new Snapshot(0, 0, List.of(), List.of());
+      @Since(2) List<RetainedSnapshot> retainedChunks,
+      @Since(2) List<Long> incompleteIndexes,
+      @Since(2) long lastUnsentMillis) {
+    static final Snapshot EMPTY = new Snapshot(0, 0, List.of(), List.of(), List.of(), 0);
   }
 
   EventStore(Snapshot snapshot) {
+    incompleteIndexes.addAll(snapshot.incompleteIndexes());
+    lastUnsentMillis = snapshot.lastUnsentMillis();
     expiredIndex = snapshot.expiredIndex();
     expiredTimeMillis = snapshot.expiredTimeMillis();
     snapshot.chunks().forEach(chunk -> chunks.add(new EventChunk(chunk)));
@@ -66,7 +80,31 @@ final class EventStore {
                 retained ->
                     new RetainedSnapshot(
                         retained.chunk().captureSnapshot(), retained.medianEndMillis()))
-            .toList());
+            .toList(),
+        List.copyOf(incompleteIndexes),
+        lastUnsentMillis);
+  }
+
+  /** Returns the time of the latest {@link DispatchEvent.InstructionsUnsent}, or 0. */
+  long getLastUnsentMillis() {
+    return lastUnsentMillis;
+  }
+
+  /**
+   * Returns the instructions that have had setpoints closed as undelivered or superseded since the
+   * last call. Keeps them for the next call if entry {@code index} already has an event.
+   */
+  List<EventStatus> drainIncompleteDeliveries(long index) {
+    if (incompleteIndexes.isEmpty() || findChunk(index).isPresent()) {
+      return List.of();
+    }
+    List<EventStatus> statuses = new ArrayList<>();
+    for (long instructionIndex : incompleteIndexes) {
+      findChunk(instructionIndex)
+          .ifPresent(chunk -> statuses.add(chunk.getEvent(chunk.findPosition(instructionIndex))));
+    }
+    incompleteIndexes.clear();
+    return statuses;
   }
 
   /** Returns the index of the newest event that was discarded, or 0. */
@@ -90,6 +128,9 @@ final class EventStore {
       chunks.add(new EventChunk(EventChunk.Snapshot.EMPTY));
     }
     chunks.getLast().addEvent(index, timeMillis, event);
+    if (event instanceof DispatchEvent.InstructionsUnsent) {
+      lastUnsentMillis = timeMillis;
+    }
   }
 
   /** Returns the event that decided the id. */
@@ -133,6 +174,9 @@ final class EventStore {
 
   /** Adds final delivery counts to an accepted instruction, and raises its greatest shortfall. */
   void updateCounters(long instructionIndex, DeliveryCounts closedCounts, long shortfallWatts) {
+    if (closedCounts.undelivered() + closedCounts.superseded() > 0) {
+      incompleteIndexes.add(instructionIndex);
+    }
     findChunk(instructionIndex)
         .ifPresent(chunk -> chunk.updateCounters(instructionIndex, closedCounts, shortfallWatts));
   }

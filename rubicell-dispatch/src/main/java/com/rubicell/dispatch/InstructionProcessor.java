@@ -30,6 +30,14 @@ final class InstructionProcessor {
   static final long MAX_AGE_MILLIS = 5_000;
   static final long MAX_CLOCK_LEAD_MILLIS = 1_000;
 
+  /**
+   * The answer for an instruction that has ended waits up to 2 s to tell whether it was sent.
+   * Gateways report their results to a new leader within 1 s.
+   */
+  private static final int MAX_RESULT_POLL_COUNT = 20;
+
+  private static final long RESULT_POLL_NANOS = 100_000_000;
+
   private final LeaderLog log;
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
@@ -87,7 +95,8 @@ final class InstructionProcessor {
               .map(InstructionProcessor::countSetpoints)
               .orElse(state.getFleet().getBatteryCount() / 4L);
     }
-    log.awaitApplied(index, () -> sendOutcome(instructionId, requestDigest, responder));
+    log.awaitApplied(
+        index, () -> sendOutcome(instructionId, requestDigest, MAX_RESULT_POLL_COUNT, responder));
     return setpointCount;
   }
 
@@ -131,7 +140,10 @@ final class InstructionProcessor {
   }
 
   private void sendOutcome(
-      String instructionId, Digest requestDigest, Consumer<DispatchReply> responder) {
+      String instructionId,
+      Digest requestDigest,
+      int remainingPollCount,
+      Consumer<DispatchReply> responder) {
     EventStatus status = state.getEvents().findDecision(instructionId).orElseThrow();
     Decision decision = (Decision) status.event();
     if (!decision.requestDigest().equals(requestDigest)) {
@@ -145,6 +157,13 @@ final class InstructionProcessor {
                   + "' was used for other content in entry "
                   + status.index()
                   + (decision.caller().isEmpty() ? "" : ", by " + decision.caller())));
+      return;
+    }
+    if (remainingPollCount > 0
+        && UnsentInstructions.isUndecided(status, delivery, log.getTimeMillis())) {
+      log.schedule(
+          RESULT_POLL_NANOS,
+          () -> sendOutcome(instructionId, requestDigest, remainingPollCount - 1, responder));
       return;
     }
     switch (decision) {
@@ -170,6 +189,7 @@ final class InstructionProcessor {
       Digest requestDigest,
       Span span,
       Consumer<DispatchReply> responder) {
+    boolean isUnsent = UnsentInstructions.isUnsent(status, delivery, log.getTimeMillis());
     delivery.awaitBarrier(
         status.index(),
         acceptance.getBarrierRegions(status.timeMillis()),
@@ -182,6 +202,7 @@ final class InstructionProcessor {
                     span.startMillis(),
                     span.endMillis(),
                     waitMicros,
+                    isUnsent,
                     acceptance.change(),
                     state.createIdTable(acceptance.change().streamInstructionIndexes()))));
   }

@@ -46,6 +46,10 @@ public final class DispatchNode {
           NodeStatus status = Replicas.describeStatus(journal.getStatus());
           return new NodeStatus(status.ready() && warmUp.isDone(), status.details());
         });
+    registerGauge(
+        context,
+        "rubicell.dispatch.last.unsent.timestamp.seconds",
+        () -> replica.getLastUnsentMillis() / 1000);
     registerGauge(context, "rubicell.dispatch.enrolled.batteries", replica::getBatteryCount);
     registerGauge(context, "rubicell.dispatch.last.seal.number", replica::getLastSealNumber);
     registerGauge(context, "rubicell.dispatch.seal.missing.shards", replica::countSilentShards);

@@ -3,20 +3,26 @@ package com.rubicell.system;
 import static com.rubicell.system.TestCluster.runCommand;
 import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.simulator.bench.Polling;
 import com.rubicell.transport.AccessRole;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,7 +30,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -40,6 +45,7 @@ final class SlowHostTest {
   @TempDir static Path directory;
   private static LocalCluster cluster;
   private static ApiClient client;
+  private static Process fleet;
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -48,9 +54,28 @@ final class SlowHostTest {
             directory,
             document -> document.set("hosts", LocalTopology.createDocument(1, 2, 1).get("hosts")));
     client = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
-    TestCluster.enrolFleet(
-        cluster,
-        List.of(new FleetRow("b1", "north", 5_000, 5_000, 13_500, 0, 0, Optional.empty())));
+    Path workload = Files.createDirectories(directory.resolve("workload"));
+    Files.writeString(
+        workload.resolve("fleet.csv"),
+        "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,initial_soc_wh,link_rtt_ms\nb1,north,5000,5000,13500,7000,0\n");
+    // The fleet runs until the workload's last instruction, which no operator process submits.
+    Files.writeString(
+        workload.resolve("instructions.csv"),
+        "offset_ms,instruction_id,region_ids,power_w,duration_s,price_per_mwh\n900000,last,north,0,1,0\n");
+    runCommand(cluster, "fleet", "import", workload.resolve("fleet.csv")).requireSuccess();
+    fleet =
+        CommandResult.createRubicellProcess(
+                "simulate",
+                "fleet",
+                "--workload",
+                workload,
+                "--history",
+                directory.resolve("history"),
+                "--cluster",
+                cluster.getDirectory().root())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("fleet.log").toFile())
+            .start();
   }
 
   @AfterEach
@@ -63,6 +88,7 @@ final class SlowHostTest {
 
   @AfterAll
   static void stopCluster() throws Exception {
+    fleet.destroyForcibly().waitFor();
     client.close();
     cluster.close();
   }
@@ -98,7 +124,60 @@ final class SlowHostTest {
     cluster.partitionNode(leader, Set.of(NodeRole.API, NodeRole.GATEWAY));
 
     waitForAcceptance();
-    waitForStatusLine(leader + " on 127.0.0.1 is cut off from api-0");
+    waitForStatusLine(leader + " on 127.0.0.1 is cut off from api-0, gateway-0, gateway-1");
+  }
+
+  @Test
+  void gatewayThatCannotSendClosesItsPortAndShedsItsBattery() throws Exception {
+    NodeId gateway = waitForBatteryConnection();
+    InetSocketAddress address = cluster.getDirectory().getGatewayAddresses().get(gateway.index());
+    cluster.partitionNode(gateway, Set.of(NodeRole.DISPATCH));
+
+    waitUntil("the battery has moved", () -> !waitForBatteryConnection().equals(gateway));
+    assertFalse(cluster.fetchStatus(List.of(gateway)).isReady(gateway));
+    assertThrows(
+        ConnectException.class,
+        () -> new Socket(address.getHostString(), address.getPort()).close());
+  }
+
+  @Test
+  void gatewayThatKeepsStallingShedsItsBattery() throws Exception {
+    NodeId gateway = waitForBatteryConnection();
+    waitUntil(
+        "the gateway moves its battery",
+        () -> {
+          cluster.pauseNode(gateway);
+          Thread.sleep(700);
+          cluster.resumeNode(gateway);
+          return hasLogLine(gateway, "stalls or gets its grants late")
+              && countConnections(NodeId.of(NodeRole.GATEWAY, 1 - gateway.index())) == 1;
+        });
+  }
+
+  @Test
+  void reportsAnInstructionThatNoGatewayCouldSend() throws Exception {
+    waitUntil(
+        "the battery is available",
+        () -> client.getJson("/v1/regions").at("/regions/0/available_count").asInt() == 1);
+    // The gateways stay registered and report their results, but every grant is too old to use.
+    for (NodeId gateway : cluster.getDirectory().getTopology().getNodes(NodeRole.GATEWAY)) {
+      cluster.delayNode(gateway, 300);
+      waitUntil(
+          "the grant has expired", () -> !cluster.fetchStatus(List.of(gateway)).isReady(gateway));
+    }
+    OperatorInstruction instruction = createInstruction(-1_000);
+    InstructionResult result = new OperatorClient(client).submit(instruction).join();
+    assertEquals(InstructionResult.Status.ACCEPTED, result.status(), result::toString);
+
+    waitUntil(
+        "the feed reports it",
+        () ->
+            client
+                .getJson("/v1/events?after=" + result.getIndex())
+                .findValues("instructions")
+                .toString()
+                .contains(result.body().path("instruction_id").asText()));
+    assertTrue(new OperatorClient(client).submit(instruction).join().isUnsent());
   }
 
   @Test
@@ -136,7 +215,7 @@ final class SlowHostTest {
 
   private static boolean hasDispatchLogLine(String text) throws IOException {
     for (NodeId node : cluster.getSettings().getDispatchReplicas()) {
-      if (Files.readString(cluster.getDirectory().getLogFile(node)).contains(text)) {
+      if (hasLogLine(node, text)) {
         return true;
       }
     }
@@ -165,5 +244,23 @@ final class SlowHostTest {
         BigDecimal.ZERO,
         watts,
         4);
+  }
+
+  private static boolean hasLogLine(NodeId node, String text) throws IOException {
+    return Files.readString(cluster.getDirectory().getLogFile(node)).contains(text);
+  }
+
+  private static int countConnections(NodeId gateway) {
+    return cluster.fetchStatus(List.of(gateway)).getReport(gateway).path("connections").asInt();
+  }
+
+  /** Returns the gateway that holds the battery. */
+  private static NodeId waitForBatteryConnection() throws Exception {
+    return Polling.waitForValue(
+        "the battery's connection",
+        () ->
+            cluster.getDirectory().getTopology().getNodes(NodeRole.GATEWAY).stream()
+                .filter(gateway -> countConnections(gateway) == 1)
+                .findFirst());
   }
 }

@@ -34,6 +34,11 @@ public record InstructionResult(Status status, JsonNode body) {
     return body.path("barrier_wait_us").asLong();
   }
 
+  /** Returns whether the accepted instruction had already ended without reaching any battery. */
+  public boolean isUnsent() {
+    return body.path("unsent").asBoolean();
+  }
+
   public Optional<Receipt> findReceipt() {
     return Optional.ofNullable(body.get("receipt")).map(Receipt::fromJson);
   }

@@ -6,10 +6,14 @@ import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.Since;
 import java.util.BitSet;
+import java.util.List;
 
-/** An element of the operator's feed: the outcome of an instruction, or a published statement. */
+/** An element of the operator's feed: an outcome, a published statement or unsent instructions. */
 public sealed interface DispatchEvent
-    permits DispatchEvent.Decision, DispatchEvent.StatementPublished, DispatchEvent.SealIncomplete {
+    permits DispatchEvent.Decision,
+        DispatchEvent.StatementPublished,
+        DispatchEvent.SealIncomplete,
+        DispatchEvent.InstructionsUnsent {
 
   /** The entry that decided an instruction id. */
   sealed interface Decision extends DispatchEvent
@@ -102,4 +106,11 @@ public sealed interface DispatchEvent
   @Since(2)
   record SealIncomplete(long sealNumber, long firstPeriod, long lastPeriod, int[] missingShards)
       implements DispatchEvent {}
+
+  /** Accepted instructions that have ended without reaching any battery. */
+  @Since(2)
+  record InstructionsUnsent(List<UnsentInstruction> instructions) implements DispatchEvent {}
+
+  /** The instruction that entry {@code index} accepted. */
+  record UnsentInstruction(long index, String instructionId) {}
 }

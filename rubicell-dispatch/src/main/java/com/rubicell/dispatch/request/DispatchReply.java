@@ -28,6 +28,8 @@ public sealed interface DispatchReply
   /**
    * The acknowledgement: the entry is committed and has passed the barrier. A cancellation starts
    * and ends at its entry's time.
+   *
+   * @param isUnsent whether the instruction has already ended without reaching any battery
    */
   record Accepted(
       long index,
@@ -36,6 +38,7 @@ public sealed interface DispatchReply
       long startMillis,
       long endMillis,
       long barrierWaitMicros,
+      boolean isUnsent,
       ScheduleChange change,
       IdTable ids)
       implements Outcome {}

@@ -1,0 +1,82 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.dispatch.delivery.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
+import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.Span;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the accepted instructions that ended without reaching any battery, on every replica. */
+final class UnsentInstructions {
+  /**
+   * In a burst, an instruction that is replaced sooner than this may be skipped without a fault.
+   */
+  private static final long MIN_SUPERSEDED_SPAN_MILLIS = 3_000;
+
+  private UnsentInstructions() {}
+
+  /**
+   * Call it after each entry. The feed has one event for an index, so a report may wait an entry.
+   */
+  static void addFeedEvent(EventStore events, DeliveryCoordinator delivery, EntryHeader header) {
+    List<DispatchEvent.UnsentInstruction> instructions = new ArrayList<>();
+    for (EventStatus status : events.drainIncompleteDeliveries(header.index())) {
+      if (isUnsent(status, delivery, header.timeMillis())) {
+        instructions.add(
+            new DispatchEvent.UnsentInstruction(
+                status.index(), ((DispatchEvent.Decision) status.event()).instructionId()));
+      }
+    }
+    if (!instructions.isEmpty()) {
+      events.addEvent(
+          header.index(), header.timeMillis(), new DispatchEvent.InstructionsUnsent(instructions));
+    }
+  }
+
+  /**
+   * Returns whether the instruction has ended, and the journal shows that no battery started it.
+   */
+  static boolean isUnsent(EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
+    DeliveryCounts counts = status.delivery();
+    return hasEnded(status, timeMillis)
+        && !mayHaveStarted(status, counts)
+        && (counts.undelivered() > 0 || counts.superseded() > 0)
+        && status.spans().stream().anyMatch(remainder -> isLongEnough(status, remainder.span()))
+        && delivery.getOpenDelivery(status.index()).equals(DeliveryCounts.ZERO);
+  }
+
+  /** Returns whether {@link #isUnsent} depends on results that the gateways are about to report. */
+  static boolean isUndecided(EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
+    if (!hasEnded(status, timeMillis)) {
+      return false;
+    }
+    DeliveryCounts openCounts = delivery.getOpenDelivery(status.index());
+    return openCounts.pending() > 0 && !mayHaveStarted(status, status.delivery().add(openCounts));
+  }
+
+  private static boolean hasEnded(EventStatus status, long timeMillis) {
+    for (SpanInForce remainder : status.spans()) {
+      if (!remainder.span().isEmpty() && remainder.span().endMillis() > timeMillis) {
+        return false;
+      }
+    }
+    return status.event() instanceof InstructionAccepted;
+  }
+
+  private static boolean isLongEnough(EventStatus status, Span span) {
+    return span.endMillis() - span.startMillis()
+        >= Math.min(
+            MIN_SUPERSEDED_SPAN_MILLIS, ((InstructionAccepted) status.event()).durationMillis());
+  }
+
+  /** An idle battery already follows an instruction for 0 W. */
+  private static boolean mayHaveStarted(EventStatus status, DeliveryCounts counts) {
+    return counts.applied() + counts.continued() + counts.unconfirmed() > 0
+        || (counts.idle() > 0 && ((InstructionAccepted) status.event()).peakWatts() == 0);
+  }
+}

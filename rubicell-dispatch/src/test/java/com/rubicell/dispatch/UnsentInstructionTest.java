@@ -1,0 +1,125 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.Refused;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RefusalReason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UnsentInstructionTest {
+  private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
+  private final DispatchFixture.Replica leader = fixture.awaitLeader();
+  private final InstructionRequest request =
+      InstructionRequest.createConstant(
+          "a", fixture.simulation.getTimeMillis(), List.of("north", "south"), 100_000, 20_000, 20);
+
+  @Test
+  void refusesAnInstructionThatAnOutageLeftUncommitted() {
+    pauseFollowers();
+    assertInstanceOf(DispatchReply.Pending.class, fixture.submitRequest(request));
+    endOutage();
+
+    assertEquals(
+        RefusalReason.EXPIRED,
+        assertInstanceOf(Refused.class, fixture.submitRequest(request)).reason());
+    assertEquals(List.of(), listUnsentIds());
+  }
+
+  @Test
+  void reportsAnInstructionThatMayHaveCommittedAsUnsent() {
+    pauseFollowers();
+    var outcome = fixture.startSubmission(request, Optional.empty());
+    fixture.runForMillis(20);
+    fixture.restartReplica(leader);
+    assertInstanceOf(DispatchReply.Pending.class, fixture.awaitResult(outcome));
+    endOutage();
+
+    assertTrue(fixture.requireAccepted(request).isUnsent());
+    fixture.runForMillis(5_000);
+    assertEquals(List.of("a"), listUnsentIds());
+    fixture
+        .getReplicas()
+        .forEach(replica -> assertTrue(replica.stateMachine().getLastUnsentMillis() > 0));
+  }
+
+  @Test
+  void doesNotReportAnInstructionWhoseResultsAnOutageDelayed() {
+    assertFalse(fixture.requireAccepted(request).isUnsent());
+    fixture.simulation.runUntil(() -> fixture.sumPowerWatts("") > 0, Duration.ofSeconds(1));
+    pauseFollowers();
+    endOutage();
+
+    assertFalse(fixture.requireAccepted(request).isUnsent());
+    fixture.runForMillis(5_000);
+    assertEquals(List.of(), listUnsentIds());
+  }
+
+  @Test
+  void reportsABookingThatFellWithinAnOutage() {
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "booking",
+            request.issuedAtMillis(),
+            request.regionIds(),
+            request.price(),
+            Optional.of(request.issuedAtMillis() + 5_000),
+            request.pointOffsetsMillis(),
+            request.totalWatts()));
+    pauseFollowers();
+    endOutage();
+    fixture.runForMillis(5_000);
+
+    assertEquals(List.of("booking"), listUnsentIds());
+  }
+
+  @Test
+  void doesNotReportInstructionsThatABurstSkippedOrThatIdleBatteriesFollow() {
+    fixture.disconnectBattery("north-0");
+    for (int index = 0; index < 20; index++) {
+      var _ =
+          fixture.startSubmission(
+              fixture.createRequest("burst-" + index, 1_000 + index, "south"), Optional.empty());
+    }
+    for (String instructionId : List.of("first-cease", "second-cease")) {
+      fixture.requireAccepted(
+          InstructionRequest.createConstant(
+              instructionId, fixture.simulation.getTimeMillis(), List.of("north"), 0, 0, 1));
+      fixture.runForMillis(5_000);
+    }
+
+    assertEquals(List.of(), listUnsentIds());
+  }
+
+  private void pauseFollowers() {
+    fixture.getReplicas().stream()
+        .filter(replica -> !replica.equals(leader))
+        .forEach(replica -> replica.environment().pause());
+  }
+
+  private void endOutage() {
+    fixture.runForMillis(35_000);
+    fixture.getReplicas().forEach(replica -> replica.environment().resume());
+    fixture.simulation.runUntil(fixture.client::hasQuorum, Duration.ofSeconds(5));
+  }
+
+  private List<String> listUnsentIds() {
+    return fixture.listEvents().stream()
+        .flatMap(
+            status ->
+                status.event() instanceof DispatchEvent.InstructionsUnsent unsent
+                    ? unsent.instructions().stream()
+                    : Stream.empty())
+        .map(DispatchEvent.UnsentInstruction::instructionId)
+        .toList();
+  }
+}

@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -52,6 +53,7 @@ public final class DispatchStateBenchmark {
             LongStream.rangeClosed(1, 8)
                 .map(factor -> factor * 234 * fleet.getBatteryCount())
                 .toArray()));
+    measureBookings(state);
     measureSnapshot("fleet", Fleet.Snapshot.class, fleet::captureSnapshot, Fleet::new);
 
     var events = new EventStore(EventStore.Snapshot.EMPTY);
@@ -110,6 +112,56 @@ public final class DispatchStateBenchmark {
         "%s: %.2f bits a setpoint%n",
         name,
         8.0 * columns.stream().mapToLong(column -> column.length).sum() / setpointCount);
+  }
+
+  /** Times what bookings add to the leader's work, with 48 blocks in each region. */
+  private static void measureBookings(DispatchState state) {
+    int[] regionIndexes = IntStream.range(0, REGION_COUNT).toArray();
+    long regionWatts = 200L * state.getFleet().getBatteryCount() / REGION_COUNT;
+    var schedule = new Schedule(Schedule.Snapshot.EMPTY);
+    for (int index = 0; index < 48 * REGION_COUNT; index++) {
+      Profile block =
+          Profile.createConstant(
+              60_000 + index / REGION_COUNT * 1_800_000L, 1_800_000, regionWatts);
+      schedule.insertLevel(
+          new Schedule.Level(index % REGION_COUNT, index + 1L, 0, block, block.getSpan(), 0),
+          block.getEndMillis(),
+          0,
+          new ArrayList<>());
+    }
+    var planner = new BookingPlanner(state, schedule, new PlannedTransfers(state), 0);
+    Profile urgent = Profile.createConstant(0, 1_800_000, 15 * regionWatts);
+    measureOperation(
+        "bookings at risk, all regions",
+        2_000,
+        () ->
+            Arrays.stream(regionIndexes)
+                .map(
+                    index ->
+                        planner
+                            .getProjection()
+                            .findIncreasedDeficits(
+                                index,
+                                schedule.previewInsertion(
+                                    Schedule.Level.createCandidate(index, urgent, urgent.getSpan()),
+                                    urgent.getEndMillis(),
+                                    0))
+                            .size())
+                .sum());
+    Profile amendment = Profile.createConstant(60_000, 1_800_000, REGION_COUNT * regionWatts);
+    measureOperation(
+        "fleet-wide booking",
+        60,
+        () -> (Splitter.Feasible) planner.splitBooking(regionIndexes, amendment));
+    measureOperation(
+        "future capacity, one direction",
+        60,
+        () ->
+            Arrays.stream(regionIndexes)
+                .mapToLong(
+                    index ->
+                        planner.computeCapacityWatts(index, Direction.EXPORT, amendment.getSpan()))
+                .sum());
   }
 
   private static <S> void measureSnapshot(

@@ -18,6 +18,7 @@ import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.testkit.Simulation;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,18 +30,27 @@ import java.util.concurrent.CompletableFuture;
 final class BookingFixture {
   static final int HOUR = 3600;
 
-  final DispatchFixture cluster = DispatchFixture.createWithFleet(3);
+  final DispatchFixture cluster;
   final long originMillis;
 
   BookingFixture() {
+    this(
+        DispatchFixture.createWithFleet(3),
+        Simulation.START_TIME_MILLIS + DispatchFixture.PERIOD_SECONDS * 1000L);
+    runUntil(1);
+  }
+
+  BookingFixture(DispatchFixture cluster, long originMillis) {
+    this.cluster = cluster;
+    this.originMillis = originMillis;
+  }
+
+  void publishSecondVersion() {
     cluster.appendEntry(
         new RulesetEntry(
             "administrator:test",
             DispatchRequest.Append.NEXT_PERIOD,
             Ruleset.createDefault(2, 5).toCanonicalJson()));
-    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
-    originMillis = (getNowMillis() / periodMillis + 1) * periodMillis;
-    runUntil(1);
   }
 
   long getNowMillis() {

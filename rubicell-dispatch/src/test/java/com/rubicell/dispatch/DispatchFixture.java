@@ -86,10 +86,14 @@ final class DispatchFixture implements BatterySink {
       BatteryState state, BatterySession session, Cancellable statusTask) {}
 
   DispatchFixture(long seed) {
-    simulation = new Simulation(seed);
+    this(new Simulation(seed), (nodeId, disk) -> JournalReplica.format(disk, SETTINGS, nodeId));
+  }
+
+  DispatchFixture(Simulation simulation, BiConsumer<NodeId, SimulatedDisk> diskInitializer) {
+    this.simulation = simulation;
     for (NodeId nodeId : SETTINGS.getDispatchReplicas()) {
       var disk = new SimulatedDisk(simulation);
-      JournalReplica.format(disk, SETTINGS, nodeId);
+      diskInitializer.accept(nodeId, disk);
       startReplica(nodeId, disk);
     }
     gatewayEnvironment = simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));

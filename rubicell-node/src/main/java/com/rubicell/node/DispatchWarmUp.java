@@ -186,6 +186,18 @@ final class DispatchWarmUp implements BatterySink {
             100_000,
             simulation.getRandom().nextLong(-200_000, 200_000),
             60);
+    // With bookings open, every instruction also projects its regions' energy.
+    if (number % 13 == 5) {
+      request =
+          new InstructionRequest(
+              request.instructionId(),
+              request.issuedAtMillis(),
+              regionIds,
+              request.price(),
+              Optional.of(request.issuedAtMillis() + 600_000),
+              request.pointOffsetsMillis(),
+              request.totalWatts());
+    }
     Optional<String> previousId =
         number == 0 ? Optional.empty() : Optional.of("instruction-" + (number - 1));
     client.submitInstruction(

@@ -34,6 +34,9 @@ final class SimulatedBattery implements BatteryDevice {
   private final Inverter inverter;
   private boolean isFollowing;
 
+  /** Unlike the index in {@link BatteryState}, a continuation does not change it. */
+  private long lastAppliedIndex;
+
   // The second that is being metered.
   private long openSecond = NO_SECOND;
   private long meteredUptimeMillis;
@@ -99,10 +102,13 @@ final class SimulatedBattery implements BatteryDevice {
   public ConfirmationResult applySetpoint(SetpointView setpoint) {
     long nowNanos = System.nanoTime();
     advanceMeter(nowNanos);
-    boolean isRepeat = isFollowing && setpoint.setpointIndex() == state.getSetpointIndex();
+    boolean isRepeat = isFollowing && setpoint.setpointIndex() == lastAppliedIndex;
     ConfirmationResult result = state.applySetpoint(setpoint, meteredUptimeMillis);
     boolean isApplied = result == ConfirmationResult.APPLIED;
-    isFollowing |= isApplied;
+    if (isApplied) {
+      isFollowing = true;
+      lastAppliedIndex = setpoint.setpointIndex();
+    }
     thread.recorder.recordSetpoint(
         row, nowNanos, setpoint.setpointIndex(), setpoint.pointWatts(0), isApplied && !isRepeat);
     return result;

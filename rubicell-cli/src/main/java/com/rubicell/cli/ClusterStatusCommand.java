@@ -106,8 +106,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 + status.getReport(node).path("round_trip_ms")
                 + " ms");
       }
+      if (status.isIsolated(node)) {
+        System.out.println(name + " is cut off from a majority of the dispatch replicas");
+      }
       List<String> cutOffNodes =
-          status.listCutOffNodes(node).stream().map(NodeId::toString).toList();
+          status.listCutOffNodes(node).stream()
+              .filter(other -> !status.isIsolated(node) && !status.isIsolated(other))
+              .map(NodeId::toString)
+              .toList();
       if (!cutOffNodes.isEmpty()) {
         System.out.println(name + " is cut off from " + String.join(", ", cutOffNodes));
       }

@@ -327,21 +327,27 @@ function renderNodes(status) {
 
 /** @param {NodeReport[]} reports */
 function listLinkWarnings(reports) {
-  const answeringNodes = new Set(
-    reports.filter((report) => "ready" in report).map(({ node }) => node),
+  const answering = reports.filter((report) => report.ready !== undefined);
+  const replicas = answering.filter(({ node }) => node.startsWith("dispatch"));
+  const isolated = answering.filter(
+    (report) =>
+      2 * replicas.filter(({ node }) => report.unreachable_replicas.includes(node)).length >
+      replicas.length,
   );
-  return reports.flatMap(({ node, host, slow_round_trip_ms: roundTripMs }) => {
-    const cutOffNodes = reports
-      .filter((report) => answeringNodes.has(node) && report.unreachable_replicas.includes(node))
-      .map((report) => report.node);
-    return [
-      ...(roundTripMs
-        ? [`${node} on ${host} is slow: its round trip takes ${roundTripMs} ms`]
-        : []),
-      ...(cutOffNodes.length > 0
-        ? [`${node} on ${host} is cut off from ${cutOffNodes.join(", ")}`]
-        : []),
-    ];
+  return answering.flatMap((report) => {
+    const name = `${report.node} on ${report.host}`;
+    if (isolated.includes(report)) {
+      return [`${name} is cut off from most dispatch replicas`];
+    }
+    if (report.slow_round_trip_ms) {
+      return [`${name} is slow: its round trip takes ${report.slow_round_trip_ms} ms`];
+    }
+    const cutOffNodes = answering
+      .filter(
+        (other) => !isolated.includes(other) && other.unreachable_replicas.includes(report.node),
+      )
+      .map(({ node }) => node);
+    return cutOffNodes.length > 0 ? [`${name} is cut off from ${cutOffNodes.join(", ")}`] : [];
   });
 }
 

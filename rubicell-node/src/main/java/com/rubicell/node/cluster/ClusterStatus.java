@@ -74,6 +74,19 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
     return getReport(node).path("slow").asBoolean();
   }
 
+  /**
+   * Returns whether {@code node} reaches no majority of the dispatch replicas, although one leads.
+   */
+  public boolean isIsolated(NodeId node) {
+    return getReport(node).has("slow")
+        && !getReport(node).has("round_trip_ms")
+        && findLeader(
+                reports.keySet().stream()
+                    .filter(other -> other.role() == NodeRole.DISPATCH)
+                    .toList())
+            .isPresent();
+  }
+
   /** Returns the nodes that cannot reach {@code replica}, although it is running. */
   public List<NodeId> listCutOffNodes(NodeId replica) {
     return reports.keySet().stream()

@@ -150,9 +150,9 @@ public final class DispatchStateBenchmark {
                 .sum());
     Profile amendment = Profile.createConstant(60_000, 1_800_000, REGION_COUNT * regionWatts);
     measureOperation(
-        "fleet-wide booking",
+        "fleet-wide booking, parallel",
         60,
-        () -> (Splitter.Feasible) planner.splitBooking(regionIndexes, amendment));
+        () -> (Splitter.Feasible) planner.splitBooking(regionIndexes, amendment, PARALLEL));
     measureOperation(
         "future capacity, one direction",
         60,

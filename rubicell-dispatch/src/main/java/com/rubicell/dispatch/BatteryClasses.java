@@ -135,18 +135,37 @@ final class BatteryClasses {
 
   /** Returns the battery's power limit, or 0 if it has no capacity. */
   int getLimitWatts(int offset, Direction direction) {
-    return (direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts)
-        .getInt(classByOffset.getInt(offset));
+    return getClassLimitWatts(classByOffset.getInt(offset), direction);
   }
 
   /**
    * Returns the energy that the battery can move, from the unfavourable end of its charge level.
    */
   long getUsableJoules(int offset, Direction direction) {
-    int classIndex = classByOffset.getInt(offset);
+    return getClassJoules(classByOffset.getInt(offset), direction);
+  }
+
+  /** Returns the sum of {@code projection} over all offsets, evaluating it once for each class. */
+  long sumProjectedWatts(PowerProjection projection) {
+    long totalWatts = 0;
+    for (int i = 0; i < memberCounts.size(); i++) {
+      var storage =
+          new Storage(getClassJoules(i, Direction.EXPORT), getClassJoules(i, Direction.IMPORT));
+      totalWatts +=
+          memberCounts.getInt(i)
+              * projection.computeWatts(getClassLimitWatts(i, projection.direction()), storage);
+    }
+    return totalWatts;
+  }
+
+  private int getClassLimitWatts(int classIndex, Direction direction) {
+    return (direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts).getInt(classIndex);
+  }
+
+  private long getClassJoules(int classIndex, Direction direction) {
     int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
     long usableLevels = direction == Direction.EXPORT ? level : LEVEL_COUNT - 1 - level;
-    return getLimitWatts(offset, direction) == 0
+    return getClassLimitWatts(classIndex, direction) == 0
         ? 0
         : usableLevels * capacityWattHours.getInt(classIndex) * 3600 / LEVEL_COUNT;
   }

@@ -3,16 +3,15 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.PlannedTransfers.Transfer;
 import com.rubicell.dispatch.Schedule.Level;
 import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Decides what regions can promise for a span that starts in the future, and divides a booking
@@ -25,6 +24,46 @@ final class BookingPlanner {
   private final EnergyProjection projection;
   private final boolean hasSpanRule;
   private final long timeMillis;
+
+  /** The batteries that a region has throughout one span, with their projected power. */
+  private record SpanBatteries(
+      Fleet fleet,
+      Region region,
+      Collection<Transfer> departures,
+      List<Transfer> arrivals,
+      PowerProjection power) {
+    long sumWatts() {
+      return region.sumProjectedWatts(power)
+          - streamWatts(departures).sum()
+          + streamWatts(arrivals).sum();
+    }
+
+    /** Returns a column of shares of {@code watts}: by offset, and then for the arrivals. */
+    byte[] encodeShares(long watts) {
+      var weights = new LongArrayList(region.getOffsetCount());
+      for (int offset = 0; offset < region.getOffsetCount(); offset++) {
+        weights.add(power.computeWatts(region, offset));
+      }
+      for (Transfer departure : departures) {
+        departure.getOffsets().stream().forEach(offset -> weights.set(offset, 0));
+      }
+      streamWatts(arrivals).forEach(weights::add);
+      long[] shares = Proportions.divideTotal(Math.abs(watts), weights.toLongArray());
+      int[] setpoints = new int[shares.length];
+      Arrays.setAll(setpoints, offset -> Long.signum(watts) * (int) shares[offset]);
+      return IntColumn.encode(setpoints);
+    }
+
+    private LongStream streamWatts(Collection<Transfer> transfers) {
+      return transfers.stream()
+          .flatMapToLong(
+              transfer -> {
+                Region source = fleet.getRegion(transfer.getSourceIndex());
+                return transfer.getOffsets().stream()
+                    .mapToLong(offset -> power.computeWatts(source, offset));
+              });
+    }
+  }
 
   BookingPlanner(
       DispatchState state, Schedule schedule, PlannedTransfers transfers, long timeMillis) {
@@ -49,74 +88,57 @@ final class BookingPlanner {
         direction,
         span,
         durationMillis,
-        Arrays.stream(projectBatteryWatts(regionIndex, direction, span, durationMillis)).sum());
+        projectBatteries(regionIndex, direction, span, durationMillis).sumWatts());
   }
 
   /**
    * Divides a booking among regions pro rata to what each can promise. Its setpoints are
    * provisional: batteries get those of the re-split that starts it.
    */
-  Splitter.Result splitBooking(int[] regionIndexes, Profile profile) {
+  Splitter.Result splitBooking(int[] regionIndexes, Profile profile, ParallelLoop loop) {
     Span span = profile.getSpan();
     long[][] levelWatts = new long[regionIndexes.length][profile.watts().length];
-    Map<Direction, long[][]> batteryWattsByDirection = new EnumMap<>(Direction.class);
+    SpanBatteries[] exporters = new SpanBatteries[regionIndexes.length];
+    SpanBatteries[] importers = new SpanBatteries[regionIndexes.length];
     for (Direction direction : Direction.values()) {
       int peakIndex = profile.findPeakIndex(direction);
       if (peakIndex < 0) {
         continue;
       }
       long fullPowerMillis = profile.computeFullPowerMillis(direction, span.startMillis());
-      long[][] batteryWatts = new long[regionIndexes.length][];
+      SpanBatteries[] batteries = direction == Direction.EXPORT ? exporters : importers;
       long[] regionWatts = new long[regionIndexes.length];
       for (int i = 0; i < regionIndexes.length; i++) {
-        batteryWatts[i] = projectBatteryWatts(regionIndexes[i], direction, span, fullPowerMillis);
+        batteries[i] = projectBatteries(regionIndexes[i], direction, span, fullPowerMillis);
         regionWatts[i] =
             limitToUnbookedEnergy(
-                regionIndexes[i],
-                direction,
-                span,
-                fullPowerMillis,
-                Arrays.stream(batteryWatts[i]).sum());
+                regionIndexes[i], direction, span, fullPowerMillis, batteries[i].sumWatts());
       }
-      batteryWattsByDirection.put(direction, batteryWatts);
+
       Optional<Splitter.Infeasible> infeasible =
           Splitter.divideAmongRegions(profile, direction, regionWatts, levelWatts);
       if (infeasible.isPresent()) {
         return infeasible.get();
       }
     }
-    return new Splitter.Feasible(
-        IntStream.range(0, regionIndexes.length)
-            .mapToObj(
-                i ->
-                    Splitter.createSplit(
-                        regionIndexes[i],
-                        levelWatts[i],
-                        watts ->
-                            watts == 0
-                                ? IntColumn.encode(
-                                    new int[fleet.getRegion(regionIndexes[i]).getOffsetCount()])
-                                : encodeShares(
-                                    watts,
-                                    Objects.requireNonNull(
-                                        batteryWattsByDirection.get(
-                                            watts > 0 ? Direction.EXPORT : Direction.IMPORT))[i])))
-            .toList());
+    RegionSplit[] splits = new RegionSplit[regionIndexes.length];
+    loop.runIterations(
+        splits.length,
+        i -> {
+          int offsetCount = fleet.getRegion(regionIndexes[i]).getOffsetCount();
+          splits[i] =
+              Splitter.createSplit(
+                  regionIndexes[i],
+                  levelWatts[i],
+                  watts ->
+                      watts == 0
+                          ? IntColumn.encode(new int[offsetCount])
+                          : (watts > 0 ? exporters : importers)[i].encodeShares(watts));
+        });
+    return new Splitter.Feasible(List.of(splits));
   }
 
-  private static byte[] encodeShares(long watts, long[] batteryWatts) {
-    long[] shares = Proportions.divideTotal(Math.abs(watts), batteryWatts);
-    int[] setpoints = new int[shares.length];
-    Arrays.setAll(setpoints, offset -> Long.signum(watts) * (int) shares[offset]);
-    return IntColumn.encode(setpoints);
-  }
-
-  /**
-   * Returns the power that each battery is projected to hold for {@code durationMillis} from the
-   * span's start: by offset, and then those that will have moved in. A battery that leaves before
-   * the span's end has none.
-   */
-  private long[] projectBatteryWatts(
+  private SpanBatteries projectBatteries(
       int regionIndex, Direction direction, Span span, long durationMillis) {
     Region region = fleet.getRegion(regionIndex);
     long transferMillis = transfers.getEffectiveMillis();
@@ -132,32 +154,12 @@ final class BookingPlanner {
     Storage.ChargeShift shift =
         members.computeShiftTo(
             projection.projectStorage(regionIndex, span.startMillis(), direction));
-    var watts = new LongArrayList(region.getOffsetCount());
-    for (int offset = 0; offset < region.getOffsetCount(); offset++) {
-      watts.add(projectWatts(region, offset, shift, direction, durationMillis));
-    }
-    if (transferMillis < span.endMillis()) {
-      for (Transfer departure : transfers.listDepartures(regionIndex)) {
-        departure.getOffsets().stream().forEach(offset -> watts.set(offset, 0));
-      }
-    }
-    for (Transfer arrival : arrivals) {
-      Region source = fleet.getRegion(arrival.getSourceIndex());
-      arrival.getOffsets().stream()
-          .forEach(
-              offset -> watts.add(projectWatts(source, offset, shift, direction, durationMillis)));
-    }
-    return watts.toLongArray();
-  }
-
-  private static long projectWatts(
-      Region region,
-      int offset,
-      Storage.ChargeShift shift,
-      Direction direction,
-      long durationMillis) {
-    long joules = shift.applyTo(Storage.ofBattery(region, offset)).getUsableJoules(direction);
-    return Math.min(region.getLimitWatts(offset, direction), joules * 1000 / durationMillis);
+    return new SpanBatteries(
+        fleet,
+        region,
+        transferMillis < span.endMillis() ? transfers.listDepartures(regionIndex) : List.of(),
+        arrivals,
+        new PowerProjection(shift, direction, durationMillis));
   }
 
   /**

@@ -153,7 +153,9 @@ final class InstructionDecision {
     boolean isBooking = startMillis > timeMillis;
     Splitter.Result result =
         isBooking
-            ? createPlanner().splitBooking(regionIndexes, profile)
+            ? createPlanner()
+                .splitBooking(
+                    regionIndexes, profile, context.splitter().selectLoop(regionIndexes, profile))
             : context.splitter().splitInstruction(regionIndexes, profile);
     if (result instanceof Splitter.Infeasible infeasible) {
       return createCapacityRefusal(infeasible, isBooking);

@@ -112,6 +112,10 @@ final class Region {
     return classes.getUsableJoules(offset, direction);
   }
 
+  long sumProjectedWatts(PowerProjection projection) {
+    return classes.sumProjectedWatts(projection);
+  }
+
   /** Returns the sum of {@link #getUsableJoules} over all offsets, in constant time. */
   long sumUsableJoules(Direction direction) {
     return classes.sumUsableJoules(direction);

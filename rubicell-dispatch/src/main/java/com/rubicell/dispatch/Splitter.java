@@ -68,13 +68,7 @@ final class Splitter {
   Result splitInstruction(int[] regionIndexes, Profile profile) {
     Fleet fleet = state.getFleet();
     int regionCount = regionIndexes.length;
-    int batteryCount =
-        Arrays.stream(regionIndexes).map(index -> fleet.getRegion(index).getOffsetCount()).sum();
-    ParallelLoop loop =
-        batteryCount * Arrays.stream(profile.watts()).distinct().count()
-                >= MIN_PARALLEL_SETPOINT_COUNT
-            ? parallelLoop
-            : ParallelLoop.SEQUENTIAL;
+    ParallelLoop loop = selectLoop(regionIndexes, profile);
     Capacity[][] capacities = new Capacity[regionCount][Direction.values().length];
     long[][] levelWatts = new long[regionCount][profile.watts().length];
     for (Direction direction : Direction.values()) {
@@ -288,5 +282,14 @@ final class Splitter {
       columnIndexes[point] = (byte) distinctLevels.indexOf(watts);
     }
     return new RegionSplit(regionIndex, levelWatts, columnIndexes, columns);
+  }
+
+  /** Returns the loop over the regions of a split. */
+  ParallelLoop selectLoop(int[] regionIndexes, Profile profile) {
+    int batteryCount = Arrays.stream(regionIndexes).map(state::getBatteryCount).sum();
+    return batteryCount * Arrays.stream(profile.watts()).distinct().count()
+            >= MIN_PARALLEL_SETPOINT_COUNT
+        ? parallelLoop
+        : ParallelLoop.SEQUENTIAL;
   }
 }

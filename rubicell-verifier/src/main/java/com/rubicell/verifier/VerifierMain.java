@@ -18,10 +18,13 @@ public final class VerifierMain {
   public static void main(String[] arguments) throws IOException {
     Preloader.startPreloading();
     Optional<Verification> verification = Verification.matchArguments(List.of(arguments));
-    System.exit(
+    int exitStatus =
         verification.isPresent()
             ? verification.get().verifyBundles(createWriter(System.out), createWriter(System.err))
-            : VerifierCommand.createCommandLine().execute(arguments));
+            : VerifierCommand.createCommandLine().execute(arguments);
+    System.out.flush();
+    // System.exit would search every jar for a logging provider, and there is no shutdown hook.
+    Runtime.getRuntime().halt(exitStatus);
   }
 
   private static PrintWriter createWriter(PrintStream stream) {

@@ -35,6 +35,8 @@ public record PeriodInputs(
         "the carried periodSeconds", closingInputs.periodSeconds(), interval.seconds());
     Ruleset ruleset = registry.findRuleset(period);
     Supplier<PeriodFleet> fleetSupplier = mapper.startTask(() -> registry.createFleet(interval));
+    Supplier<Eligibility> eligibility =
+        mapper.startTask(() -> registry.createEligibility(interval, fleetSupplier.get()));
     List<RegionSchedule> schedules;
     PeriodFleet fleet;
     try {
@@ -56,7 +58,7 @@ public record PeriodInputs(
         fleet,
         schedules,
         new Attribution(interval, ruleset.attributionGraceS(), schedules),
-        registry.createEligibility(interval, fleet));
+        eligibility.get());
   }
 
   /** Returns the number of pairs of an instruction and a region. */

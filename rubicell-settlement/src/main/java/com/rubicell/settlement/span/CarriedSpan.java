@@ -75,7 +75,8 @@ public record CarriedSpan(
 
   private static int countCharacters(long value) {
     int count = value < 0 ? 2 : 1;
-    for (long rest = value / 10; rest != 0; rest /= 10) {
+    // Divisions would be a large part of a verifier's serial work. 10^19 wraps to a negative value.
+    for (long power = 10; power > 0 && (value >= power || value <= -power); power *= 10) {
       count++;
     }
     return count;

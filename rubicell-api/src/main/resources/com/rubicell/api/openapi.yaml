@@ -379,7 +379,7 @@ paths:
   /v1/statements/{period}/{revision}/bundle/{name}:
     get:
       operationId: getBundleFile
-      summary: One top-level file of a bundle
+      summary: One top-level file of a bundle, or a correction's changed-batteries.csv
       x-roles: [operator, administrator, viewer, auditor]
       parameters:
         - {$ref: "#/components/parameters/Period"}
@@ -856,6 +856,7 @@ components:
         readings_counted: {type: integer, format: int64}
         readings_expected: {type: integer, format: int64}
         signers: {type: array, items: {type: string}}
+        superseded: {type: boolean, description: "Only in a page. True if a later revision replaces this amount."}
     BundleListing:
       type: object
       required: [statement, documents, files]

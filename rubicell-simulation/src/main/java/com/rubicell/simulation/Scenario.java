@@ -9,8 +9,8 @@ import java.util.List;
  * details.
  */
 enum Scenario {
-  RANDOM_FAULTS(18),
-  RESTORE(0),
+  RANDOM_FAULTS(17),
+  RESTORE(1),
   HELD_FAULT(0),
   LONG_OUTAGE(1),
   CLOCK_STEP(1);

@@ -147,6 +147,9 @@ final class SimulatedOperator {
     private final Consumer<Accepted> acceptanceListener;
     private final Optional<String> afterId;
 
+    /** A restore may lose the outcome of a request from an earlier epoch. */
+    private final int epoch = context.settings().epoch();
+
     /** The attempts that may have entered a log. */
     private int attemptCount;
 
@@ -216,6 +219,8 @@ final class SimulatedOperator {
           }
         }
         case Pending _ -> context.statistics().incrementCount("outcomes: pending");
+        case OutcomeUnknown _ when context.settings().epoch() > epoch ->
+            unresolvedSubmissions.remove(this);
         case OutcomeUnknown _ ->
             throw Check.P1_OUTCOME.createViolation(
                 request.instructionId() + " was issued seconds ago, but its outcome is unknown");

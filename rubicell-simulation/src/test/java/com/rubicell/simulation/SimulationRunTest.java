@@ -29,6 +29,10 @@ class SimulationRunTest {
             "snapshots restored: dispatch",
             "snapshots restored: metering",
             "stops on a disk error",
+            "attachments: through a hub",
+            "restores: from a minority",
+            "clock steps on a majority",
+            "instructions applied through a lasting fault",
             "corrections",
             "bundles verified")) {
       assertTrue(totals.getCounts().containsKey(name), "no seed exercised " + name);

@@ -312,7 +312,9 @@ final class SetpointSender {
     if (isRepeated
         || session.sent.hasSamePower(batch, row, clock.getJournalTimeMillis(nowMillis))) {
       boolean needsSetpoint =
-          !isRepeated && session.sent.hasPower() && !leases.canContinue(session, batch);
+          !isRepeated
+              && session.sent.hasPower()
+              && !(batch.hasPower(row) && leases.canContinue(session, batch));
       if (!session.hasAppliedLastSent()) {
         // Its answer will probably make another setpoint unnecessary.
         if (!needsSetpoint && session.getAttemptCount() > 0) {

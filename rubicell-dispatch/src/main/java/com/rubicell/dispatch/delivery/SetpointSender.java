@@ -309,8 +309,10 @@ final class SetpointSender {
       return false;
     }
     boolean isRepeated = session.sent.isRepeatedBy(batch, row);
-    if (isRepeated
-        || session.sent.hasSamePower(batch, row, clock.getJournalTimeMillis(nowMillis))) {
+    // A profile that has fallen to 0 W gets a stop, so that the battery becomes idle.
+    if (batch.hasPower(row) == session.sent.hasPower()
+        && (isRepeated
+            || session.sent.hasSamePower(batch, row, clock.getJournalTimeMillis(nowMillis)))) {
       boolean needsSetpoint =
           !isRepeated
               && session.sent.hasPower()

@@ -50,3 +50,5 @@ fresh JVM, three alternating runs on a shared machine; the second column also ha
 
 Composed method handles were the first plan, and were not built. Reflection's slow first use already comes from the JVM
 generating classes for method handles, and composing them would generate several more for each record.
+
+The ids and the single link version above were later replaced; see [format-evolution.md](format-evolution.md).

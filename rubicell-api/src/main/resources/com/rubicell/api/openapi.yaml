@@ -24,7 +24,7 @@ paths:
         "400": {$ref: "#/components/responses/NotAccepted", description: invalid}
         "409": {$ref: "#/components/responses/NotAccepted", description: id_conflict or out_of_order}
         "410": {$ref: "#/components/responses/NotAccepted", description: outcome_unknown}
-        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, unknown_instruction, unsupported_by_ruleset, missing_prices, expired or issued_in_future"}
+        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, expired or issued_in_future"}
         "503": {$ref: "#/components/responses/NotAccepted", description: no_quorum or overloaded}
         "504": {$ref: "#/components/responses/NotAccepted", description: pending}
         default: {$ref: "#/components/responses/Problem"}
@@ -218,15 +218,35 @@ paths:
   /v1/revocations:
     post:
       operationId: revokeCertificate
-      summary: Revoke a certificate and close its connections
+      summary: Revoke one certificate, or those of an identity, and close their connections
       x-roles: [administrator]
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [serial_number], properties: {serial_number: {type: string, description: Hexadecimal.}}}
+            schema:
+              type: object
+              description: Has either serial_number or identity.
+              properties:
+                serial_number: {type: string, description: 32 hexadecimal digits. Colons and leading zeros are ignored.}
+                identity: {type: string, description: "ROLE:NAME"}
+                issued_until:
+                  type: integer
+                  format: int64
+                  description: The identity's certificates that were issued up to this Unix second are revoked. The default is now, and the maximum is 60 s later.
       responses:
-        "200": {$ref: "#/components/responses/Committed"}
+        "200":
+          description: The revocation is journaled.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [index]
+                properties:
+                  index: {type: integer, format: int64}
+                  serial_number: {type: string}
+                  identity: {type: string}
+                  issued_until: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revisions:
     post:
@@ -610,7 +630,7 @@ components:
         type: {type: string}
         title: {type: string}
         status: {type: integer}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
         detail: {type: string}
     OutcomeEvent:
       type: object
@@ -638,7 +658,7 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
         delivery: {$ref: "#/components/schemas/Delivery"}
         final: {type: boolean}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints]}
         available_w: {type: integer, format: int64}
         detail: {type: string}
     Delivery:

@@ -70,7 +70,7 @@ public final class NodeMain {
    * The JVM would keep a host's old address for 30 s after its name has moved. The last address is
    * still used while the name server does not answer.
    */
-  private static void limitAddressCaching() {
+  static void limitAddressCaching() {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
     Security.setProperty(

@@ -1,0 +1,27 @@
+# Size limits: refuse or divide before the append
+
+## Problem
+
+Five limits were enforced by an exception, or by refusing the request that would have ended the trouble. An exception
+on the leader repeats on each successor, because the cause is in the replicated state or in a request that is sent again.
+
+| Case at 2,000,000 batteries | Options | Choice |
+|---|---|---|
+| A stalled gateway's deliveries make one entry of 44 MB. | Several entries in one tick would pass the 32 MiB of pending bytes, and instructions would be refused. | At most 2 MiB in each tick. The gateway's deregistration waits for the last of them, about 2 s in this case. |
+| A profile of eight points takes 34 MB once retired batteries put zeros in its columns. | A higher limit only moves the case. Several entries would make an instruction not atomic. | A journaled refusal. A re-split cannot be refused, so acceptance also bounds each region at 32 bits for each setpoint. |
+| 1.7 GB of events, the fleet and a staged import exceed the 2 GiB of one array. | Streamed snapshots would remove the limit, but they change every state machine, and the 6 GB heap is the next limit. | The three share 1.8 GB. The oldest events give way, which the API already reports as an unknown outcome. An import is refused at 1.5 GB. |
+| One revocation sends each gateway the whole list, 7 MB, ahead of its grants. | Differences in the feed would still send a new gateway everything at once, and other nodes had a second copy of the logic. | Every node polls for pages of 1,024. Both older paths are deleted. |
+| A full disk refuses `cease` and the statement digests that precede archiving. | | The reserve admits what stops batteries or frees space, and what follows from accepted work. Availability changes stay out, because they never end. |
+
+The bounds were tested against the classes, not on a cluster of that size. The disk case was run on three replicas with
+`tmpfs` disks and under 350 MiB free. Before the change, `cease` was refused and a settler archived nothing in 25 s; after it,
+`cease` was accepted and the settler archived 75 files.
+
+## A trap
+
+A silent gateway's deliveries were marked as due on every tick until it was deregistered. With a bounded entry, the same
+first 2 MiB would have been journaled for ever. A delivery now becomes due only if the marking adds a battery.
+
+## Still unbounded
+
+Revocations are never dropped, at 36 bytes each in the snapshot. They fit in the unshared 347 MB up to several million.

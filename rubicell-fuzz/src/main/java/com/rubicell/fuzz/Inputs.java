@@ -33,10 +33,17 @@ final class Inputs {
     }
   }
 
-  /** Returns the entries of all journals of {@code seed}, in the order of their creation. */
+  /**
+   * Returns the entries of all journals of {@code seed}, in the order of their creation. Half of
+   * the seeds have version 2 rulesets.
+   */
   static List<Entry> createEntries(long seed) {
     var entries = new ArrayList<Entry>();
-    RandomJournals.writeJournals(seed, entries::add);
+    if (seed % 4 < 2) {
+      RandomJournals.writeJournals(seed, entries::add);
+    } else {
+      RandomJournals.writeSpanJournals(2 * seed + 1, entries::add);
+    }
     return entries;
   }
 }

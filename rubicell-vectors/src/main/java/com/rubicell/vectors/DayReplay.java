@@ -53,6 +53,9 @@ public final class DayReplay implements Callable<Integer> {
   @Option(names = "--period-s")
   private int periodSeconds = 1800;
 
+  @Option(names = "--algorithm-version")
+  private int algorithmVersion = Ruleset.LATEST_ALGORITHM_VERSION;
+
   @Option(names = "--seed")
   private long seed = 1;
 
@@ -75,11 +78,11 @@ public final class DayReplay implements Callable<Integer> {
     var journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, periodSeconds, START_SECOND, shardCount),
-            Ruleset.createDefault(1, Math.min(60, periodSeconds)),
+            Ruleset.createDefault(algorithmVersion, Math.min(60, periodSeconds)),
             entries::add);
     journals.appendRuleset(
         firstPeriod + Math.ceilDiv(periodCount, 2),
-        new Ruleset.PayAsInstructed(1, periodSeconds, 50, 403_780_000, 5));
+        new Ruleset.PayAsInstructed(algorithmVersion, periodSeconds, 50, 403_780_000, 5));
     var fleet = new SyntheticFleet(journals, periodSeconds, batteryCount, seed);
     Path trustFile = BundleSigner.writeTrustFile(directory);
     Path stores = Files.createDirectory(directory.resolve("stores"));

@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
@@ -42,13 +44,23 @@ class UnsealedReplayTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @CsvSource({"LIVE,1,0", "LIVE,2,0", "LIVE,3,0", "EARLY_READING,4,1", "OLD_CUT,5,0"})
-  void writesTheSameFiles(Scenario scenario, long seed, int expectedFallbackCount)
+  @CsvSource({
+    "1,LIVE,1,0",
+    "1,LIVE,2,0",
+    "1,LIVE,3,0",
+    "1,EARLY_READING,4,1",
+    "1,OLD_CUT,5,0",
+    "2,LIVE,6,0",
+    "2,LIVE,7,0",
+    "2,OLD_CUT,8,0"
+  })
+  void writesTheSameFiles(
+      int algorithmVersion, Scenario scenario, long seed, int expectedFallbackCount)
       throws IOException {
     var incremental = new SyntheticSettler(directory.resolve("incremental"), 2);
     var reference = new SyntheticSettler(directory.resolve("reference"), 1);
     int fallbackCount = 0;
-    for (Entry entry : writeJournals(scenario, new SplittableRandom(seed))) {
+    for (Entry entry : writeJournals(algorithmVersion, scenario, new SplittableRandom(seed))) {
       reference.appendEntry(entry);
       incremental.appendEntry(entry);
       if (scenario == Scenario.LIVE
@@ -88,12 +100,14 @@ class UnsealedReplayTest {
     }
   }
 
-  private static List<Entry> writeJournals(Scenario scenario, SplittableRandom random) {
+  private static List<Entry> writeJournals(
+      int algorithmVersion, Scenario scenario, SplittableRandom random) {
     var entries = new ArrayList<Entry>();
     var journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, PERIOD_SECONDS, FIRST_PERIOD * PERIOD_SECONDS, 2),
-            new Ruleset.PayAsInstructed(1, 60, 200, 15_000_000, random.nextInt(1, 20)),
+            new Ruleset.PayAsInstructed(
+                algorithmVersion, 60, 200, 15_000_000, random.nextInt(1, 20)),
             entries::add);
     int batteryCount = 0;
     for (int second = 0; second <= PERIOD_COUNT * PERIOD_SECONDS + CLOSE_GRACE_SECONDS; second++) {
@@ -101,6 +115,14 @@ class UnsealedReplayTest {
       if (second < 4 || second % 70 == 0) {
         journals.enrolBatteries("region-" + batteryCount / 3, batteryCount % 2, 1, 0);
         batteryCount++;
+      }
+      if (algorithmVersion == 2 && second % 20 == 3) {
+        var rating = new BatteryRating(random.nextInt(8_000_000), random.nextInt(8_000_000), 1, "");
+        journals.appendEntry(
+            new RatingChange(
+                SyntheticJournals.CALLER,
+                new int[] {random.nextInt(batteryCount)},
+                List.of(rating)));
       }
       long watts = random.nextInt(-5_000_000, 5_000_000);
       long lastIndex =

@@ -24,9 +24,11 @@ public final class ClientMessages {
    *
    * @param probeNanos the sender's monotonic time
    * @param roundTripsMillis by replica; empty unless they are to influence the choice of the leader
+   * @param serviceMillis a lower bound of the leader's service time that probes may not show, or 0
    */
   @MessageId(150)
-  public record LeaderWatch(int journalId, long probeNanos, int[] roundTripsMillis)
+  public record LeaderWatch(
+      int journalId, long probeNanos, int[] roundTripsMillis, int serviceMillis)
       implements Message {}
 
   /**

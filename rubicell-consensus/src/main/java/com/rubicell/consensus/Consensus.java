@@ -143,7 +143,7 @@ final class Consensus {
         RoundTripEcho.class, (peer, echo) -> peerLinks.recordAnswer(peer, echo.probeNanos()));
     registerHandler(
         ForwardedRoundTrips.class,
-        (_, report) -> placement.recordReport(report.client(), report.roundTripsMillis()));
+        (_, report) -> placement.recordReport(report.client(), report.roundTripsMillis(), 0));
     registerHandler(TransferProbe.class, this::handleTransferProbe);
     registerHandler(
         TransferEnd.class,
@@ -424,7 +424,7 @@ final class Consensus {
   private void handleWatch(NodeId watcher, LeaderWatch watch) {
     recordActivity();
     announcer.handleWatch(watcher, watch);
-    placement.handleReport(watcher, watch.roundTripsMillis());
+    placement.handleReport(watcher, watch.roundTripsMillis(), watch.serviceMillis());
   }
 
   /** Answers through the read queue, and so after the response to the probed request. */

@@ -30,10 +30,16 @@ final class LeaderPlacement {
 
   private static final long REPORT_LIFETIME_NANOS = 5 * RoundTripMeter.PROBE_INTERVAL_NANOS;
 
+  /**
+   * A replica that served poorly despite short round trips counts as that slow for this long. If
+   * the fault follows the leadership, each replica is therefore tried once in this time.
+   */
+  private static final long PENALTY_NANOS = 60_000_000_000L;
+
   /** The follower that should lead, and the reason for the log. */
   record Handover(int successor, String reason) {}
 
-  private record ClientReport(int[] roundTripsMillis, long receiveNanos) {}
+  private record ClientReport(int[] roundTripsMillis, int serviceMillis, long receiveNanos) {}
 
   private final ReplicaState state;
   private final StallMonitor stalls;
@@ -43,6 +49,9 @@ final class LeaderPlacement {
 
   /** The last running time at which no follower was clearly better. */
   private long unchallengedNanos;
+
+  private int penaltyMillis;
+  private long penaltyEndNanos;
 
   LeaderPlacement(ReplicaState state, StallMonitor stalls, RoundTripMeter peerLinks) {
     this.state = state;
@@ -65,7 +74,11 @@ final class LeaderPlacement {
     majorityMillisByReplica[state.self] = peerLinks.getMajorityMillis();
     state.broadcastMessage(
         new RoundTripProbe(
-            state.createSenderState(), probeNanos, majorityMillisByReplica[state.self]),
+            state.createSenderState(),
+            probeNanos,
+            Math.max(
+                majorityMillisByReplica[state.self],
+                nowNanos < penaltyEndNanos ? penaltyMillis : 0)),
         peer -> true);
   }
 
@@ -75,8 +88,8 @@ final class LeaderPlacement {
   }
 
   /** Records a client's report, and forwards it to a leader that the client cannot reach. */
-  void handleReport(NodeId client, int[] roundTripsMillis) {
-    if (recordReport(client, roundTripsMillis)) {
+  void handleReport(NodeId client, int[] roundTripsMillis, int serviceMillis) {
+    if (recordReport(client, roundTripsMillis, serviceMillis)) {
       state
           .findLeader(state.options.electionTimeoutNanos())
           .filter(leader -> roundTripsMillis[leader.index()] == UNREACHABLE_MILLIS)
@@ -90,7 +103,7 @@ final class LeaderPlacement {
   }
 
   /** Returns false if the report is empty, or may describe a stall of this replica. */
-  boolean recordReport(NodeId client, int[] roundTripsMillis) {
+  boolean recordReport(NodeId client, int[] roundTripsMillis, int serviceMillis) {
     if (roundTripsMillis.length != state.replicas.size()) {
       reportByClient.remove(client);
       return false;
@@ -98,7 +111,8 @@ final class LeaderPlacement {
     if (stalls.hasJustResumed()) {
       return false;
     }
-    reportByClient.put(client, new ClientReport(roundTripsMillis, state.getRunningNanos()));
+    reportByClient.put(
+        client, new ClientReport(roundTripsMillis, serviceMillis, state.getRunningNanos()));
     return true;
   }
 
@@ -121,8 +135,11 @@ final class LeaderPlacement {
 
   /** Must be called on each tick of the leader. */
   Optional<Handover> findHandover(IntPredicate isEligible) {
+    int observedMillis = computeObservedMillis();
     // A successor would have the same work, so the time for which this leader is busy is excused.
-    long ownMillis = computeServiceMillis(state.self) - stalls.getLongestRecentStallMillis();
+    long ownMillis =
+        Math.max(computeServiceMillis(state.self), observedMillis)
+            - stalls.getLongestRecentStallMillis();
     long nowNanos = state.getRunningNanos();
     if (ownMillis <= state.options.getSlowRoundTripMillis()
         || findBestPeer(peer -> isClearlyBetter(peer, ownMillis)) == ReplicaState.NO_REPLICA) {
@@ -137,9 +154,26 @@ final class LeaderPlacement {
                 (hasHeld || (isCutOff && !isCutOff(peer)))
                     && isEligible.test(peer)
                     && isClearlyBetter(peer, ownMillis));
-    return successor == ReplicaState.NO_REPLICA
-        ? Optional.empty()
-        : Optional.of(new Handover(successor, describeAdvantage(successor)));
+    if (successor == ReplicaState.NO_REPLICA) {
+      return Optional.empty();
+    }
+    if (isClearlyBetter(successor, computeServiceMillis(state.self))) {
+      return Optional.of(new Handover(successor, describeAdvantage(successor)));
+    }
+    penaltyMillis = 2 * observedMillis;
+    penaltyEndNanos = nowNanos + PENALTY_NANOS;
+    return Optional.of(new Handover(successor, "no gateway gets its grants in time"));
+  }
+
+  /** Returns the service time that the best-served gateway has observed, or 0 without a gateway. */
+  private int computeObservedMillis() {
+    int leastMillis = Integer.MAX_VALUE;
+    for (Map.Entry<NodeId, ClientReport> entry : reportByClient.entrySet()) {
+      if (entry.getKey().role() == NodeRole.GATEWAY) {
+        leastMillis = Math.min(leastMillis, entry.getValue().serviceMillis());
+      }
+    }
+    return leastMillis == Integer.MAX_VALUE ? 0 : leastMillis;
   }
 
   private boolean isClearlyBetter(int replica, long otherMillis) {

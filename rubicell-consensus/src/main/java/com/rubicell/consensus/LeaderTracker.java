@@ -50,6 +50,7 @@ public final class LeaderTracker {
 
     private long leaderSilenceNanos;
     private long connectedNanos;
+    private int serviceMillis;
 
     TrackedJournal(int journalId) {
       replicas = JournalIds.getReplicas(settings, journalId);
@@ -102,6 +103,14 @@ public final class LeaderTracker {
     return Objects.requireNonNull(journals.get(journalId)).term;
   }
 
+  /**
+   * Reports that the leader of a tracked journal takes at least {@code serviceMillis} to serve this
+   * node, or with 0, that it serves it in time. Probes are small, so they miss a lack of bandwidth.
+   */
+  public void setServiceMillis(int journalId, int serviceMillis) {
+    Objects.requireNonNull(journals.get(journalId)).serviceMillis = serviceMillis;
+  }
+
   /** Returns how this node reaches each tracked journal, by ascending journal id. */
   public List<LinkHealth> listLinkHealth() {
     return journals.values().stream().map(journal -> journal.links.getHealth()).toList();
@@ -121,7 +130,8 @@ public final class LeaderTracker {
             probeNanos,
             reportsRoundTrips && journal.connectedNanos >= CONNECTION_TIME_NANOS
                 ? journal.links.copyRoundTripsMillis()
-                : new int[0]);
+                : new int[0],
+            journal.serviceMillis);
     journal.replicas.forEach(replica -> environment.send(replica, watch));
   }
 

@@ -9,9 +9,9 @@ import java.util.List;
  * details.
  */
 enum Scenario {
-  RANDOM_FAULTS(17),
+  RANDOM_FAULTS(14),
   RESTORE(1),
-  HELD_FAULT(0),
+  HELD_FAULT(3),
   LONG_OUTAGE(1),
   CLOCK_STEP(1);
 

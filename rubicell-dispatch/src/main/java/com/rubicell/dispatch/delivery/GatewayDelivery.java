@@ -80,6 +80,7 @@ public final class GatewayDelivery implements EnrolmentView {
         TimeUnit.MILLISECONDS.toNanos(grantIntervalMillis),
         () -> {
           leaderTracker.findLeader(JournalIds.DISPATCH).ifPresent(this::requestGrant);
+          leaderTracker.setServiceMillis(JournalIds.DISPATCH, computeServiceMillis());
           lookupClient.sendRequest();
           clock.setInputLagMillis(sink.getInputLagMillis());
         });
@@ -250,6 +251,15 @@ public final class GatewayDelivery implements EnrolmentView {
     if (session.isAttached && bootId == session.link.getBootId()) {
       sender.handleConfirmation(session, setpointIndex, deadlineUptimeMillis, result);
     }
+  }
+
+  /** Half of a stale grant's age is left out, because it includes the waits between requests. */
+  private int computeServiceMillis() {
+    int windowMillis = settings.deliveryWindowMillis();
+    int ageMillis = clock.getGrantAgeMillis();
+    return clock.hasReceivedGrant() && ageMillis > windowMillis / 2
+        ? Math.min(ageMillis, windowMillis) / 2
+        : 0;
   }
 
   private void requestGrant(NodeId leader) {

@@ -91,11 +91,32 @@ class SlowGatewayTest {
   }
 
   @Test
+  void leaderWithoutBandwidthToTheGatewaysHandsOver() {
+    limitBandwidth(cluster.awaitLeader().environment.getNodeId());
+    cluster.submitInstruction(0, 1_000);
+    cluster.runForMillis(2_000);
+    cluster.assertRegionFollows(0, 1_000);
+  }
+
+  @Test
+  void eachReplicaLeadsOnceIfNoneHasBandwidth() {
+    long term = cluster.awaitLeader().journal.getStatus().term();
+    DeliveryCluster.SETTINGS.getDispatchReplicas().forEach(this::limitBandwidth);
+    cluster.runForMillis(50_000);
+    assertEquals(term + 2, cluster.awaitLeader().journal.getStatus().term());
+  }
+
+  @Test
   void silentBatteryIsAvoidedUntilItIsOffline() {
     cluster.batteries.get(2).isReachable = false;
     assertStatesAfter(1_700, "preferred preferred avoided preferred");
     assertStatesAfter(2_000, "preferred preferred avoided preferred");
     assertStatesAfter(2_600, "preferred preferred offline preferred");
+  }
+
+  private void limitBandwidth(NodeId replica) {
+    cluster.gateways.forEach(
+        each -> network.setLinkBandwidth(replica, each.environment.getNodeId(), 1_500));
   }
 
   private void delayNode(NodeId source, int delayMillis) {

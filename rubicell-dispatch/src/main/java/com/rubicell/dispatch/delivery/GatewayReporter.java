@@ -97,11 +97,13 @@ final class GatewayReporter {
     }
     tickCount++;
     long nowMillis = clock.getNowMillis();
+    // Journal time may have been slewed back by 5% since an old grant.
+    long slewMillis = clock.canSend(nowMillis) ? 0 : clock.getGrantAgeMillis() / 20;
     for (GatewayRegion region : regions) {
       SetpointBatch current = region.findCurrentBatch();
       if (current != null
-          && clock.canSend(nowMillis)
-          && clock.getJournalTimeMillis(nowMillis) >= current.times.getEndMillis()) {
+          && clock.hasReceivedGrant()
+          && clock.getJournalTimeMillis(nowMillis) - slewMillis >= current.times.getEndMillis()) {
         region.finishCurrentBatch();
       }
       if (isScanDue(region)) {

@@ -107,6 +107,15 @@ class SlowGatewayTest {
   }
 
   @Test
+  void setpointsThatEndWithoutAUsableGrantAreUndelivered() {
+    cluster.gateways.forEach(each -> delayNode(each.environment.getNodeId(), 300));
+    cluster.runForMillis(1_000);
+    long index = cluster.awaitLeader().appendCommand(new TestReplica.Instruct(0, 1_000, 2_000));
+    cluster.runForMillis(5_000);
+    assertEquals(4, cluster.awaitLeader().getDelivery(index).undelivered());
+  }
+
+  @Test
   void silentBatteryIsAvoidedUntilItIsOffline() {
     cluster.batteries.get(2).isReachable = false;
     assertStatesAfter(1_700, "preferred preferred avoided preferred");

@@ -1,6 +1,6 @@
 package com.rubicell.settlement.statement;
 
-/** One region under {@code gb-balancing/1}. Bid volumes are negative or zero. */
+/** One region under {@code gb-balancing}. Bid volumes are negative or zero. */
 public record GbBalancingResult(
     long offerPrice,
     long bidPrice,

@@ -3,7 +3,7 @@ package com.rubicell.settlement.statement;
 import java.util.List;
 
 /**
- * One region under {@code pay-as-instructed/1}.
+ * One region under {@code pay-as-instructed}.
  *
  * @param amountPence the sum over the lines
  * @param shortfallJ the sum of the shortfalls that were not waived

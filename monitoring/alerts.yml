@@ -25,6 +25,30 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is still recovering"
           runbook: docs/monitoring.md#runbook
+      - alert: RubicellSlowHost
+        expr: rubicell_link_slow == 1
+        for: 15s
+        labels:
+          severity: warning
+        annotations:
+          summary: "The host of {{ $labels.instance }} is slow"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellReplicaUnreachable
+        expr: rubicell_link_unreachable_replicas > scalar(sum(1 - up{job="rubicell"}))
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a replica that is running"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellReplicaLagging
+        expr: rubicell_journal_is_lagging * rubicell_journal_has_leader == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} does not keep up with its journal"
+          runbook: docs/monitoring.md#runbook
       - alert: RubicellFrequentElections
         expr: changes(rubicell_journal_term[15m]) > 4
         labels:
@@ -45,6 +69,13 @@ groups:
           severity: critical
         annotations:
           summary: "Instructions were answered with {{ $labels.reason }}"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellInstructionUnsent
+        expr: time() - max(rubicell_dispatch_last_unsent_timestamp_seconds) < 900
+        labels:
+          severity: critical
+        annotations:
+          summary: "An accepted instruction ended without reaching any battery"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellGatewayWithoutGrant
         expr: rubicell_gateway_has_grant == 0

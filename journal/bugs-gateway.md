@@ -12,3 +12,13 @@
 | **A connected battery followed a superseded setpoint until its lease ended**, if the newer setpoint ended before it could be sent. | `hold_overrun_ms` was 13,954 after a 2 s pause of a gateway. | The gateway revokes that lease at the battery's next status. `GatewayDeliveryTest` |
 | **An overloaded gateway sent almost no setpoints.** Each turn of its loop read every ready socket, but wrote only one slice. | `P1_UNSENT` violations with 36,000 batteries on 8 starved cores. The thread spent 79% of its time reading, and wrote about 250 of 12,000 PUBACKs a second. | A turn reads at most 48 sockets, and writes up to 24 setpoints and 24 PUBACKs. `StreamPollerTest` |
 | A full gateway ran out of file descriptors, because sockets that waited for a paused handshake thread were not yet counted. | A rolling restart with 72,000 batteries. | The acceptor counts and closes them; `MqttListenerTest`. |
+
+## An exception in a client's input only closed that connection
+
+Socket input runs outside the tasks whose exceptions stop a node, so a fault in the barrier's accounting was logged and the
+gateway went on with partly updated state. It now stops the process.
+
+That makes any exception that a client can cause an outage, so `ExtremeInputTest` sends extreme values and damaged packets to the
+production classes. It failed in 135 of 200 seeds at once, on ordinary input: a hub's last reading and its `detach` in one message.
+Readings are submitted after the whole message is decoded, and by then the session was gone. A slot change that follows a reading
+now waits for that submission. After the fix, 400 seeds passed.

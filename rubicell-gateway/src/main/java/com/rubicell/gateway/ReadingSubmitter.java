@@ -217,8 +217,7 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   /** An MQTT library resends its unacknowledged messages before the hub can attach their slots. */
-  private void holdUnattachedReading(
-      int slot, long second, int energyJoules, long instructionIndex) {
+  void holdUnattachedReading(int slot, long second, int energyJoules, long instructionIndex) {
     Device device = getSource().getDevice();
     HeldMessage message = holdMessage();
     if (message.readings.getReadingCount() == 0) {

@@ -8,6 +8,9 @@ import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.protocol.FormatException;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,14 @@ final class ReportProcessor implements ReportHandler {
   // The state of the message that is being decoded.
   private @Nullable DeviceConnection source;
   private int messageReadingCount;
+
+  /**
+   * Attachments and detachments that follow a reading, whose session must last until it is
+   * submitted.
+   */
+  private final List<Runnable> deferredSlotChanges = new ArrayList<>();
+
+  private final BitSet changingSlots = new BitSet();
 
   ReportProcessor(Gateway gateway) {
     this.gateway = gateway;
@@ -33,6 +44,8 @@ final class ReportProcessor implements ReportHandler {
     boolean isBacklog = topic.kind() == Topic.Kind.BACKLOG;
     source = connection;
     messageReadingCount = 0;
+    deferredSlotChanges.clear();
+    changingSlots.clear();
     gateway.submitter.beginMessage(connection, packetId, isBacklog);
     try {
       PayloadDecoder.decodeReports(topic.format(), bytes, offset, length, this);
@@ -48,6 +61,7 @@ final class ReportProcessor implements ReportHandler {
       connection.acknowledgeMessage(packetId, 0);
     } else {
       gateway.submitter.submitMessage();
+      deferredSlotChanges.forEach(Runnable::run);
     }
   }
 
@@ -58,8 +72,7 @@ final class ReportProcessor implements ReportHandler {
       long uptimeMillis,
       int stateOfChargeWattHours,
       StatusExtension extension) {
-    Device device = getSource().getDevice();
-    BatterySession session = device.findSession(slot);
+    BatterySession session = findSession(slot);
     // A battery that cannot receive setpoints must not count as available.
     if (getSource().checkSubscription() && session != null) {
       gateway.delivery.recordStatus(
@@ -70,7 +83,11 @@ final class ReportProcessor implements ReportHandler {
   @Override
   public void handleReading(int slot, long second, int energyJoules, long instructionIndex) {
     messageReadingCount++;
-    gateway.submitter.addReading(slot, second, energyJoules, instructionIndex);
+    if (changingSlots.get(slot)) {
+      gateway.submitter.holdUnattachedReading(slot, second, energyJoules, instructionIndex);
+    } else {
+      gateway.submitter.addReading(slot, second, energyJoules, instructionIndex);
+    }
   }
 
   @Override
@@ -80,7 +97,7 @@ final class ReportProcessor implements ReportHandler {
       long setpointIndex,
       long deadlineUptimeMillis,
       ConfirmationResult result) {
-    BatterySession session = getSource().getDevice().findSession(slot);
+    BatterySession session = findSession(slot);
     if (session != null) {
       gateway.delivery.recordConfirmation(
           session, bootId, setpointIndex, deadlineUptimeMillis, result);
@@ -98,12 +115,27 @@ final class ReportProcessor implements ReportHandler {
 
   @Override
   public void handleAttach(int slot, String batteryId) {
-    requireHub("attach").requestAttachment(slot, batteryId);
+    Device hub = requireHub("attach");
+    changeSlot(slot, () -> hub.requestAttachment(slot, batteryId));
   }
 
   @Override
   public void handleDetach(int slot) {
-    requireHub("detach").detachSlot(slot);
+    Device hub = requireHub("detach");
+    changeSlot(slot, () -> hub.detachSlot(slot));
+  }
+
+  private void changeSlot(int slot, Runnable change) {
+    if (messageReadingCount == 0) {
+      change.run();
+    } else {
+      changingSlots.set(slot);
+      deferredSlotChanges.add(change);
+    }
+  }
+
+  private @Nullable BatterySession findSession(int slot) {
+    return changingSlots.get(slot) ? null : getSource().getDevice().findSession(slot);
   }
 
   private DeviceConnection getSource() {

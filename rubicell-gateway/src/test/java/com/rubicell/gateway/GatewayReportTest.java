@@ -99,6 +99,19 @@ class GatewayReportTest {
   }
 
   @Test
+  void countsEachReadingOfAMessageForTheBatteryThatThenHadItsSlot() {
+    JsonClient hub = connectHub();
+    String reading = formatReading(700, second, 1);
+
+    hub.sendReport(
+        "[" + reading + ",{'type':'attach','slot':700,'battery_id':'b3'}," + reading + "]");
+
+    hub.expectPacket("PUBACK", 0, "");
+    assertEquals(2, countCommittedReadings());
+    assertEquals(0, fixture.gateway.getUploader().getStatistics().duplicateCount());
+  }
+
+  @Test
   void detachesABatteryThatMovesToAnotherHub() {
     JsonClient hub = connectHub();
 

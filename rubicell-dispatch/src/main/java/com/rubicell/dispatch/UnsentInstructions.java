@@ -43,29 +43,30 @@ final class UnsentInstructions {
    */
   static boolean isUnsent(EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
     DeliveryCounts counts = status.delivery();
-    return hasEnded(status, timeMillis)
+    return hasBeenInForce(status, timeMillis)
         && !mayHaveStarted(status, counts)
         && (counts.undelivered() > 0 || counts.superseded() > 0)
-        && status.spans().stream().anyMatch(remainder -> isLongEnough(status, remainder.span()))
         && delivery.getOpenDelivery(status.index()).equals(DeliveryCounts.ZERO);
   }
 
   /** Returns whether {@link #isUnsent} depends on results that the gateways are about to report. */
   static boolean isUndecided(EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
-    if (!hasEnded(status, timeMillis)) {
+    if (!hasBeenInForce(status, timeMillis)) {
       return false;
     }
     DeliveryCounts openCounts = delivery.getOpenDelivery(status.index());
     return openCounts.pending() > 0 && !mayHaveStarted(status, status.delivery().add(openCounts));
   }
 
-  private static boolean hasEnded(EventStatus status, long timeMillis) {
+  /** Returns whether the instruction has ended, after long enough in force to be sent. */
+  private static boolean hasBeenInForce(EventStatus status, long timeMillis) {
     for (SpanInForce remainder : status.spans()) {
       if (!remainder.span().isEmpty() && remainder.span().endMillis() > timeMillis) {
         return false;
       }
     }
-    return status.event() instanceof InstructionAccepted;
+    return status.event() instanceof InstructionAccepted
+        && status.spans().stream().anyMatch(remainder -> isLongEnough(status, remainder.span()));
   }
 
   private static boolean isLongEnough(EventStatus status, Span span) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.GatewayReport;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
@@ -98,6 +99,21 @@ class UnsentInstructionTest {
     }
 
     assertEquals(List.of(), listUnsentIds());
+  }
+
+  @Test
+  void acknowledgesASkippedInstructionAfterAFailoverWithoutWaitingForResults() {
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(message instanceof GatewayReport));
+    fixture.requireAccepted(request);
+    fixture.requireAccepted(fixture.createRequest("b", 1_000, "north", "south"));
+    leader.environment().pause();
+
+    var outcome = fixture.startSubmission(request, Optional.empty());
+    fixture.runForMillis(400);
+    assertTrue(outcome.isDone());
   }
 
   private void pauseFollowers() {

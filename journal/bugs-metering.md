@@ -10,3 +10,7 @@
 | After a long pause, the leader took the wall-clock times in queued messages as current, so journal time stood still 12 s in the past. A grant carried that time to a gateway, which refused valid readings. | Simulation, `P3_READING`, 1 of 15,000 seeds. | A clock sample that is much earlier than the last counts only when another confirms it a second later. |
 | During a dispatch outage that outlasted the leases, batteries went idle as they should. Their gateway marked them all as not delivering, so every instruction was refused for five minutes after the outage. | Simulation, `PROGRESS`, 1 of 15,000 seeds. | A gateway judges delivery only while the battery's lease is being renewed. |
 | A retired battery could not connect, so the readings that it had buffered while enrolled were lost. | Reading the code. The simulation exempted retired batteries from its check that every reading is answered. | A retired battery gets a session that only uploads, and later seconds are refused as `after_retirement`. The exemption is gone, and `StatementPublicationTest` follows such a reading into a verified correction. |
+| Lowering a rating made the gateway refuse the battery's earlier readings. The mirror case was a gateway that had not heard of an increase. | An independent test of a running cluster; the mirror case by going through each refusal reason. | The dispatch state keeps former ratings for the horizon, and [a refusal waits until it is certain](reading-refusals.md). |
+| A refused reading of 13 MJ became its region's `metered_w`. | An independent test. | Telemetry is fed after validation, and only by readings that are on time. |
+| A resent message with a `credit_request` was rejected as malformed if it preceded the subscription. Paho takes that PUBACK for success, so its readings were deleted. | Going through each refusal reason. | The request is ignored and the readings are taken. |
+| A pause of all nodes used up a seal's 5 s wait, so punctual readings missed revision 0. | An independent test. | The wait counts polls. A deadline in journal time would have expired during the same pause, and a counter in memory would restart with each leader, so each second is journaled. |

@@ -17,9 +17,30 @@ shuffled readings in 30 s.
 A battery's seconds are sorted intervals in one array, so the usual reading extends the last bound. Copies
 share the arrays until one side writes, and snapshots use the same mechanism.
 
-A battery that reports every other second would grow its array by 690 kB a day. Closing its oldest gaps would
-bound that, but a late reading in a closed gap would then be acknowledged and never counted. Instead, beyond
-4,096 intervals the oldest seconds become untracked, and readings for them are refused by name.
+## The whole horizon in bounded memory
+
+The first version kept 4,096 intervals for each battery and refused older seconds. It assumed that only a broken battery has
+that many. Any shuffled backlog of six hours does (A2), and 90,000 batteries with a year of ordinary gaps filled a 6 GB heap
+below the limit (A4). Three gaps a day for 180,000 batteries are 461 million over the horizon, so they must be on disk.
+
+| Option | Verdict |
+|---|---|
+| A bitmap for each period | Not built. Uncompressed it is 40 MB a period and 1.7 TB in all, and compressed it is intervals again. |
+| Pages of (day, 1,024 batteries), rewritten in place | Not built. One read answers a search. But a page can be newer than the snapshot or the restored log beside it, and would then call a reading a duplicate that the journal lacks. |
+| **Immutable files named by their hash, listed in the snapshot** | Chosen. Repair, transfer and archiving are each a copy of a file by name, and applying an entry never reads the disk. |
+
+Settlement drops duplicates itself, so forgetting an interval costs an empty correction, while inventing one loses a reading.
+Every fallback therefore forgets. Files, searches and snapshots share one disk queue, which orders them without further state.
+
+Files are never merged. A search reads one block of each file that is newer than the reading and covers its battery: 18 ms at
+854 days. A shuffled backlog is the bad case, because its intervals are paged out before their neighbours arrive: three weeks
+left 53 files of 4 MB in all, and a message took 21 ms. Thousands of such batteries at once would need merging.
+
+Searches first took 4.9 ms even for yesterday's readings, all of it spent comparing 2,000 keys with 2,562 files. Skipping files by
+time and by binary search made that 0.4 ms. Both are from a shared, loaded machine; `docs/metering.md` has the command.
+
+A test with shuffled duplicates found one bug: paging out a late interval moved the battery's first resident second backward, so
+the seconds above it were no longer searched for.
 
 ## Measurements
 

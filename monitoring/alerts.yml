@@ -93,6 +93,30 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} commits no readings"
           runbook: docs/monitoring.md#runbook
+      - alert: RubicellClockWrong
+        expr: abs(rubicell_journal_clock_offset_seconds) > 1 or delta(rubicell_journal_clock_steps[15m]) > 0
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: "The clock of {{ $labels.instance }} has stepped or differs from journal time"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellBatteryClocksWrong
+        expr: sum(rate(rubicell_gateway_readings_skewed_total[2m])) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Some batteries label their readings over 30 s early or late"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellSealWithoutShard
+        expr: max(rubicell_dispatch_seal_missing_shards) > 0
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: "A seal is waiting for a metering shard, or went without it"
+          runbook: docs/monitoring.md#runbook
       - alert: RubicellPeriodNotSealed
         expr: time() - (max(rubicell_dispatch_sealed_until_timestamp_seconds) or vector(0)) > 2100
         for: 1m

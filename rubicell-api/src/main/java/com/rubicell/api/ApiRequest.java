@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.transport.Identity;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -133,6 +134,10 @@ public final class ApiRequest {
     sendJson(problem.getStatus(), problem.toProblem());
   }
 
+  static boolean isHead(RoutingContext routing) {
+    return routing.request().method().equals(HttpMethod.HEAD);
+  }
+
   static void writeJson(RoutingContext routing, int status, JsonNode body) {
     writeBytes(
         routing,
@@ -141,15 +146,15 @@ public final class ApiRequest {
         (body + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
-  private static void writeBytes(
-      RoutingContext routing, int status, String contentType, byte[] body) {
+  static void writeBytes(RoutingContext routing, int status, String contentType, byte[] body) {
     if (!routing.response().ended() && !routing.response().closed()) {
       routing
           .response()
           .setStatusCode(status)
           .putHeader("content-type", contentType)
           .putHeader("x-content-type-options", "nosniff")
-          .end(Buffer.buffer(body));
+          .putHeader("content-length", Integer.toString(body.length))
+          .end(Buffer.buffer(isHead(routing) ? new byte[0] : body));
     }
   }
 }

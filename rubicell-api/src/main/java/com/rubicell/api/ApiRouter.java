@@ -5,6 +5,7 @@ import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ public final class ApiRouter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiRouter.class);
   private static final String CALLER_KEY = "caller";
+
+  /** Routes of this order or above follow every endpoint. */
+  private static final int UNMATCHED_ORDER = Integer.MAX_VALUE / 2;
 
   /**
    * A registered endpoint. {@code path} has Vert.x's syntax, such as {@code /v1/instructions/:id}.
@@ -68,26 +73,13 @@ public final class ApiRouter {
         routing ->
             sendProblem(
                 routing, ApiException.createInvalid("the request line or a header is malformed")));
-    router.errorHandler(
-        404,
-        routing ->
-            sendProblem(
-                routing,
-                new ApiException(
-                    404, "not_found", "there is no endpoint " + routing.request().path())));
-    router.errorHandler(
-        405,
-        routing ->
-            sendProblem(
-                routing,
-                new ApiException(
-                    405,
-                    "invalid",
-                    routing.request().path() + " does not accept " + routing.request().method())));
+    router.errorHandler(404, ApiRouter::refuseUnmatchedRequest);
+    router.route().last().handler(ApiRouter::refuseUnmatchedRequest);
   }
 
   /**
-   * Adds a GET endpoint. The handler runs on the HTTP thread and may throw {@link ApiException}.
+   * Adds a GET endpoint, which also answers HEAD. The handler runs on the HTTP thread and may throw
+   * {@link ApiException}.
    */
   public void addGet(String path, Set<AccessRole> allowedRoles, Consumer<ApiRequest> handler) {
     addEndpoint(Endpoint.parseTemplate(HttpMethod.GET, path, allowedRoles), 0, handler);
@@ -100,8 +92,7 @@ public final class ApiRouter {
 
   /** Adds a route that needs no identity. Its body is never read. */
   void addAnonymous(HttpMethod method, String path, Consumer<RoutingContext> handler) {
-    router
-        .route(method, path)
+    createRoute(method, path)
         .handler(handler::accept)
         .failureHandler(routing -> sendProblem(routing, describeFailure(routing, 0)));
   }
@@ -124,8 +115,7 @@ public final class ApiRouter {
           routing.request().headers().remove("content-type");
           routing.next();
         };
-    router
-        .route(endpoint.method(), endpoint.path())
+    createRoute(endpoint.method(), endpoint.path())
         .handler(authorization)
         .handler(BodyHandler.create(false).setBodyLimit(maxBodyBytes))
         .handler(
@@ -134,6 +124,37 @@ public final class ApiRouter {
               handler.accept(new ApiRequest(routing, routing.get(CALLER_KEY)));
             })
         .failureHandler(routing -> sendProblem(routing, describeFailure(routing, maxBodyBytes)));
+  }
+
+  /** Adds a route, and a later one that records its methods for requests that no route takes. */
+  private Route createRoute(HttpMethod method, String path) {
+    List<HttpMethod> methods =
+        method.equals(HttpMethod.GET) ? List.of(method, HttpMethod.HEAD) : List.of(method);
+    Route route = router.route(path);
+    methods.forEach(route::method);
+    router
+        .route(path)
+        .order(UNMATCHED_ORDER + router.getRoutes().size())
+        .handler(
+            routing -> {
+              methods.forEach(allowed -> routing.response().headers().add("allow", allowed.name()));
+              routing.next();
+            });
+    return route;
+  }
+
+  private static void refuseUnmatchedRequest(RoutingContext routing) {
+    String path = routing.request().path();
+    String allowedMethods =
+        String.join(", ", new TreeSet<>(routing.response().headers().getAll("allow")));
+    if (allowedMethods.isEmpty()) {
+      sendProblem(routing, new ApiException(404, "not_found", "there is no endpoint " + path));
+      return;
+    }
+    routing.response().putHeader("allow", allowedMethods);
+    sendProblem(
+        routing,
+        new ApiException(405, "invalid", path + " does not accept " + routing.request().method()));
   }
 
   private static void checkQueryParameters(RoutingContext routing, Endpoint endpoint) {

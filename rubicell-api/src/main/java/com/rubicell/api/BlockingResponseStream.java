@@ -16,18 +16,20 @@ import java.util.function.Supplier;
 
 /**
  * A response body for a thread that may block. Each write waits until the socket has taken it, so a
- * slow client holds one buffer.
+ * slow client holds one buffer. For a HEAD request the first write fails, which stops the producer.
  */
 final class BlockingResponseStream extends OutputStream {
   private static final long WRITE_TIMEOUT_SECONDS = 60;
 
   private final HttpServerResponse response;
   private final Context context;
+  private final boolean isHead;
   private boolean isStarted;
 
   /** Must be called on the HTTP thread. */
   BlockingResponseStream(ApiRequest request) {
     this.response = request.getRouting().response();
+    this.isHead = ApiRequest.isHead(request.getRouting());
     this.context = request.getRouting().vertx().getOrCreateContext();
   }
 
@@ -53,6 +55,9 @@ final class BlockingResponseStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    if (isHead) {
+      throw new IOException("the response to HEAD has no body");
+    }
     Buffer buffer = Buffer.buffer(length).appendBytes(bytes, offset, length);
     awaitOperation(() -> response.write(buffer));
   }
@@ -61,9 +66,16 @@ final class BlockingResponseStream extends OutputStream {
     awaitOperation(response::end);
   }
 
-  /** Resets the stream, so that the client cannot take a truncated body for a complete one. */
+  /** Resets a response with a body, so that the client cannot take it for a complete one. */
   void abortResponse() {
-    context.runOnContext(_ -> response.reset());
+    context.runOnContext(
+        _ -> {
+          if (isHead) {
+            response.end();
+          } else {
+            response.reset();
+          }
+        });
   }
 
   private void awaitOperation(Supplier<Future<Void>> operation) throws IOException {

@@ -134,6 +134,7 @@ final class ConsoleLogin {
 
   private static void checkCsrfHeader(RoutingContext routing) {
     if (!routing.request().method().equals(HttpMethod.GET)
+        && !ApiRequest.isHead(routing)
         && routing.request().getHeader(CSRF_HEADER) == null) {
       throw new ApiException(403, "forbidden", "a console POST needs the header " + CSRF_HEADER);
     }

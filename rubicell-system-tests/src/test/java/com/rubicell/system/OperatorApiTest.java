@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Holds a running cluster to docs/operator-api.md and to the OpenAPI document, against which every
@@ -226,6 +228,66 @@ class OperatorApiTest {
     assertEquals(event.get("sha256"), get(path + "/bundle", 200).at("/statement/sha256"));
     assertFalse(get("/v1/statements", 200).get("statements").isEmpty());
     assertEquals(1, get("/v1/rulesets", 200).get("rulesets").size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--http1.1", "--http2"})
+  void answersHeadAndListsTheAllowedMethods(String protocolOption) throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("curl"), "curl is not on PATH");
+    waitUntil(
+        "a statement is published",
+        () -> !operator.get("/v1/statements").parseJson().path("statements").isEmpty());
+    String statement =
+        "/v1/statements/" + get("/v1/statements", 200).at("/statements/0/period") + "/0";
+    for (String target : List.of("/v1/openapi.yaml", statement)) {
+      assertHeaders(
+          200,
+          "content-length: " + operator.get(target).body().length,
+          target,
+          protocolOption,
+          "--head");
+    }
+    assertHeaders(
+        200, "content-type: application/zip", statement + "/bundle.zip", protocolOption, "--head");
+    assertHeaders(
+        404, "content-type: application/problem+json", "/v1/absent", protocolOption, "--head");
+    assertHeaders(405, "allow: POST", "/v1/instructions", protocolOption, "--head");
+    assertHeaders(405, "allow: GET, HEAD", "/v1/instructions/one", protocolOption, "-XDELETE");
+    assertHeaders(405, "allow: GET, HEAD, POST", "/v1/rulesets", protocolOption, "-XPUT");
+  }
+
+  /** Sends the request twice on one connection, which a stray body would corrupt. */
+  private static void assertHeaders(
+      int expectedStatus, String expectedHeader, String target, String... options)
+      throws Exception {
+    String url = operator.getEndpoints().getFirst().resolve(target).toString();
+    var command =
+        new ArrayList<>(
+            List.of(
+                "curl",
+                "-sSi",
+                "--max-time",
+                "60",
+                "--cacert",
+                "ca.pem",
+                "--cert",
+                "certificate.pem",
+                "--key",
+                "key.pem",
+                url,
+                url));
+    command.addAll(List.of(options));
+    String output =
+        CommandResult.runProcess(
+                new ProcessBuilder(command)
+                    .directory(
+                        cluster.getDirectory().getCredentialsDirectory(AccessRole.VIEWER).toFile()))
+            .requireSuccess();
+    assertEquals(
+        2,
+        output.lines().filter(line -> line.matches("HTTP/\\S+ " + expectedStatus + ".*")).count(),
+        output);
+    assertEquals(2, output.lines().filter(expectedHeader::equals).count(), output);
   }
 
   @Test

@@ -184,7 +184,7 @@ public final class ApiWarmUp {
       DispatchRequest.Submit submission, Consumer<DispatchReply.Outcome> callback) {
     Digest digest =
         Digest.compute(
-            RecordCodec.of(DispatchCall.class).encode(new DispatchCall(1, 1, submission)));
+            RecordCodec.of(DispatchCall.class).encode(new DispatchCall(1, 1, "", submission)));
     long startMillis = submission.instruction().issuedAtMillis();
     var accepted =
         new DispatchReply.Accepted(

@@ -9,8 +9,10 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.protocol.Environment;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -22,8 +24,18 @@ import java.util.stream.Collectors;
 public final class DispatchAccess {
   private static final int MAX_LISTED_ERRORS = 100;
 
+  /**
+   * Three quarters of the client's limit, which also covers commands and the node's own queries.
+   */
+  private static final int MAX_OPEN_QUERY_COUNT = 768;
+
   private final Environment environment;
   private final DispatchClient client;
+
+  /** By caller. Used only on the node thread, as is {@link #openQueryCount}. */
+  private final Map<String, Integer> openQueryCounts = new HashMap<>();
+
+  private int openQueryCount;
 
   public DispatchAccess(Environment environment, DispatchClient client) {
     this.environment = environment;
@@ -48,14 +60,42 @@ public final class DispatchAccess {
    */
   <R extends DispatchReply> void fetchReply(
       ApiRequest request, DispatchRequest.Query query, Class<R> replyType, Consumer<R> consumer) {
-    environment.execute(
-        () ->
-            client.sendQuery(
-                query,
-                replyType,
-                reply ->
-                    request.resume(
-                        () -> consumer.accept(reply.orElseThrow(DispatchAccess::createNoQuorum)))));
+    environment.execute(() -> forwardQuery(request, query, replyType, consumer));
+  }
+
+  /**
+   * A caller may hold no more open queries than remain free, so however many callers saturate the
+   * node, another is admitted.
+   */
+  private <R extends DispatchReply> void forwardQuery(
+      ApiRequest request, DispatchRequest.Query query, Class<R> replyType, Consumer<R> consumer) {
+    String caller = request.getCaller().toString();
+    int callerCount = openQueryCounts.getOrDefault(caller, 0);
+    if (callerCount >= MAX_OPEN_QUERY_COUNT - openQueryCount) {
+      request.sendProblem(
+          new ApiException(
+              429, "overloaded", caller + " already has " + callerCount + " queries in progress"));
+      return;
+    }
+    openQueryCount++;
+    openQueryCounts.put(caller, callerCount + 1);
+    client.sendQuery(
+        caller,
+        query,
+        replyType,
+        reply -> {
+          openQueryCount--;
+          openQueryCounts.computeIfPresent(caller, (_, count) -> count == 1 ? null : count - 1);
+          if (reply.isPresent()) {
+            request.resume(() -> consumer.accept(reply.get()));
+          } else if (client.hasQuorum()) {
+            request.sendProblem(
+                new ApiException(
+                    503, "overloaded", "the dispatch leader did not answer the query in time"));
+          } else {
+            request.sendProblem(createNoQuorum());
+          }
+        });
   }
 
   /** Answers {@code request} with the result of {@code command}. */

@@ -290,7 +290,8 @@ public final class FleetRoutes {
           .put("instruction_index", region.instructionIndex())
           .put("instructed_w", region.instructedWatts())
           .put("shortfall_w", region.shortfallWatts())
-          .put("metered_w", region.meteredWatts());
+          .put("metered_w", region.meteredWatts())
+          .put("reporting_count", region.reportingCount());
     }
     return body;
   }

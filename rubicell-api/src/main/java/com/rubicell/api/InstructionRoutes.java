@@ -110,9 +110,13 @@ public final class InstructionRoutes {
   public void register(ApiRouter router) {
     registerSubmission(router);
     router.addPost("/v1/instruction-batches", OPERATORS, 16 * MAX_BODY_BYTES, this::handleBatch);
-    router.addGet("/v1/instructions/:id", ApiRouter.READERS, this::handleStatus);
+    registerStatus(router);
     router.addGet("/v1/regions/:id/schedule", ApiRouter.READERS, this::handleSchedule);
     router.addGet("/v1/events?after&limit&wait_s", ApiRouter.READERS, this::handleEvents);
+  }
+
+  void registerStatus(ApiRouter router) {
+    router.addGet("/v1/instructions/:id", ApiRouter.READERS, this::handleStatus);
   }
 
   void registerSubmission(ApiRouter router) {

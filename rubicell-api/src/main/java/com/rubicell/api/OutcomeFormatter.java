@@ -7,6 +7,7 @@ import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.StatementDigest;
 import java.math.BigDecimal;
@@ -122,9 +123,12 @@ final class OutcomeFormatter {
               .set(
                   "regions",
                   ScheduleFormatter.formatRegions(accepted.regionIndexes(), reply.ids()));
-      case DispatchEvent.InstructionRefused refused ->
-          putRefusal(
-              json.put("detail", refused.detail()), refused.reason(), refused.availableWatts());
+      case DispatchEvent.InstructionRefused refused -> {
+        putRefusal(
+            json.put("detail", refused.detail()), refused.reason(), refused.availableWatts());
+        Refusal.parseRegionIds(refused.detail())
+            .forEach(regionId -> json.withArrayProperty("regions").add(regionId));
+      }
       case DispatchEvent.SealIncomplete seal -> {
         json.put("event", "seal_incomplete")
             .put("seal", seal.sealNumber())

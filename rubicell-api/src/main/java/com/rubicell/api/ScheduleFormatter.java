@@ -132,13 +132,13 @@ final class ScheduleFormatter {
         .put("missing_wh", deficit.missingWattHours());
   }
 
-  private static ObjectNode formatReference(long instructionIndex, IdTable ids) {
+  static ObjectNode formatReference(long instructionIndex, IdTable ids) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     ids.findInstructionId(instructionIndex).ifPresent(id -> json.put("instruction_id", id));
     return json.put("instruction_index", instructionIndex);
   }
 
-  private static ObjectNode putSpan(ObjectNode json, Span span) {
+  static ObjectNode putSpan(ObjectNode json, Span span) {
     return json.put("start_at", OutcomeFormatter.formatTime(span.startMillis()))
         .put("end_at", OutcomeFormatter.formatTime(span.endMillis()));
   }

@@ -655,7 +655,7 @@ components:
         peak_power_w: {type: integer, format: int64}
         price_per_mwh: {type: string}
         max_shortfall_w: {type: integer, format: int64}
-        regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        regions: {type: array, items: {type: string}, description: "A refusal has those that were requested, or only * for the whole fleet. It has none if they were over 64, or if it is a cancellation."}
         delivery: {$ref: "#/components/schemas/Delivery"}
         final: {type: boolean}
         reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints]}
@@ -738,7 +738,7 @@ components:
         sha256: {$ref: "#/components/schemas/Digest"}
     Region:
       type: object
-      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, instruction_index, instructed_w, shortfall_w, metered_w]
+      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, instruction_index, instructed_w, shortfall_w, metered_w, reporting_count]
       properties:
         region_id: {$ref: "#/components/schemas/Id"}
         battery_count: {type: integer}
@@ -755,6 +755,7 @@ components:
         instructed_w: {type: integer, format: int64}
         shortfall_w: {type: integer, format: int64}
         metered_w: {type: integer, format: int64}
+        reporting_count: {type: integer, description: "The batteries that metered_w covers. If it is 0, the region's power is not known."}
     Battery:
       type: object
       required: [battery_id, region_id, shard, max_charge_w, max_discharge_w, capacity_wh, hub_id, enrolled_from, availability, excluded, retired]

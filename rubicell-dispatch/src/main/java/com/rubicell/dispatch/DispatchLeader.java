@@ -137,7 +137,12 @@ final class DispatchLeader {
             // A command may be answered without an entry, which a deposed leader must not do.
             case DispatchRequest.Command command ->
                 log.awaitCurrentState(() -> commands.addCommand(source, command, responder));
-            case DispatchRequest.Query query -> queries.addQuery(query, responder);
+            case DispatchRequest.Query query ->
+                queries.addQuery(
+                    call.queryCaller().isEmpty() ? source.toString() : call.queryCaller(),
+                    query,
+                    responder,
+                    () -> openCalls.remove(callId));
           }
         });
   }

@@ -336,10 +336,7 @@ final class InstructionDecision {
   }
 
   private Refusal createCapacityRefusal(Splitter.Infeasible infeasible, boolean isBooking) {
-    return new Refusal(
-        submission.instruction().instructionId(),
-        submission.caller(),
-        requestDigest,
+    return createRefusal(
         RefusalReason.INSUFFICIENT_CAPACITY,
         infeasible.availableWatts(),
         infeasible.requestedWatts()
@@ -366,13 +363,19 @@ final class InstructionDecision {
   }
 
   private Refusal createRefusal(RefusalReason reason, String detail) {
+    return createRefusal(reason, 0, detail);
+  }
+
+  private Refusal createRefusal(RefusalReason reason, long availableWatts, String detail) {
     return new Refusal(
         submission.instruction().instructionId(),
         submission.caller(),
         requestDigest,
         reason,
-        0,
-        detail);
+        availableWatts,
+        submission.instruction() instanceof InstructionRequest request
+            ? detail + Refusal.formatRegionSuffix(request.regionIds())
+            : detail);
   }
 
   private String getRegionId(int regionIndex) {

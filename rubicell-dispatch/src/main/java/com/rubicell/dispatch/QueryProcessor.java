@@ -15,7 +15,6 @@ import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -39,10 +38,7 @@ final class QueryProcessor {
   private final SealCoordinator seals;
   private final PlannedTransfers transfers;
 
-  /** Equal queries that wait together share one answer. */
-  private final LinkedHashMap<DispatchRequest.Query, List<Consumer<DispatchReply>>> queue =
-      new LinkedHashMap<>();
-
+  private final FairQueryQueue queue = new FairQueryQueue();
   private boolean isPausing;
 
   QueryProcessor(
@@ -58,28 +54,36 @@ final class QueryProcessor {
     this.seals = seals;
   }
 
-  void addQuery(DispatchRequest.Query query, Consumer<DispatchReply> responder) {
+  /** Calls {@code discardHandler} instead of {@code responder} if the query waits too long. */
+  void addQuery(
+      String caller,
+      DispatchRequest.Query query,
+      Consumer<DispatchReply> responder,
+      Runnable discardHandler) {
     log.awaitCurrentState(
         () -> {
-          queue.computeIfAbsent(query, _ -> new ArrayList<>()).add(responder);
-          answerNextQuery();
+          queue.addWaiter(
+              caller,
+              new FairQueryQueue.Waiter(query, log.getTimeMillis(), responder, discardHandler));
+          if (!isPausing) {
+            answerNextQuery();
+          }
         });
   }
 
   private void answerNextQuery() {
-    if (isPausing || queue.isEmpty()) {
-      return;
-    }
-    var next = queue.pollFirstEntry();
-    DispatchReply reply = createReply(next.getKey());
-    awaitBarriers(reply, () -> next.getValue().forEach(responder -> responder.accept(reply)));
+    isPausing = false;
+    queue.serveNextQuery(log.getTimeMillis(), this::answerQuery);
+  }
+
+  /** Returns the length of the pause that follows. */
+  private long answerQuery(DispatchRequest.Query query, List<Consumer<DispatchReply>> responders) {
     isPausing = true;
-    log.schedule(
-        computePauseNanos(next.getKey(), reply),
-        () -> {
-          isPausing = false;
-          answerNextQuery();
-        });
+    DispatchReply reply = createReply(query);
+    awaitBarriers(reply, () -> responders.forEach(responder -> responder.accept(reply)));
+    long pauseNanos = computePauseNanos(query, reply);
+    log.schedule(pauseNanos, this::answerNextQuery);
+    return pauseNanos;
   }
 
   /** A reply that says "accepted" is an acknowledgement, so it waits for the same barrier. */
@@ -248,7 +252,8 @@ final class QueryProcessor {
         instructionIndex,
         instructedWatts,
         shortfallWatts,
-        telemetry.meteredWatts());
+        telemetry.meteredWatts(),
+        telemetry.reportingBatteryCount());
   }
 
   private long computeCapacityWatts(

@@ -77,6 +77,7 @@ public final class DispatchClient {
 
   private static final class Call {
     private final long requestId;
+    private final String queryCaller;
     private final DispatchRequest request;
     private final long startNanos;
     private final long timeoutNanos;
@@ -88,11 +89,13 @@ public final class DispatchClient {
 
     Call(
         long requestId,
+        String queryCaller,
         DispatchRequest request,
         long startNanos,
         long timeoutNanos,
         Consumer<Optional<DispatchReply>> callback) {
       this.requestId = requestId;
+      this.queryCaller = queryCaller;
       this.request = request;
       this.startNanos = startNanos;
       this.timeoutNanos = timeoutNanos;
@@ -135,7 +138,10 @@ public final class DispatchClient {
   /** Submits an instruction. The callback may run before this method returns. */
   public void submitInstruction(DispatchRequest.Submit submission, Consumer<Outcome> callback) {
     startCall(
-        submission, submitTimeoutNanos, reply -> callback.accept((Outcome) reply.orElseThrow()));
+        "",
+        submission,
+        submitTimeoutNanos,
+        reply -> callback.accept((Outcome) reply.orElseThrow()));
   }
 
   /**
@@ -145,6 +151,7 @@ public final class DispatchClient {
   public void sendCommand(
       DispatchRequest.Command command, Consumer<Optional<CommandResult>> callback) {
     startCall(
+        "",
         command,
         COMMAND_TIMEOUT_NANOS,
         reply -> callback.accept(reply.map(CommandResult.class::cast)));
@@ -153,7 +160,17 @@ public final class DispatchClient {
   /** Sends a query. An empty result means that no leader answered. */
   public <R extends DispatchReply> void sendQuery(
       DispatchRequest.Query query, Class<R> replyType, Consumer<Optional<R>> callback) {
-    startCall(query, ANSWER_TIMEOUT_NANOS, reply -> callback.accept(reply.map(replyType::cast)));
+    sendQuery("", query, replyType, callback);
+  }
+
+  /** Sends a query that counts against {@code caller}'s share of the leader's time. */
+  public <R extends DispatchReply> void sendQuery(
+      String caller,
+      DispatchRequest.Query query,
+      Class<R> replyType,
+      Consumer<Optional<R>> callback) {
+    startCall(
+        caller, query, ANSWER_TIMEOUT_NANOS, reply -> callback.accept(reply.map(replyType::cast)));
   }
 
   /** Makes the client behave as if there were no quorum until {@code condition} holds. */
@@ -167,8 +184,12 @@ public final class DispatchClient {
   }
 
   private void startCall(
-      DispatchRequest request, long timeoutNanos, Consumer<Optional<DispatchReply>> callback) {
-    var call = new Call(nextRequestId++, request, elapsedNanos, timeoutNanos, callback);
+      String queryCaller,
+      DispatchRequest request,
+      long timeoutNanos,
+      Consumer<Optional<DispatchReply>> callback) {
+    var call =
+        new Call(nextRequestId++, queryCaller, request, elapsedNanos, timeoutNanos, callback);
     // Other requests get a quarter of the limit, so that they cannot crowd out instructions.
     int maxCallCount =
         request instanceof DispatchRequest.Submit ? MAX_OPEN_CALL_COUNT : MAX_OPEN_CALL_COUNT / 4;
@@ -198,7 +219,8 @@ public final class DispatchClient {
       call.lastSendNanos = elapsedNanos;
       call.lastSendTerm = leaderTerm;
       call.lastDestination = leader;
-      environment.send(leader, new DispatchCall(call.requestId, leaderTerm, call.request));
+      environment.send(
+          leader, new DispatchCall(call.requestId, leaderTerm, call.queryCaller, call.request));
     }
   }
 

@@ -11,9 +11,11 @@ public final class DispatchMessages {
   /**
    * A request. {@code requestId} is the same in each retransmission. {@code term} is that of the
    * leader or candidate that it is sent to; a leader of another term drops a command.
+   *
+   * @param queryCaller the identity for which a query is sent, or "" for the sending node
    */
   @MessageId(200)
-  public record DispatchCall(long requestId, long term, DispatchRequest request)
+  public record DispatchCall(long requestId, long term, String queryCaller, DispatchRequest request)
       implements Message {}
 
   /** The answer to the call with {@code requestId}. */

@@ -123,8 +123,8 @@ public sealed interface DispatchReply
    * magnitudes.
    *
    * @param instructionIndex the instruction in force, or 0
-   * @param shortfallWatts the part of {@code instructedWatts} that no battery has been given
-   * @param meteredWatts the sum of the batteries' latest readings
+   * @param shortfallWatts the part of {@code instructedWatts} that is not being delivered
+   * @param meteredWatts the sum of the latest readings of {@code reportingCount} batteries
    */
   record RegionStatus(
       String regionId,
@@ -140,7 +140,8 @@ public sealed interface DispatchReply
       long instructionIndex,
       long instructedWatts,
       long shortfallWatts,
-      long meteredWatts) {
+      long meteredWatts,
+      int reportingCount) {
     public int countBatteries() {
       return availableCount
           + offlineCount

@@ -1,6 +1,7 @@
 package com.rubicell.vectors;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.journal.EntryHeader;
@@ -8,9 +9,12 @@ import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.verifier.bundle.SealedFileReader;
+import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.replay.StoreSettlement;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,6 +99,18 @@ class CorrectionStorageTest {
     }
 
     assertVerified(settler.writeBundle(correctFirstPeriod(1, 59, 60), directory));
+  }
+
+  @Test
+  void readsAStateFileAboveTheLimitForBundles() throws IOException {
+    int sizeBytes = 576_000_000;
+    try (var sparseFile = new RandomAccessFile(directory.resolve("totals.state").toFile(), "rw")) {
+      sparseFile.setLength(sizeBytes);
+    }
+    var reader = new SealedFileReader(directory::resolve);
+
+    assertEquals(sizeBytes, reader.decodeStateFile("totals.state", bytes -> bytes).length);
+    assertThrows(VerificationException.class, () -> reader.readBytes("totals.state"));
   }
 
   @Test

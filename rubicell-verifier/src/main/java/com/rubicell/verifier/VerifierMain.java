@@ -18,13 +18,10 @@ public final class VerifierMain {
   public static void main(String[] arguments) throws IOException {
     Preloader.startPreloading();
     Optional<Verification> verification = Verification.matchArguments(List.of(arguments));
-    int exitStatus =
+    System.exit(
         verification.isPresent()
             ? verification.get().verifyBundles(createWriter(System.out), createWriter(System.err))
-            : VerifierCommand.createCommandLine().execute(arguments);
-    System.out.flush();
-    // System.exit would search every jar for a logging provider, and there is no shutdown hook.
-    Runtime.getRuntime().halt(exitStatus);
+            : VerifierCommand.createCommandLine().execute(arguments));
   }
 
   private static PrintWriter createWriter(PrintStream stream) {

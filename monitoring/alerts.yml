@@ -179,6 +179,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot compute a correction"
           runbook: docs/monitoring.md#runbook
+      - alert: RubicellRegionShort
+        expr: abs(rubicell_region_power_watts{kind="shortfall"}) > ignoring (kind) 0.02 * abs(rubicell_region_power_watts{kind="instructed"})
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Region {{ $labels.region }} delivers over 2% less than it was instructed"
+          runbook: docs/monitoring.md#runbook
+      - alert: RubicellRegionUnavailable
+        expr: sum by (region) (rubicell_region_batteries{state="available"}) < 0.9 * sum by (region) (rubicell_region_batteries{state!="excluded"})
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Under 90% of the batteries of region {{ $labels.region }} are available"
+          runbook: docs/monitoring.md#runbook
       - alert: RubicellDiskFilling
         expr: disk_free_bytes{job="rubicell"} / disk_total_bytes < 0.15
         for: 5m

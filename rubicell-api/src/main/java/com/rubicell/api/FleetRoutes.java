@@ -50,14 +50,7 @@ public final class FleetRoutes {
           "/v1/fleet/" + action.name().toLowerCase(Locale.ROOT),
           ApiRouter.ADMINISTRATORS,
           1 << 20,
-          request ->
-              access.sendCommand(
-                  request,
-                  new DispatchRequest.ChangeBatteries(
-                      request.getCaller().toString(),
-                      action,
-                      new JsonFields(request.parseJsonBody(), List.of("battery_ids"))
-                          .getTexts("battery_ids"))));
+          request -> access.sendCommand(request, parseChange(request, action)));
     }
     router.addGet("/v1/batteries/:id", ApiRouter.READERS, this::handleBattery);
     router.addGet(
@@ -195,6 +188,21 @@ public final class FleetRoutes {
                             + (result.failed() ? "\n" + result.cause().getMessage() : ""))));
   }
 
+  private static DispatchRequest.ChangeBatteries parseChange(
+      ApiRequest request, DispatchRequest.BatteryAction action) {
+    var fields =
+        new JsonFields(
+            request.parseJsonBody(),
+            action == DispatchRequest.BatteryAction.EXCLUDE
+                ? List.of("battery_ids", "until")
+                : List.of("battery_ids"));
+    return new DispatchRequest.ChangeBatteries(
+        request.getCaller().toString(),
+        action,
+        fields.getTexts("battery_ids"),
+        fields.hasField("until") ? Optional.of(fields.getTimeMillis("until")) : Optional.empty());
+  }
+
   private static FleetImportPart.Row convertRow(FleetRow row) {
     return new FleetImportPart.Row(
         row.batteryId(),
@@ -203,7 +211,8 @@ public final class FleetRoutes {
             row.maxChargeWatts(),
             row.maxDischargeWatts(),
             row.capacityWattHours(),
-            row.hubId().orElse("")));
+            row.hubId().orElse("")),
+        row.reserveWattHours());
   }
 
   private void handleBattery(ApiRequest request) {
@@ -236,11 +245,15 @@ public final class FleetRoutes {
               .put("max_charge_w", rating.maxChargeWatts())
               .put("max_discharge_w", rating.maxDischargeWatts())
               .put("capacity_wh", rating.capacityWattHours())
+              .put("reserve_wh", battery.reserveWattHours())
               .put("hub_id", rating.hubId())
               .put(
                   "enrolled_from", OutcomeFormatter.formatTime(1000 * battery.enrolledFromSecond()))
               .put("availability", availability)
               .put("excluded", battery.excluded())
+              .put(
+                  "excluded_until",
+                  battery.excludedUntilMillis().map(OutcomeFormatter::formatTime).orElse(null))
               .put("retired", battery.retired());
         });
   }

@@ -175,7 +175,16 @@ paths:
       operationId: excludeBatteries
       summary: Stop dispatching batteries at once
       x-roles: [administrator]
-      requestBody: {$ref: "#/components/requestBodies/BatteryIds"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [battery_ids]
+              properties:
+                battery_ids: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
+                until: {type: string, format: date-time, description: When the batteries are included again.}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -766,6 +775,8 @@ components:
         max_charge_w: {type: integer}
         max_discharge_w: {type: integer}
         capacity_wh: {type: integer}
+        reserve_wh: {type: integer}
+        excluded_until: {type: [string, "null"], format: date-time}
         hub_id: {type: string}
         enrolled_from: {type: string, format: date-time}
         availability: {enum: [available, offline, slow_link, not_delivering, clock_skew, identity_conflict]}

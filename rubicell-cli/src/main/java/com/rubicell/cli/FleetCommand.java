@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,7 +81,15 @@ public final class FleetCommand {
   @Command(
       name = "exclude",
       description = "Stop dispatching batteries at once. They are still metered.")
-  int excludeBatteries(@Mixin BatterySelection selection) throws IOException {
+  int excludeBatteries(
+      @Mixin BatterySelection selection,
+      @Option(
+              names = "--until",
+              paramLabel = "TIME",
+              description = "Include them again at this time, such as 2027-01-08T17:00:00Z.")
+          Optional<String> until)
+      throws IOException {
+    until.ifPresent(time -> selection.body.put("until", time));
     return selection.applyAction("exclude");
   }
 
@@ -101,8 +110,9 @@ public final class FleetCommand {
     @Parameters(paramLabel = "BATTERY_ID", arity = "1..*")
     private List<String> batteryIds = new ArrayList<>();
 
+    private final ObjectNode body = JsonNodeFactory.instance.objectNode();
+
     int applyAction(String action) throws IOException {
-      ObjectNode body = JsonNodeFactory.instance.objectNode();
       batteryIds.forEach(body.putArray("battery_ids")::add);
       try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
         output.print(client.postJson("/v1/fleet/" + action, body), JsonOption::printFields);

@@ -175,6 +175,12 @@ final class BatteryClasses {
     return capacityWattHours.getInt(classByOffset.getInt(offset));
   }
 
+  /** Returns the rating of a battery that is in service, whatever its state, and otherwise 0. */
+  int getRatedWatts(int offset, Direction direction) {
+    Rating rating = ratings.get(ratingByOffset.getInt(offset));
+    return direction == Direction.EXPORT ? rating.exportLimitWatts() : rating.importLimitWatts();
+  }
+
   long sumUsableJoules(Direction direction) {
     return direction == Direction.EXPORT ? exportableJoules : importableJoules;
   }

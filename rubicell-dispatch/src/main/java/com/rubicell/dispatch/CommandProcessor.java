@@ -16,6 +16,7 @@ import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.RatingRestatement;
@@ -32,6 +33,7 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,6 +110,14 @@ final class CommandProcessor {
       } else {
         runCommand(item, log.getTimeMillis());
       }
+    }
+    if (!isBusy && log.isOpen()) {
+      long timeMillis = log.getTimeMillis();
+      state
+          .getFleet()
+          .getExclusionTimers()
+          .findDueInclusion(timeMillis)
+          .ifPresent(entry -> appendEntry(entry, timeMillis, _ -> {}));
     }
     if (!isBusy && state.getImports().isFullyStaged() && log.isOpen() && !postponeImportStep()) {
       continueImport();
@@ -249,6 +259,13 @@ final class CommandProcessor {
           .accept(new Rejected(errors.size() + " of the batteries are not enrolled", errors));
       return;
     }
+    if (change.untilMillis().orElse(Long.MAX_VALUE) <= timeMillis) {
+      reject(
+          item,
+          "until must be in the future, but was "
+              + Instant.ofEpochMilli(change.untilMillis().orElseThrow()));
+      return;
+    }
     int[] indexes =
         change.batteryIds().stream()
             .mapToInt(fleet::findBatteryIndex)
@@ -280,6 +297,10 @@ final class CommandProcessor {
                               fleet.getBattery(index).plannedRegionIndex() != Battery.NO_REGION)
                       .toArray());
         };
+    if (change.untilMillis().isPresent()) {
+      log.appendEntry(entry, timeMillis);
+      entry = new ExclusionExpiry(change.untilMillis().get(), indexes);
+    }
     commitEntry(item, entry, timeMillis);
   }
 

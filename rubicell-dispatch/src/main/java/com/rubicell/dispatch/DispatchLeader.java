@@ -164,6 +164,10 @@ final class DispatchLeader {
     log.handleApplied(index);
   }
 
+  List<DispatchReply.RegionStatus> describeRegions() {
+    return queries.describeFleet(new DispatchRequest.GetFleet(1800)).regions();
+  }
+
   void stop() {
     log.stop();
   }

@@ -8,6 +8,7 @@ import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
+import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.dispatch.seal.SealCoordinator;
@@ -26,6 +27,7 @@ import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.EpochChange;
+import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.GatewayRegistration;
@@ -38,6 +40,7 @@ import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusedAttempts;
+import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.RevocationEntry;
@@ -52,6 +55,7 @@ import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.model.dispatch.TrimmedResplit;
+import com.rubicell.model.dispatch.Version1FleetImportPart;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
@@ -60,6 +64,7 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.VersionedCodec;
 import com.rubicell.settlement.Ruleset;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -159,6 +164,11 @@ public final class DispatchReplica implements StateMachine {
   /** Returns the journal time at which an instruction was last found to have gone unsent, or 0. */
   public long getLastUnsentMillis() {
     return state.getEvents().getLastUnsentMillis();
+  }
+
+  /** Returns the present state of each region on the leader, and nothing on a follower. */
+  public List<DispatchReply.RegionStatus> describeRegions() {
+    return leader == null ? List.of() : leader.describeRegions();
   }
 
   /** Returns the number of batteries ever enrolled. */
@@ -302,6 +312,15 @@ public final class DispatchReplica implements StateMachine {
       case TrimmedResplit trimmed -> applyPayload(entry, trimmed.resplit());
       case PowerLimitEntry limits -> fleet.applyPowerLimits(limits.regions());
       case FleetImportPart part -> state.getImports().applyPart(part, entry.payload());
+      case Version1FleetImportPart released -> {
+        FleetImportPart part = released.convertPart();
+        state.getImports().applyPart(part, part.encode());
+      }
+      case ReserveChange change -> {
+        fleet.applyReserveChange(change);
+        delivery.invalidateBatteries(change.batteryIndexes(), /* leavesRegion= */ false);
+      }
+      case ExclusionExpiry expiry -> fleet.getExclusionTimers().applyExpiry(expiry);
       case FleetImportEnd end -> state.getImports().applyEnd(end);
       case Enrolment enrolment -> {
         fleet.applyEnrolment(enrolment);

@@ -165,7 +165,7 @@ final class DispatchState implements DeliveryHost, SealContext {
       return Optional.empty();
     }
     Battery battery = fleet.getBattery(index);
-    BatteryRating rating = battery.rating();
+    BatteryRating rating = battery.rating().deductReserve(fleet.getReserveWattHours(index));
     return Optional.of(
         new BatteryEnrolment(
             index,
@@ -175,6 +175,7 @@ final class DispatchState implements DeliveryHost, SealContext {
             rating.maxChargeWatts(),
             rating.maxDischargeWatts(),
             rating.capacityWattHours(),
+            fleet.getReserveWattHours(index),
             battery.enrolledFromSecond(),
             battery.retired()
                 ? battery.retirementPeriod() * periodMillis / 1000

@@ -4,10 +4,13 @@ import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +22,11 @@ import java.util.stream.IntStream;
 /** The committed batteries and regions. */
 final class Fleet {
   private final BatteryTable batteries;
+  private final ExclusionTimers exclusionTimers;
+
+  /** By battery index. It ends after the last battery that has had a reserve, or later. */
+  private int[] reserveWattHours = {};
+
   private final List<Region> regions = new ArrayList<>();
   private final Map<String, Integer> indexByRegionId = new TreeMap<>();
 
@@ -33,16 +41,31 @@ final class Fleet {
       List<byte[]> regionStates,
       BatteryTable.Snapshot batteries,
       List<PlannedChange> plannedChanges,
-      @Since(2) List<RegionAvailability> powerLimits) {
+      @Since(2) List<RegionAvailability> powerLimits,
+      @Since(2) int[] reserveWattHours,
+      @Since(2) List<ExclusionExpiry> exclusionExpiries) {
     static final Snapshot EMPTY =
-        new Snapshot(List.of(), List.of(), BatteryTable.Snapshot.EMPTY, List.of(), List.of());
+        new Snapshot(
+            List.of(),
+            List.of(),
+            BatteryTable.Snapshot.EMPTY,
+            List.of(),
+            List.of(),
+            new int[0],
+            List.of());
   }
 
   Fleet(Snapshot snapshot) {
     for (int i = 0; i < snapshot.regionIds().size(); i++) {
       addRegion(snapshot.regionIds().get(i), snapshot.regionStates().get(i));
     }
-    batteries = new BatteryTable(snapshot.batteries(), this::updateRegion);
+    batteries = new BatteryTable(snapshot.batteries(), battery -> updateRegion(battery, 0));
+    exclusionTimers = new ExclusionTimers(snapshot.exclusionExpiries());
+    for (int index = 0; index < snapshot.reserveWattHours().length; index++) {
+      if (snapshot.reserveWattHours()[index] != 0) {
+        setReserve(index, snapshot.reserveWattHours()[index]);
+      }
+    }
     plannedChanges.addAll(snapshot.plannedChanges());
     applyPowerLimits(snapshot.powerLimits());
   }
@@ -57,7 +80,9 @@ final class Fleet {
         List.copyOf(plannedChanges),
         IntStream.range(0, regions.size())
             .mapToObj(index -> getRegion(index).listPowerLimits(index))
-            .toList());
+            .toList(),
+        reserveWattHours.clone(),
+        exclusionTimers.captureSnapshot());
   }
 
   void applyPowerLimits(List<RegionAvailability> changes) {
@@ -69,7 +94,7 @@ final class Fleet {
   }
 
   long computeSnapshotBytes() {
-    return batteries.computeSnapshotBytes();
+    return batteries.computeSnapshotBytes() + (long) Integer.BYTES * reserveWattHours.length;
   }
 
   Battery getBattery(int batteryIndex) {
@@ -126,9 +151,24 @@ final class Fleet {
     }
   }
 
+  int getReserveWattHours(int batteryIndex) {
+    return batteryIndex < reserveWattHours.length ? reserveWattHours[batteryIndex] : 0;
+  }
+
+  void applyReserveChange(ReserveChange change) {
+    for (int i = 0; i < change.batteryIndexes().length; i++) {
+      setReserve(change.batteryIndexes()[i], change.reserveWattHours()[i]);
+    }
+  }
+
+  ExclusionTimers getExclusionTimers() {
+    return exclusionTimers;
+  }
+
   void applyExclusion(BatteryExclusion exclusion) {
     for (int index : exclusion.batteryIndexes()) {
       Battery battery = getBattery(index);
+      exclusionTimers.removeTimer(index);
       putBattery(index, battery.withExclusion(exclusion.excluded()));
     }
   }
@@ -194,19 +234,25 @@ final class Fleet {
 
   private void addBattery(Battery battery) {
     batteries.addBattery(battery);
-    updateRegion(battery);
+    updateRegion(battery, 0);
   }
 
   private void putBattery(int batteryIndex, Battery battery) {
     batteries.setBattery(batteryIndex, battery);
-    updateRegion(battery);
+    updateRegion(battery, getReserveWattHours(batteryIndex));
   }
 
-  private void updateRegion(Battery battery) {
+  private void setReserve(int batteryIndex, int wattHours) {
+    reserveWattHours = IntArrays.grow(reserveWattHours, batteryIndex + 1);
+    reserveWattHours[batteryIndex] = wattHours;
+    updateRegion(getBattery(batteryIndex), wattHours);
+  }
+
+  private void updateRegion(Battery battery, int reserve) {
     if (battery.retired()) {
       getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
     } else {
-      getRegion(battery.regionIndex()).putBattery(battery);
+      getRegion(battery.regionIndex()).putBattery(battery, reserve);
     }
   }
 }

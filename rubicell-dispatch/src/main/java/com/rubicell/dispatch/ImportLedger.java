@@ -3,7 +3,9 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.request.DispatchReply.Imported;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.Version1FleetImportPart;
 import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.Since;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +28,11 @@ final class ImportLedger {
   record Result(long importId, Imported counts) {}
 
   /** A part stays encoded, so that neither the garbage collector nor a snapshot visits its rows. */
-  record StagedPart(long importId, int partCount, byte[] payload) {
+  record StagedPart(long importId, int partCount, byte[] payload, @Since(2) boolean hasReserves) {
     FleetImportPart decode() {
-      return RecordCodec.of(FleetImportPart.class).decode(payload);
+      return hasReserves
+          ? RecordCodec.of(FleetImportPart.class).decode(payload)
+          : RecordCodec.of(Version1FleetImportPart.class).decode(payload).convertPart();
     }
   }
 
@@ -83,7 +87,7 @@ final class ImportLedger {
       parts.clear();
       progress = Snapshot.EMPTY.progress();
     }
-    parts.add(new StagedPart(part.importId(), part.partCount(), payload));
+    parts.add(new StagedPart(part.importId(), part.partCount(), payload, /* hasReserves= */ true));
     part.rows().forEach(row -> stagedRegionIds.add(row.regionId()));
     addProgress(part.rows().size(), 0, 0, 0);
   }

@@ -158,7 +158,7 @@ final class InstructionDecision {
                     regionIndexes, profile, context.splitter().selectLoop(regionIndexes, profile))
             : context.splitter().splitInstruction(regionIndexes, profile);
     if (result instanceof Splitter.Infeasible infeasible) {
-      return createCapacityRefusal(infeasible, isBooking);
+      return createCapacityRefusal(infeasible, regionIndexes, isBooking);
     }
     List<RegionSplit> splits = ((Splitter.Feasible) result).regions();
     Optional<String> excess = SizeLimits.findSetpointExcess(splits);
@@ -335,7 +335,14 @@ final class InstructionDecision {
             + (otherIds.isEmpty() ? "" : "; so have: " + otherIds));
   }
 
-  private Refusal createCapacityRefusal(Splitter.Infeasible infeasible, boolean isBooking) {
+  private Refusal createCapacityRefusal(
+      Splitter.Infeasible infeasible, int[] regionIndexes, boolean isBooking) {
+    Direction direction = infeasible.requestedWatts() > 0 ? Direction.EXPORT : Direction.IMPORT;
+    long slowLinkWatts =
+        Arrays.stream(regionIndexes)
+            .mapToLong(
+                index -> context.state().getFleet().getRegion(index).sumSlowLinkWatts(direction))
+            .sum();
     return createRefusal(
         RefusalReason.INSUFFICIENT_CAPACITY,
         infeasible.availableWatts(),
@@ -344,7 +351,10 @@ final class InstructionDecision {
             + infeasible.availableWatts()
             + " W is available for "
             + Math.ceilDiv(infeasible.durationMillis(), 1000)
-            + (isBooking ? " s from start_at, beside the energy that is already booked" : " s"));
+            + (isBooking ? " s from start_at, beside the energy that is already booked" : " s")
+            + (slowLinkWatts == 0
+                ? ""
+                : "; another " + slowLinkWatts + " W of rated power is on slow links"));
   }
 
   private Refusal createDeficitRefusal(EnergyDeficit deficit) {

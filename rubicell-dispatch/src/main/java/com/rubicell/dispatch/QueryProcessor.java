@@ -212,7 +212,7 @@ final class QueryProcessor {
         + status.getChange().atRisk().size();
   }
 
-  private DispatchReply.FleetStatus describeFleet(DispatchRequest.GetFleet query) {
+  DispatchReply.FleetStatus describeFleet(DispatchRequest.GetFleet query) {
     long timeMillis = log.getTimeMillis();
     return new DispatchReply.FleetStatus(
         log.getAppliedIndex(),
@@ -314,6 +314,8 @@ final class QueryProcessor {
         battery.enrolledFromSecond(),
         region.getCategory(battery.regionOffset()),
         battery.excluded(),
-        battery.retired());
+        battery.retired(),
+        state.getFleet().getReserveWattHours(batteryIndex),
+        state.getFleet().getExclusionTimers().findEndMillis(batteryIndex));
   }
 }

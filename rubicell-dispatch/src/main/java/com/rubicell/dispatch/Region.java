@@ -71,7 +71,7 @@ final class Region {
   }
 
   /** Writes the battery's limits at its offset, which may be the next new one. */
-  void putBattery(Battery battery) {
+  void putBattery(Battery battery, int reserveWattHours) {
     int offset = battery.regionOffset();
     extendTo(Math.max(offsetCount, offset + 1));
     vacatedOffsets.clear(offset);
@@ -83,7 +83,8 @@ final class Region {
     if (battery.excluded()) {
       classes.removeFromService(offset);
     } else {
-      classes.setRating(offset, battery.rating(), states[offset], limits[offset]);
+      classes.setRating(
+          offset, battery.rating().deductReserve(reserveWattHours), states[offset], limits[offset]);
     }
     changeCount++;
   }
@@ -202,6 +203,20 @@ final class Region {
 
   private IntStream streamOffsetsOutOfService() {
     return IntStream.concat(vacatedOffsets.stream(), excludedOffsets.stream());
+  }
+
+  /** Returns the rated power that is not dispatched because its links are too slow. */
+  long sumSlowLinkWatts(Direction direction) {
+    long watts = 0;
+    for (int offset = reachableOffsets.nextClearBit(0);
+        offset < offsetCount;
+        offset = reachableOffsets.nextClearBit(offset + 1)) {
+      watts +=
+          states[offset] == RegionAvailability.SLOW_LINK
+              ? classes.getRatedWatts(offset, direction)
+              : 0;
+    }
+    return watts;
   }
 
   int countExcluded() {

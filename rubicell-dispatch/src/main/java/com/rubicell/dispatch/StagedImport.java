@@ -8,6 +8,7 @@ import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.FleetImportPart.Row;
 import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.ReserveChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,10 @@ final class StagedImport {
     }
     String regionId = fleet.getRegion(battery.plannedRegionIndex()).getRegionId();
     BatteryRating rating = battery.rating();
-    if (allowChanges || (regionId.equals(row.regionId()) && rating.equals(row.rating()))) {
+    if (allowChanges
+        || (regionId.equals(row.regionId())
+            && rating.equals(row.rating())
+            && !changesReserve(fleet, index, row))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -52,6 +56,8 @@ final class StagedImport {
             + rating.maxDischargeWatts()
             + ", capacity_wh "
             + rating.capacityWattHours()
+            + ", reserve_wh "
+            + fleet.getReserveWattHours(index)
             + " and hub_id '"
             + rating.hubId()
             + "', and this import allows no changes");
@@ -70,6 +76,7 @@ final class StagedImport {
     List<Row> newRows = new ArrayList<>();
     List<Row> changedRows = new ArrayList<>();
     List<Row> movedRows = new ArrayList<>();
+    List<Row> reserveRows = new ArrayList<>();
     for (Row row : part.rows()) {
       int index = fleet.findBatteryIndex(row.batteryId());
       if (index < 0) {
@@ -78,13 +85,21 @@ final class StagedImport {
         // The battery was retired after this row was staged, so the row has no effect.
       } else if (!fleet.getBattery(index).rating().equals(row.rating())) {
         changedRows.add(row);
+      } else if (changesReserve(fleet, index, row)) {
+        reserveRows.add(row);
       } else if (fleet.getBattery(index).plannedRegionIndex()
           != fleet.findRegionIndex(row.regionId())) {
         movedRows.add(row);
       }
     }
     if (!newRows.isEmpty()) {
-      partIndex += changedRows.isEmpty() && movedRows.isEmpty() ? 1 : 0;
+      partIndex +=
+          changedRows.isEmpty()
+                  && movedRows.isEmpty()
+                  && reserveRows.isEmpty()
+                  && newRows.stream().allMatch(row -> row.reserveWattHours().orElse(0) == 0)
+              ? 1
+              : 0;
       return Optional.of(createEnrolment(state, part, newRows, timeMillis));
     }
     if (!changedRows.isEmpty()) {
@@ -93,6 +108,15 @@ final class StagedImport {
               part.caller(),
               findBatteryIndexes(fleet, changedRows),
               changedRows.stream().map(Row::rating).toList()));
+    }
+    if (!reserveRows.isEmpty()) {
+      return Optional.of(
+          new ReserveChange(
+              part.caller(),
+              findBatteryIndexes(fleet, reserveRows),
+              reserveRows.stream()
+                  .mapToInt(row -> row.reserveWattHours().orElseThrow())
+                  .toArray()));
     }
     if (!movedRows.isEmpty()) {
       List<String> newRegionIds = new ArrayList<>();
@@ -139,6 +163,12 @@ final class StagedImport {
         newRegionIds,
         state.getFleet().getBatteryCount(),
         batteries);
+  }
+
+  private static boolean changesReserve(Fleet fleet, int batteryIndex, Row row) {
+    return row.reserveWattHours()
+        .filter(reserve -> reserve != fleet.getReserveWattHours(batteryIndex))
+        .isPresent();
   }
 
   private static int[] findBatteryIndexes(Fleet fleet, List<Row> rows) {

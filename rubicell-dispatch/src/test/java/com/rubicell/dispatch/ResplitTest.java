@@ -97,6 +97,47 @@ class ResplitTest {
   }
 
   @Test
+  void includesBatteryWhenItsExclusionEndsUnlessItWasExcludedAgain() {
+    long untilMillis = fixture.simulation.getTimeMillis() + 5_000;
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test",
+            DispatchRequest.BatteryAction.EXCLUDE,
+            List.of("north-4", "north-5"),
+            Optional.of(untilMillis)));
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.EXCLUDE, List.of("north-5")));
+    fixture.awaitLeader().environment().crash();
+    fixture.runForMillis(4_500);
+    assertEquals(2, fixture.listRegions().getFirst().excludedCount());
+    fixture.runForMillis(1_000);
+    assertEquals(1, fixture.listRegions().getFirst().excludedCount());
+  }
+
+  @Test
+  void stopsExportAboveTheReserveAndStillCharges() {
+    fixture.importRows(
+        List.of(
+            new FleetImportPart.Row("north-0", "north", DispatchFixture.RATING, Optional.of(3_200)),
+            new FleetImportPart.Row(
+                "north-new", "north", DispatchFixture.RATING, Optional.of(8_000))),
+        true);
+    fixture.importRows(DispatchFixture.createRows("north", 10), true);
+    fixture.connectBattery("north-0", 8_000);
+    fixture.connectBattery("north-new", 8_000);
+    fixture.runForMillis(2_000);
+    assertEquals(50_000, fixture.listRegions().getFirst().exportCapacityWatts());
+    fixture.requireAccepted(fixture.createRequest("export", 50_000, "north"));
+    assertPowerAfter(1_000, 50_000);
+
+    fixture.connectBattery("north-0", 3_900);
+    assertPowerAfter(3_000, 45_000);
+    fixture.requireAccepted(fixture.createRequest("import", -44_000, "north"));
+    assertPowerAfter(1_000, -44_000);
+  }
+
+  @Test
   void keepsMovedBatteryOutOfOlderInstruction() {
     fixture.requireAccepted(fixture.createRequest("older", 18_000, "north"));
     fixture.requireAccepted(fixture.createRequest("newer", 1_000, "south"));

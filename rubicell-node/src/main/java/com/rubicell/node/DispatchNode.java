@@ -50,6 +50,12 @@ public final class DispatchNode {
         context,
         "rubicell.dispatch.last.unsent.timestamp.seconds",
         () -> replica.getLastUnsentMillis() / 1000);
+    var regionMetrics = new RegionMetrics(context.getMeterRegistry());
+    context
+        .getEnvironment()
+        .scheduleRepeating(
+            RegionMetrics.INTERVAL_NANOS,
+            () -> regionMetrics.recordRegions(replica.describeRegions()));
     registerGauge(context, "rubicell.dispatch.enrolled.batteries", replica::getBatteryCount);
     registerGauge(context, "rubicell.dispatch.last.seal.number", replica::getLastSealNumber);
     registerGauge(context, "rubicell.dispatch.seal.missing.shards", replica::countSilentShards);

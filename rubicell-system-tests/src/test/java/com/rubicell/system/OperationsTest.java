@@ -217,6 +217,15 @@ class OperationsTest {
                 queries.add(
                     rule.replaceAll(" (==|<|>) ", " $1 bool ").replace(" or vector(0)", "")));
     assertFalse(queries.isEmpty());
+    Path fleetFile =
+        Files.writeString(
+            directory.resolve("monitored.csv"),
+            "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,reserve_wh\nmonitored,monitored,5000,5000,10000,2000\n");
+    runCommand(cluster, "fleet", "import", fleetFile).requireSuccess();
+    assertTrue(
+        runCommand(cluster, "fleet", "show", "monitored")
+            .standardOutput()
+            .matches("(?s).*reserve_wh\\W+2000.*"));
     try (var prometheus =
         new PrometheusServer(cluster.getDirectory(), directory.resolve("prometheus"))) {
       for (String query : queries) {

@@ -325,6 +325,19 @@ class OperatorApiTest {
     post(administrator, "/v1/fleet/exclude", "{\"battery_ids\": [\"e3\"]}", 200);
     assertTrue(get("/v1/batteries/e3", 200).get("excluded").asBoolean());
     assertEquals(1, get("/v1/regions", 200).at("/regions/0/excluded_count").asInt());
+
+    post(
+        administrator,
+        "/v1/fleet/exclude",
+        "{\"battery_ids\": [\"e3\"], \"until\": \"2999-01-01T00:00:00Z\"}",
+        200);
+    post(
+        administrator,
+        "/v1/fleet/exclude",
+        "{\"battery_ids\": [\"e3\"], \"until\": \"2020-01-01T00:00:00Z\"}",
+        422);
+    assertTrue(
+        get("/v1/batteries/e3", 200).get("excluded_until").asText().startsWith("2999-01-01"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.List;
  * What a gateway knows about an enrolled battery.
  *
  * @param regionOffset the battery's position in its region's setpoint columns
+ * @param capacityWattHours the capacity above the reserve
  * @param retirementSecond the first second of a retirement that is in effect, or {@link
  *     #NOT_RETIRED}
  * @param hubId the hub that may serve the battery; empty if there is none
@@ -19,6 +20,7 @@ public record BatteryEnrolment(
     int maxChargeWatts,
     int maxDischargeWatts,
     int capacityWattHours,
+    int reserveWattHours,
     long enrolmentSecond,
     long retirementSecond,
     String hubId,

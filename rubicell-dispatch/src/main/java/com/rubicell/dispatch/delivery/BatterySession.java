@@ -40,6 +40,7 @@ public final class BatterySession {
   final GatewayRegion region;
   final int offset;
   final int capacityWattHours;
+  final int reserveWattHours;
   boolean isAttached = true;
   boolean isQueued;
 
@@ -90,6 +91,7 @@ public final class BatterySession {
     this.region = region;
     this.offset = enrolment.regionOffset();
     this.monitor = enrolment.isRetired() ? new ResponseMonitor() : region.getMonitor(offset);
+    this.reserveWattHours = enrolment.reserveWattHours();
     this.capacityWattHours = enrolment.capacityWattHours();
   }
 
@@ -141,7 +143,7 @@ public final class BatterySession {
             SILENCE_TIMEOUT_MILLIS);
     region.setStatusDeadline(offset, nowMillis + statusIntervalMillis + STATUS_DELAY_MILLIS);
     statusMillis = nowMillis;
-    stateOfChargeWattHours = chargeWattHours;
+    stateOfChargeWattHours = chargeWattHours - reserveWattHours;
     acceptsContinuations = extension.acceptsContinuations();
     declaredLimits =
         (extension.maxChargeWatts() & extension.maxDischargeWatts()) == Integer.MAX_VALUE

@@ -165,7 +165,9 @@ public sealed interface DispatchReply
       long enrolledFromSecond,
       byte availability,
       boolean excluded,
-      boolean retired) {}
+      boolean retired,
+      int reserveWattHours,
+      Optional<Long> excludedUntilMillis) {}
 
   /** Every ruleset that was not withdrawn, in journal order. */
   record Rulesets(List<RulesetEntry> rulesets, long currentPeriod) implements DispatchReply {}

@@ -52,9 +52,14 @@ public sealed interface DispatchRequest
   }
 
   /** Applies an action to all the batteries, or to none if one is unknown. */
-  record ChangeBatteries(String caller, BatteryAction action, List<String> batteryIds)
+  record ChangeBatteries(
+      String caller, BatteryAction action, List<String> batteryIds, Optional<Long> untilMillis)
       implements Command {
     public static final int MAX_BATTERY_COUNT = 10_000;
+
+    public ChangeBatteries(String caller, BatteryAction action, List<String> batteryIds) {
+      this(caller, action, batteryIds, Optional.empty());
+    }
 
     public ChangeBatteries {
       Fields.requireRange("the number of battery_ids", batteryIds.size(), 1, MAX_BATTERY_COUNT);

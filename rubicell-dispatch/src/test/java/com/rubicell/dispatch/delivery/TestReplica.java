@@ -180,6 +180,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
             5000,
             CAPACITY_WATT_HOURS,
             0,
+            0,
             BatteryEnrolment.NOT_RETIRED,
             "",
             List.of()));

@@ -3,6 +3,7 @@ package com.rubicell.model.csv;
 import com.rubicell.model.dispatch.BatteryRating;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.Set;
 
 /**
  * The fleet file format. {@code initial_soc_wh} (default: half the capacity), {@code link_rtt_ms}
- * (default: 0) and {@code hub_id} are optional.
+ * (default: 0), {@code hub_id} and {@code reserve_wh} are optional.
  */
 public final class FleetCsv {
   private static final List<String> COLUMNS =
@@ -25,7 +26,8 @@ public final class FleetCsv {
           "capacity_wh",
           "initial_soc_wh",
           "link_rtt_ms",
-          "hub_id");
+          "hub_id",
+          "reserve_wh");
   private static final List<String> REQUIRED_COLUMNS = COLUMNS.subList(0, 5);
   private static final List<String> SIMULATOR_COLUMNS = List.of("initial_soc_wh", "link_rtt_ms");
   private static final int MAX_ROUND_TRIP_MILLIS = 60_000;
@@ -84,19 +86,25 @@ public final class FleetCsv {
             + " W");
   }
 
-  /** Writes {@code rows} in normalized form, with all columns. */
+  /** Writes {@code rows} in normalized form, with all columns but an unused {@code reserve_wh}. */
   public static void write(List<FleetRow> rows, Appendable output) {
-    CsvWriter writer = new CsvWriter(output, COLUMNS);
+    int columnCount =
+        COLUMNS.size()
+            - (rows.stream().anyMatch(row -> row.reserveWattHours().isPresent()) ? 0 : 1);
+    CsvWriter writer = new CsvWriter(output, COLUMNS.subList(0, columnCount));
     for (FleetRow row : rows) {
-      writer.writeRow(
-          row.batteryId(),
-          row.regionId(),
-          row.maxChargeWatts(),
-          row.maxDischargeWatts(),
-          row.capacityWattHours(),
-          row.initialChargeWattHours(),
-          row.linkRoundTripMillis(),
-          row.hubId().orElse(""));
+      Object[] values = {
+        row.batteryId(),
+        row.regionId(),
+        row.maxChargeWatts(),
+        row.maxDischargeWatts(),
+        row.capacityWattHours(),
+        row.initialChargeWattHours(),
+        row.linkRoundTripMillis(),
+        row.hubId().orElse(""),
+        row.reserveWattHours().map(String::valueOf).orElse("")
+      };
+      writer.writeRow(Arrays.copyOf(values, columnCount));
     }
   }
 
@@ -129,6 +137,9 @@ public final class FleetCsv {
         capacity,
         row.hasValue("initial_soc_wh") ? row.getInt("initial_soc_wh", 0, capacity) : capacity / 2,
         row.hasValue("link_rtt_ms") ? row.getInt("link_rtt_ms", 0, MAX_ROUND_TRIP_MILLIS) : 0,
-        row.hasValue("hub_id") ? Optional.of(row.getIdentifier("hub_id")) : Optional.empty());
+        row.hasValue("hub_id") ? Optional.of(row.getIdentifier("hub_id")) : Optional.empty(),
+        row.hasValue("reserve_wh")
+            ? Optional.of(row.getInt("reserve_wh", 0, capacity))
+            : Optional.empty());
   }
 }

@@ -17,4 +17,15 @@ public record BatteryRating(
       Fields.requireIdentifier("hub_id", hubId);
     }
   }
+
+  /** Returns the rating of the part of the battery above its reserve, which is at least 1 Wh. */
+  public BatteryRating deductReserve(int reserveWattHours) {
+    return reserveWattHours == 0
+        ? this
+        : new BatteryRating(
+            maxChargeWatts,
+            maxDischargeWatts,
+            Math.max(1, capacityWattHours - reserveWattHours),
+            hubId);
+  }
 }

@@ -16,7 +16,7 @@ public enum DispatchEntryType {
   BATTERY_RETIREMENT(20, BatteryRetirement.class),
   RATING_CHANGE(21, RatingChange.class),
   BATTERY_EXCLUSION(22, BatteryExclusion.class),
-  FLEET_IMPORT_PART(23, FleetImportPart.class),
+  FLEET_IMPORT_PART(23, Version1FleetImportPart.class),
   INSTRUCTION(24, Instruction.class),
   RESPLIT(25, Resplit.class),
   REFUSAL(26, Refusal.class),
@@ -45,6 +45,9 @@ public enum DispatchEntryType {
   POWER_LIMITS(57, PowerLimitEntry.class),
   SPARSE_DELIVERY(58, SparseDeliveryEntry.class),
   TRIMMED_RESPLIT(59, TrimmedResplit.class),
+  FLEET_IMPORT_PART_WITH_RESERVES(60, FleetImportPart.class),
+  RESERVE_CHANGE(61, ReserveChange.class),
+  EXCLUSION_EXPIRY(62, ExclusionExpiry.class),
   SEAL_DELAY(71, SealDelay.class),
   IDENTITY_REVOCATION(80, IdentityRevocation.class);
 

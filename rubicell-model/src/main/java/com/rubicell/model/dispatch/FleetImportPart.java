@@ -5,8 +5,9 @@ import java.util.Optional;
 
 /**
  * Stages rows of a fleet import, without effect on the fleet or on settlement. Once the last part
- * is committed, whichever replica leads turns all rows into {@link Enrolment}, {@link RatingChange}
- * and {@link BatteryMove} entries. An import is therefore atomic although each entry is small.
+ * is committed, whichever replica leads turns all rows into {@link Enrolment}, {@link
+ * RatingChange}, {@link ReserveChange} and {@link BatteryMove} entries. An import is therefore
+ * atomic although each entry is small.
  *
  * @param allowChanges whether a row may differ from the enrolled battery with its id
  */
@@ -31,9 +32,18 @@ public record FleetImportPart(
             Fields.requireRange("enrolled_from", second, 0, Instruction.MAX_TIME_MILLIS / 1000));
   }
 
-  /** One battery as the administrator described it. */
-  public record Row(String batteryId, String regionId, BatteryRating rating) {
+  /**
+   * One battery as the administrator described it. Without a reserve, it keeps the one that it has.
+   */
+  public record Row(
+      String batteryId, String regionId, BatteryRating rating, Optional<Integer> reserveWattHours) {
+    public Row(String batteryId, String regionId, BatteryRating rating) {
+      this(batteryId, regionId, rating, Optional.empty());
+    }
+
     public Row {
+      reserveWattHours.ifPresent(
+          reserve -> Fields.requireRange("reserve_wh", reserve, 0, rating.capacityWattHours()));
       Fields.requireIdentifier("battery_id", batteryId);
       Fields.requireIdentifier("region_id", regionId);
     }

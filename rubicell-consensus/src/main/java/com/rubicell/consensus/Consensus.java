@@ -78,6 +78,7 @@ final class Consensus {
   private final RoundTripMeter peerLinks;
   private final LeaderPlacement placement;
   private final UncommittedEntries uncommittedEntries;
+  private EntryDelayMeter entryDelay = new EntryDelayMeter();
   private @Nullable Leadership leadership;
 
   /** Whether the state machine has been told of the current leadership. */
@@ -311,6 +312,7 @@ final class Consensus {
     state.setRole(ReplicaRole.FOLLOWER);
     election.restartTimeout();
     reportedMatchIndex = 0;
+    entryDelay = new EntryDelayMeter();
     if (leadership != null) {
       leadership.end();
       uncommittedEntries.recordResignation(leadership.getCommitPosition());
@@ -404,7 +406,9 @@ final class Consensus {
     Leadership current = findEstablishedLeadership();
     if (current != null) {
       placement
-          .findHandover(peer -> current.canSucceed(peer, state.log.getCommitIndex()))
+          .findHandover(
+              current.getEntryDelayMillis(),
+              peer -> current.canSucceed(peer, state.log.getCommitIndex()))
           .ifPresent(handover -> transferLeadership(handover.successor(), handover.reason()));
     }
   }
@@ -500,6 +504,8 @@ final class Consensus {
       reportProgress(peer, heartbeat.round());
     }
     recordLeaderCommitIndex(heartbeat.commitIndex());
+    entryDelay.recordHeartbeat(
+        heartbeat.lastIndex(), state.log.getLastIndex(), state.getRunningNanos());
     fetcher.handleLeaderLastIndex(peer, heartbeat.lastIndex());
     if (state.isLogInCurrentTerm()) {
       state.log.advanceCommitIndex(Math.min(heartbeat.commitIndex(), state.log.getLastIndex()));
@@ -552,7 +558,11 @@ final class Consensus {
     state.sendMessage(
         leader,
         new FollowerProgress(
-            state.createSenderState(), round, reportedMatchIndex, state.log.isDiskLow()));
+            state.createSenderState(),
+            round,
+            reportedMatchIndex,
+            state.log.isDiskLow(),
+            entryDelay.getDelayMillis(state.getRunningNanos())));
   }
 
   private void handleCommit() {

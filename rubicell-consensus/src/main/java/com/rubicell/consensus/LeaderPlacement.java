@@ -134,8 +134,10 @@ final class LeaderPlacement {
   }
 
   /** Must be called on each tick of the leader. */
-  Optional<Handover> findHandover(IntPredicate isEligible) {
-    int observedMillis = computeObservedMillis();
+  Optional<Handover> findHandover(long entryDelayMillis, IntPredicate isEligible) {
+    int timeoutMillis = (int) (state.options.electionTimeoutNanos() / 1_000_000);
+    boolean areEntriesLate = entryDelayMillis > timeoutMillis;
+    int observedMillis = Math.max(computeObservedMillis(), areEntriesLate ? timeoutMillis : 0);
     // A successor would have the same work, so the time for which this leader is busy is excused.
     long ownMillis =
         Math.max(computeServiceMillis(state.self), observedMillis)
@@ -162,7 +164,12 @@ final class LeaderPlacement {
     }
     penaltyMillis = 2 * observedMillis;
     penaltyEndNanos = nowNanos + PENALTY_NANOS;
-    return Optional.of(new Handover(successor, "no gateway gets its grants in time"));
+    return Optional.of(
+        new Handover(
+            successor,
+            areEntriesLate
+                ? "its entries reach a majority late"
+                : "no gateway gets its grants in time"));
   }
 
   /** Returns the service time that the best-served gateway has observed, or 0 without a gateway. */

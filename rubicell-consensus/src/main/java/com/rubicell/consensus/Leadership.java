@@ -35,6 +35,7 @@ final class Leadership {
   private final long[] matchIndexes;
   private final long[] respondedRounds;
   private final long[] responseNanos;
+  private final long[] entryDelaysMillis;
   private final boolean[] diskLow;
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
   private long pushedIndex;
@@ -53,6 +54,7 @@ final class Leadership {
     matchIndexes = new long[replicaCount];
     respondedRounds = new long[replicaCount];
     responseNanos = new long[replicaCount];
+    entryDelaysMillis = new long[replicaCount];
     diskLow = new boolean[replicaCount];
     Arrays.fill(responseNanos, state.getRunningNanos());
   }
@@ -150,6 +152,13 @@ final class Leadership {
         && matchIndexes[peer] >= index;
   }
 
+  /** Returns how long entries wait on their way to a majority. */
+  long getEntryDelayMillis() {
+    long[] sortedMillis = entryDelaysMillis.clone();
+    Arrays.sort(sortedMillis);
+    return sortedMillis[state.getMajority() - 1];
+  }
+
   void confirmCommitIndex(LongConsumer callback) {
     confirmations.add(new Confirmation(round + 1, callback));
     if (!roundScheduled) {
@@ -189,6 +198,7 @@ final class Leadership {
   void handleProgress(int peer, FollowerProgress progress) {
     recordResponse(peer);
     diskLow[peer] = progress.diskLow();
+    entryDelaysMillis[peer] = progress.entryDelayMillis();
     recordMatchIndex(peer, progress.matchIndex());
     recordRound(peer, progress.round());
   }

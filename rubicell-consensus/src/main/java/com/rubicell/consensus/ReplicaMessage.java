@@ -62,9 +62,11 @@ public sealed interface ReplicaMessage extends Message {
    * A follower's response to a heartbeat, or with a {@code round} of 0, its report of an fsync.
    *
    * @param matchIndex the highest index that is durable and equal to the leader's entry
+   * @param entryDelayMillis how long entries arrive after their heartbeat
    */
   @MessageId(107)
-  record FollowerProgress(SenderState sender, long round, long matchIndex, boolean diskLow)
+  record FollowerProgress(
+      SenderState sender, long round, long matchIndex, boolean diskLow, int entryDelayMillis)
       implements ReplicaMessage {}
 
   /** Tells a follower to start an election at once, because the leader has stepped down. */

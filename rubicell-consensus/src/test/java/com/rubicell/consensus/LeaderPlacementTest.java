@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
@@ -70,6 +71,19 @@ class LeaderPlacementTest {
         .filter(node -> node.role() == role)
         .forEach(node -> cluster.network.setLinkDelay(leader.nodeId, node, Duration.ofMillis(40)));
     assertSingleHandover(cluster.getPeer(leader, 1), 1_300);
+  }
+
+  @Test
+  void leaderWithoutBandwidthForItsEntriesHandsOver() {
+    cluster.replicas.forEach(
+        peer -> cluster.network.setLinkBandwidth(leader.nodeId, peer.nodeId, 50_000));
+    for (int entryCount = 0; entryCount < 4 && leader.getJournal().isLeader(); entryCount++) {
+      leader
+          .getJournal()
+          .append(SimulatedCluster.ENTRY_TYPE, EntryHeader.NO_PERIOD, new byte[15_000]);
+      cluster.runForMillis(500);
+    }
+    assertSingleHandover(cluster.getPeer(leader, 1), 100);
   }
 
   @Test

@@ -1,5 +1,11 @@
 // The JSON that the console reads. Statements write 64-bit integers as strings.
 
+interface View {
+  /** Shows what the URL names, and keeps it current. */
+  showRoute(): void;
+  stopPolling(): void;
+}
+
 interface Overview {
   now_ms: number;
   /** Absent until the first sample. */
@@ -11,6 +17,8 @@ interface ClusterStatus {
   has_quorum: boolean;
   fleet?: { regions: RegionStatus[] };
   outcomes: Outcome[];
+  notices: Notice[];
+  schedule: { booking_count: number; bookings: Booking[] };
   nodes: NodeReport[];
   history: [seconds: number[], instructedWatts: (number | null)[], meteredWatts: (number | null)[]];
   latency: LatencyBucket[];
@@ -23,6 +31,9 @@ interface RegionStatus {
   offline_count: number;
   slow_link_count: number;
   not_delivering_count: number;
+  clock_skew_count: number;
+  identity_conflict_count: number;
+  reporting_count: number;
   excluded_count: number;
   export_capacity_w: number;
   import_capacity_w: number;
@@ -31,7 +42,31 @@ interface RegionStatus {
   metered_w: number;
 }
 
-type DeliveryState = "applied" | "superseded" | "undelivered" | "unconfirmed" | "pending";
+type DeliveryState =
+  "applied" | "idle" | "continued" | "superseded" | "undelivered" | "unconfirmed" | "pending";
+
+type Delivery = Record<DeliveryState, number>;
+
+interface InstructionReference {
+  instruction_id?: string;
+  instruction_index: number;
+}
+
+interface Span {
+  start_at: string;
+  end_at: string;
+  regions: string[];
+}
+
+type Booking = InstructionReference & Span & { peak_power_w: number; missing_wh: number };
+type EnergyDeficit = InstructionReference & { region_id: string; missing_wh: number };
+
+type Notice = { index: number; time: string } & (
+  | ({ event: "displaced"; caused_by: string } & InstructionReference & Span)
+  | ({ event: "at_risk"; caused_by: string } & EnergyDeficit)
+  | { event: "unsent"; instructions: InstructionReference[] }
+  | { event: "seal_incomplete"; seal: number; missing_shards: number[] }
+);
 
 interface Outcome {
   index: number;
@@ -41,7 +76,15 @@ interface Outcome {
   regions?: string[];
   peak_power_w?: number;
   max_shortfall_w?: number;
-  delivery?: Record<DeliveryState, number>;
+  delivery?: Delivery;
+  state?: "scheduled" | "active" | "completed" | "superseded" | "cancelled";
+  unsent?: boolean;
+  spans?: Span[];
+  ended_by?: InstructionReference;
+  displaced?: InstructionReference[];
+  at_risk?: EnergyDeficit[];
+  skipped_regions?: string[];
+  cancel?: string;
   reason?: string;
   detail?: string;
 }
@@ -66,6 +109,7 @@ interface LatencyBucket {
 
 interface SettlementDay {
   date: string;
+  now_ms: number;
   period_s: number;
   first_period: number;
   last_period: number;
@@ -84,6 +128,7 @@ interface StatementSummary {
   readings_counted: number;
   readings_expected: number;
   signers: string[];
+  superseded: boolean;
 }
 
 interface Statement {
@@ -94,14 +139,19 @@ interface Statement {
   energy: Energy;
   net_pence: string;
   regions: SettledRegion[];
-  system_price?: { provisional: boolean };
+  system_price?: SystemPrice;
   correction?: Difference & { regions: RegionDifference[] };
+}
+
+interface SystemPrice {
+  price: string;
+  provisional: boolean;
 }
 
 type Energy = Record<
   "metered_j" | "attributed_j" | "uninstructed_j" | "invalid_reference_j",
   string
->;
+> & { ineligible_j?: string };
 type Difference = Record<"readings_counted" | "metered_j" | "net_pence", string>;
 type RegionDifference = Difference & { region_id: string };
 

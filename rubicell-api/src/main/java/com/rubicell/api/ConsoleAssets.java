@@ -1,6 +1,5 @@
 package com.rubicell.api;
 
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.MimeMapping;
 import java.io.IOException;
@@ -19,12 +18,21 @@ final class ConsoleAssets {
           "icon.svg",
           "api.js",
           "cease.js",
+          "cluster.js",
           "control-room.js",
+          "correction.js",
+          "csv.js",
+          "day-totals.js",
+          "delivery.js",
           "dom.js",
           "drill-down.js",
           "format.js",
+          "instructions.js",
           "main.js",
           "power-chart.js",
+          "regions.js",
+          "route.js",
+          "schedule.js",
           "settlement.js",
           "statement.js",
           "table.js");
@@ -44,11 +52,7 @@ final class ConsoleAssets {
       router.addAnonymous(
           HttpMethod.GET,
           path,
-          routing ->
-              routing
-                  .response()
-                  .putHeader("content-type", contentType)
-                  .end(Buffer.buffer(content)));
+          routing -> ApiRequest.writeBytes(routing, 200, contentType, content));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the resource " + resourceName, e);
     }

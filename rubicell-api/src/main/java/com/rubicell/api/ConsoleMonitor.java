@@ -3,6 +3,7 @@ package com.rubicell.api;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply.Events;
 import com.rubicell.dispatch.request.DispatchReply.FleetStatus;
+import com.rubicell.dispatch.request.DispatchReply.RegionSchedule;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.protocol.Environment;
@@ -44,6 +45,9 @@ public final class ConsoleMonitor {
   /** A fleet query visits every battery on the leader, so a larger fleet is sampled less often. */
   private static final int BATTERIES_PER_TICK = 250_000;
 
+  /** With two days of half-hour bookings, these take under 2% of the leader's time for queries. */
+  private static final int SCHEDULES_PER_TICK = 8;
+
   /** Asks an api node for its {@link LatencyReport}. */
   @MessageId(50)
   public record LatencyProbe() implements Message {}
@@ -65,6 +69,7 @@ public final class ConsoleMonitor {
       boolean hasQuorum,
       Optional<FleetStatus> fleet,
       Optional<Events> events,
+      Map<String, RegionSchedule> schedules,
       Topology topology,
       Map<NodeId, Optional<StatusReport>> nodes,
       Map<NodeId, LatencyReport> latencies) {
@@ -72,7 +77,7 @@ public final class ConsoleMonitor {
     /** Drops the parts that are shown only for the latest sample. */
     Sample removeDetails() {
       return new Sample(
-          timeMillis, hasQuorum, fleet, Optional.empty(), topology, Map.of(), latencies);
+          timeMillis, hasQuorum, fleet, Optional.empty(), Map.of(), topology, Map.of(), latencies);
     }
   }
 
@@ -85,6 +90,8 @@ public final class ConsoleMonitor {
   private final ArrayDeque<Sample> history = new ArrayDeque<>();
   private final Map<NodeId, ReceivedReport> reports = new TreeMap<>();
   private final Map<NodeId, LatencyReport> latencies = new TreeMap<>();
+  private final Map<String, RegionSchedule> schedules = new TreeMap<>();
+  private int nextScheduleIndex;
   private Optional<FleetStatus> fleet = Optional.empty();
   private Optional<Events> events = Optional.empty();
   private long activeTickCount;
@@ -128,6 +135,7 @@ public final class ConsoleMonitor {
     history.clear();
     reports.clear();
     latencies.clear();
+    schedules.clear();
     fleet = Optional.empty();
     events = Optional.empty();
     publishedSamples = List.of();
@@ -149,6 +157,7 @@ public final class ConsoleMonitor {
         new DispatchRequest.ListEvents(Optional.empty(), EVENT_COUNT),
         Events.class,
         reply -> events = reply);
+    fleet.ifPresent(status -> requestSchedules(status.regions()));
     for (NodeId peer : node.getConfiguration().getTopology().getNodes()) {
       if (peer.equals(node.getNodeId())) {
         addReport(peer, StatusReport.fromStatus(node.getStatus()));
@@ -159,6 +168,17 @@ public final class ConsoleMonitor {
       if (peer.role() == NodeRole.API) {
         environment.send(peer, new LatencyProbe());
       }
+    }
+  }
+
+  private void requestSchedules(List<RegionStatus> regions) {
+    for (int i = 0; i < Math.min(SCHEDULES_PER_TICK, regions.size()); i++) {
+      nextScheduleIndex = (nextScheduleIndex + 1) % regions.size();
+      String regionId = regions.get(nextScheduleIndex).regionId();
+      client.sendQuery(
+          new DispatchRequest.GetSchedule(regionId),
+          RegionSchedule.class,
+          reply -> reply.ifPresent(schedule -> schedules.put(regionId, schedule)));
     }
   }
 
@@ -183,10 +203,11 @@ public final class ConsoleMonitor {
     boolean hasQuorum = client.hasQuorum();
     history.add(
         new Sample(
-            System.currentTimeMillis(),
+            environment.getWallClockMillis(),
             hasQuorum,
             fleet.filter(_ -> hasQuorum),
             events.filter(_ -> hasQuorum),
+            hasQuorum ? new TreeMap<>(schedules) : Map.of(),
             node.getConfiguration().getTopology(),
             nodes,
             Map.copyOf(latencies)));

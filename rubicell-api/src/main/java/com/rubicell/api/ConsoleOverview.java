@@ -6,14 +6,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.api.ConsoleMonitor.LatencyReport;
 import com.rubicell.api.ConsoleMonitor.Sample;
 import com.rubicell.dispatch.request.DispatchEvent;
-import com.rubicell.dispatch.request.DispatchReply.FleetStatus;
+import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.DispatchReply.Events;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 
 /** Writes the control room's data as JSON, whose size does not depend on the battery count. */
 final class ConsoleOverview {
@@ -32,14 +34,9 @@ final class ConsoleOverview {
     status.put("time_ms", latest.timeMillis()).put("has_quorum", latest.hasQuorum());
     latest.fleet().ifPresent(fleet -> status.set("fleet", FleetRoutes.formatFleet(fleet)));
     ArrayNode outcomes = status.putArray("outcomes");
-    latest
-        .events()
-        .ifPresent(
-            reply ->
-                reply.events().reversed().stream()
-                    .filter(event -> event.event() instanceof DispatchEvent.Decision)
-                    .map(event -> OutcomeFormatter.formatEvent(event, reply))
-                    .forEach(outcomes::add));
+    ArrayNode notices = status.putArray("notices");
+    latest.events().ifPresent(reply -> addEvents(reply, outcomes, notices));
+    status.set("schedule", ConsoleSchedule.formatBookings(latest.schedules(), regionId));
     ArrayNode nodes = status.putArray("nodes");
     latest
         .nodes()
@@ -76,27 +73,45 @@ final class ConsoleOverview {
   private static ArrayNode formatHistory(List<Sample> samples, Optional<String> regionId) {
     ArrayNode columns = JsonNodeFactory.instance.arrayNode();
     ArrayNode seconds = columns.addArray();
-    samples.forEach(sample -> seconds.add(sample.timeMillis() / 1000.0));
-    for (var field :
-        List.<ToLongFunction<RegionStatus>>of(
-            RegionStatus::instructedWatts, RegionStatus::meteredWatts)) {
-      ArrayNode column = columns.addArray();
-      for (Sample sample : samples) {
-        sample
-            .fleet()
-            .ifPresentOrElse(
-                fleet -> column.add(sumWatts(fleet, regionId, field)), column::addNull);
-      }
+    ArrayNode instructedWatts = columns.addArray();
+    ArrayNode meteredWatts = columns.addArray();
+    for (Sample sample : samples) {
+      List<RegionStatus> regions =
+          sample.fleet().stream()
+              .flatMap(fleet -> fleet.regions().stream())
+              .filter(region -> regionId.isEmpty() || regionId.get().equals(region.regionId()))
+              .toList();
+      seconds.add(sample.timeMillis() / 1000.0);
+      instructedWatts.add(
+          regions.stream().map(RegionStatus::instructedWatts).reduce(Long::sum).orElse(null));
+      meteredWatts.add(
+          regions.stream()
+              .filter(region -> region.reportingCount() > 0)
+              .map(RegionStatus::meteredWatts)
+              .reduce(Long::sum)
+              .orElse(null));
     }
     return columns;
   }
 
-  private static long sumWatts(
-      FleetStatus fleet, Optional<String> regionId, ToLongFunction<RegionStatus> field) {
-    return fleet.regions().stream()
-        .filter(region -> regionId.isEmpty() || regionId.get().equals(region.regionId()))
-        .mapToLong(field)
-        .sum();
+  /** Adds each event but a statement to {@code outcomes} or {@code notices}, newest first. */
+  private static void addEvents(Events reply, ArrayNode outcomes, ArrayNode notices) {
+    Set<Long> unsentIndexes = new HashSet<>();
+    for (EventStatus status : reply.events().reversed()) {
+      ObjectNode json = OutcomeFormatter.formatEvent(status, reply);
+      switch (status.event()) {
+        case DispatchEvent.Decision _ -> {
+          outcomes.add(json.put("unsent", unsentIndexes.contains(status.index())));
+          notices.addAll(ScheduleFormatter.formatBookingEvents(status, reply.ids()));
+        }
+        case DispatchEvent.InstructionsUnsent unsent -> {
+          unsent.instructions().forEach(instruction -> unsentIndexes.add(instruction.index()));
+          notices.add(json);
+        }
+        case DispatchEvent.SealIncomplete _ -> notices.add(json);
+        case DispatchEvent.StatementPublished _ -> {}
+      }
+    }
   }
 
   /** Counts all api nodes' acknowledgements in the window, by upper bound in milliseconds. */

@@ -80,6 +80,7 @@ public final class ConsoleServer {
     var explanations = new ConsoleExplanations(node, statements, verifierCommand);
     ConsoleAssets.register(router);
     login.registerSessionRoutes(router);
+    instructions.registerStatus(router);
     statements.register(router);
     statements.addRoute(
         router,
@@ -92,7 +93,7 @@ public final class ConsoleServer {
             request.sendJson(
                 200,
                 ConsoleOverview.formatOverview(
-                    monitor.pollSamples(), request.findParameter("region"), Instant.now())));
+                    monitor.pollSamples(), request.findParameter("region"), getCurrentTime())));
     router.addGet("/day?date", ApiRouter.READERS, this::sendDay);
     router.addPost(
         "/cease",
@@ -126,7 +127,8 @@ public final class ConsoleServer {
   /** Sends the periods of a settlement day, by default of the current one. */
   private void sendDay(ApiRequest request) {
     int periodSeconds = node.getSettings().periodSeconds();
-    long currentSecond = Instant.now().getEpochSecond();
+    Instant now = getCurrentTime();
+    long currentSecond = now.getEpochSecond();
     LocalDate date =
         request
             .findParameter("date")
@@ -137,12 +139,17 @@ public final class ConsoleServer {
         JsonNodeFactory.instance
             .objectNode()
             .put("date", date.toString())
+            .put("now_ms", now.toEpochMilli())
             .put("period_s", periodSeconds)
             .put("first_period", LondonCalendar.computeDayStartSecond(date) / periodSeconds)
             .put(
                 "last_period",
                 LondonCalendar.computeDayStartSecond(date.plusDays(1)) / periodSeconds - 1)
             .put("current_period", currentSecond / periodSeconds));
+  }
+
+  private Instant getCurrentTime() {
+    return Instant.ofEpochMilli(node.getEnvironment().getWallClockMillis());
   }
 
   private static LocalDate parseDate(String text) {

@@ -1,15 +1,20 @@
 package com.rubicell.system;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.testkit.ExternalPrograms;
+import com.rubicell.transport.AccessRole;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -52,6 +57,77 @@ final class Browser implements AutoCloseable {
                 .usingDriverExecutable(requireProgram("chromedriver"))
                 .build(),
             options);
+  }
+
+  void logIn(LocalCluster cluster, String role) throws Exception {
+    try (ApiClient client =
+        cluster.getDirectory().createApiClient(AccessRole.valueOf(role.toUpperCase(Locale.ROOT)))) {
+      openLoginLink(
+          role,
+          client
+              .send("POST", "/v1/console-links", "", new byte[0])
+              .requireSuccess()
+              .parseJson()
+              .get("login_url")
+              .asText());
+    }
+  }
+
+  void openLoginLink(String role, String link) throws Exception {
+    driver.get("about:blank");
+    drainErrors();
+    driver.get(link);
+    waitForText("#identity", role + ":");
+  }
+
+  /** Returns the status and reason of the answer to a request from the page. */
+  String fetchProblem(String path, Map<String, ?> options) {
+    return String.valueOf(
+        driver.executeScript(
+            "return fetch(...arguments).then(async r => `${r.status} ${(await r.json()).reason}`)",
+            path,
+            options));
+  }
+
+  void openRoute(String fragment) {
+    driver.executeScript("location.hash = arguments[0]", fragment);
+  }
+
+  void clickDialogButton(String text) throws InterruptedException {
+    clickElement(By.xpath("//dialog//button[.='" + text + "']"));
+  }
+
+  void setViewport(int widthPixels, int heightPixels) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of(
+            "width", widthPixels, "height", heightPixels, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  void resetViewport() {
+    driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+  }
+
+  /** Asserts at the sizes of a laptop and a phone that nothing needs horizontal scrolling. */
+  void assertFitsSmallViewports(String screenshotName, String focusSelector) throws IOException {
+    try {
+      for (int widthPixels : List.of(1280, 390)) {
+        setViewport(widthPixels, 720);
+        driver.executeScript("arguments[0].scrollIntoView()", findElement(focusSelector));
+        saveScreenshot(screenshotName + "-" + widthPixels);
+        assertEquals(
+            List.of(),
+            driver.executeScript(
+                """
+                return [...document.querySelectorAll('td, a, button, input, select, .metric')]
+                  .filter(e => e.getBoundingClientRect().right > document.documentElement.clientWidth)
+                  .map(e => e.textContent);
+                """),
+            "beyond " + widthPixels + " px");
+      }
+    } finally {
+      resetViewport();
+    }
   }
 
   WebElement findElement(String selector) {

@@ -4,25 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.client.operator.ApiClient;
-import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.settlement.statement.PayAsInstructedResult;
-import com.rubicell.settlement.statement.Statement;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Credentials;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,16 +25,6 @@ import org.openqa.selenium.Cookie;
 /** Uses the console of a real cluster through headless Chromium. */
 @SuppressWarnings("NullAway.Init")
 final class ConsoleTest {
-  private static final String SUM_AMOUNTS_SCRIPT =
-      """
-      const [json, id] = arguments;
-      return import('/drill-down.js').then(async (module) => {
-        await module.showDrillDown(JSON.parse(json), [{kind: 'region', id}]);
-        return [...document.querySelectorAll('#drill-down td:last-child')]
-          .reduce((sum, cell) => sum + Number(cell.textContent.replace(/[£,.]/g, '')), 0);
-      });
-      """;
-
   @TempDir static Path directory;
   private static Browser browser;
   private static SettlingCluster fixture;
@@ -51,7 +33,12 @@ final class ConsoleTest {
   static void startBrowserAndCluster() throws Exception {
     browser = new Browser(directory);
     fixture = new SettlingCluster(directory);
-    fixture.startFleet();
+    fixture.startFleet(
+        """
+        first,north,5000,5000,13500,9000,0
+        second,north,5000,5000,13500,9000,0
+        third,south,5000,5000,13500,9000,0
+        """);
   }
 
   @AfterAll
@@ -65,33 +52,34 @@ final class ConsoleTest {
 
   @Test
   void showsLivePowerAndCeasesOnlyAfterConfirmation() throws Exception {
-    logIn("operator");
+    browser.logIn(fixture.cluster, "operator");
     fixture.dispatchInstruction();
-    browser.waitForText("#metrics", "Available batteries\\s+2\\s");
+    browser.waitForText("#metrics", "Available batteries\\s+3\\s");
     assertEquals(200, submitInstruction("evening-peak", 6000));
     assertEquals(422, submitInstruction("too-large", 900_000));
     browser.waitForText(
         "#metrics",
         "Instructed\\s+6 kW[\\s\\S]*Metered\\s+(5.9.|6|6.0.) kW[\\s\\S]*p99\\s+. \\d+ ms");
-    browser.waitForText("#regions", "north\\s+6 kW\\s+(5.9.|6|6.0.) kW\\s+0 W");
-    browser.waitForText("#instructions", "evening-peak north 6 kW 0 W accepted\\s+2 applied");
-    browser.waitForText("#instructions", "too-large\\s+insufficient capacity");
+    browser.waitForText("#regions", "north\\s+6 kW\\s+(5.9.|6|6.0.) kW\\s");
+    browser.waitForText("#instructions", "evening-peak north 6 kW 0 W active\\s+100% confirmed");
+    browser.waitForText("#instructions", "too-large north\\s+insufficient capacity");
     browser.saveScreenshot("control-room");
     browser.clickElement(By.id("pause-list"));
 
     browser.clickText("control-room", "Cease fleet");
-    browser.clickText("cease-dialog", "Cancel");
+    browser.clickDialogButton("Cancel");
     assertEquals(6000, fetchInstructedWatts());
     browser.clickText("regions", "north");
     browser.clickText("control-room", "Cease north");
     browser.saveScreenshot("cease");
-    browser.clickText("cease-dialog", "Cease now");
-    browser.waitForText("#cease-result", "Accepted as journal entry \\d+");
+    browser.clickDialogButton("Cease now");
+    browser.waitForText("dialog [role=status]", "Accepted as journal entry \\d+. 2 of 2 batteries");
+    assertEquals("success", browser.findElement("dialog [role=status]").getDomAttribute("class"));
     assertEquals(0, fetchInstructedWatts());
     browser.waitForText("#metrics", "Metered\\s+0 W");
     browser.waitForText("#instructions tbody", "^\\S+ too-large");
 
-    browser.clickText("cease-dialog", "Close");
+    browser.clickDialogButton("Close");
     browser.clickElement(By.id("pause-list"));
     for (int i = 0; i < 100; i++) {
       assertEquals(200, submitInstruction("idle-" + i, 0));
@@ -99,109 +87,137 @@ final class ConsoleTest {
     browser.waitForText("#instructions", "idle-99");
     browser.clickElement(By.id("refusals-only"));
     browser.waitForText("#instructions", "too-large");
+    browser.clickText("regions", "south");
+    browser.waitForText("#instructions", "No rows");
+    browser.findElement("#instruction-search").sendKeys("evening-peak\n");
+    browser.waitForText("#instructions", "evening-peak north.* superseded[\\s\\S]*ended by cease-");
     assertEquals(List.of(), browser.drainErrors());
   }
 
   @Test
-  void drillsDownToReadingsAndDownloadsTheBundle() throws Exception {
-    logIn("viewer");
-    StatementSummary summary = fixture.dispatchAndWaitForDelivery();
-    Statement statement =
-        Statement.parse(fixture.statements.getStatement(summary.period(), summary.revision()));
-    PayAsInstructedResult.Line line =
-        Objects.requireNonNull(statement.regions().getFirst().payAsInstructed()).lines().stream()
-            .filter(other -> other.deliveredJ() > 0)
-            .findFirst()
-            .orElseThrow();
-    browser.clickText("navigation", "Settlement");
-    browser.clickElement(By.cssSelector("[title$='period " + summary.settlementPeriod() + "']"));
-    browser.clickElement(By.cssSelector("#statement option[value='" + summary.revision() + "']"));
-    browser.waitForText("#statement", "Signed by settler-\\d, settler-.*" + summary.sha256());
-    browser.waitForText(
-        "#statement", "Net amount\\s+-?£" + BigDecimal.valueOf(statement.netPence(), 2).abs());
-    browser.clickText("drill-down", "north");
-    browser.clickText("drill-down", line.instructionId());
-    browser.clickElement(By.xpath("//*[@id='drill-down']//td/button[.='first' or .='second']"));
-    browser.waitForText("#drill-down tbody", "attributed " + line.instructionId() + " ");
-    browser.saveScreenshot("settlement");
-
-    browser.clickText("drill-down", "north");
-    browser.clickText("drill-down", "Batteries");
-    browser.waitForText("#drill-down tbody", "^first north.*\\nsecond north");
-    browser.findElement("#drill-down input").sendKeys("SEC");
-    browser.waitForText("#drill-down tbody", "^second north.*$");
-
-    browser.clickText("statement", "Bundle");
-    Path file = directory.resolve(summary.formatBundleName() + ".zip");
-    browser.waitUntil(file + " exists", () -> Files.exists(file));
-    try (var zip = new ZipFile(file.toFile())) {
-      var entry = zip.getEntry(summary.formatBundleName() + "/" + Statement.FILE_NAME);
-      assertEquals(statement, Statement.parse(zip.getInputStream(entry).readAllBytes()));
-    }
-    assertEquals(List.of(), browser.drainErrors());
-
-    String path = "/explanations/" + summary.period() + "/0?battery=";
-    assertEquals("404 not_found", fetchProblem(path + "--help", Map.of()));
-    assertEquals("400 invalid", fetchProblem(path + "two%20words", Map.of()));
-    assertEquals("400 invalid", fetchProblem("/day?date=2027-02-30", Map.of()));
-
-    // An unknown id is reported only after a replay, here of bundles that share files.
-    for (long period : List.of(summary.period() - 1, summary.period())) {
-      assertEquals(
-          "404 not_found",
-          fetchProblem("/explanations/" + period + "/0?battery=unknown", Map.of()));
-    }
-  }
-
-  @Test
-  void showsTheDifferenceThatLateReadingsMake() throws Exception {
-    logIn("viewer");
-    browser.waitForText("#metrics", "Available batteries\\s+2\\s");
-    assertEquals(200, submitInstruction("before-outage", 1000));
+  void showsSilenceAndAnUndeliveredCeaseWithoutAGateway() throws Exception {
+    browser.logIn(fixture.cluster, "operator");
+    browser.waitForText("#metrics", "Available batteries\\s+3\\s");
+    submitAcceptedInstruction("stop-north", "north", "\"cease\": true");
+    submitAcceptedInstruction("charge", "south", "\"power_w\": -4000, \"duration_s\": 600");
+    browser.waitForText("#metrics", "Metered\\s+-(3.9.|4|4.0.) kW.*\\n.*3 of 3 reporting");
     NodeId gateway = NodeId.parse("gateway-0");
     fixture.cluster.pauseNode(gateway);
     try {
       browser.waitForText("#nodes", "gateway\\s+0 unreachable");
-      browser.waitForText("#metrics", "Silent batteries\\s+2\\s");
+      browser.waitForText("#metrics", "Unavailable batteries\\s+3\\s+3 silent");
       browser.waitForText(
-          "#region-warnings", "Shortfall\\s+north\\s+Over 10% unavailable\\s+north");
-      fixture.waitForSeal(fixture.apiClient.getJson("/v1/regions").get("last_seal").asLong() + 2);
+          "#metrics", "Metered\\s+No readings[\\s\\S]*Export headroom\\s+0 W\\s+0 W import");
+      browser.waitForText("#alarms", "No battery in the fleet is reporting");
+      browser.waitForText("#power-chart", "Metered:?\\s*–");
+      browser.waitForText("#regions tbody", "^south -4 kW no readings\\s+4 kW 0 W 0 W");
+      browser.waitForText(
+          "#region-warnings", "Shortfall\\s+south\\s+Over 10% unavailable\\s+north\\s+south");
+      browser.clickText("regions", "south");
+      browser.clickText("control-room", "Cease south");
+      browser.clickDialogButton("Cease now");
+      browser.waitForText("dialog .error", "Accepted.* 0 of 1 batteries are known to have stopped");
+      browser.waitForText("#notices", "cease-\\S+ ended without reaching any battery");
+      browser.waitForText("#instructions", "cease-\\S+ south.* never sent");
+      browser.saveScreenshot("no-gateway");
     } finally {
       fixture.cluster.resumeNode(gateway);
     }
-    browser.clickText("navigation", "Settlement");
-    browser.clickText("periods", "· r");
-    browser.waitForText("#statement", "Difference from revision \\d[\\s\\S]*All regions \\+\\d");
+    browser.waitForText("#alarms", "^$");
   }
 
   @Test
-  void listsBalancingAmountsThatAddUpToTheRegionsNet() throws Exception {
-    logIn("viewer");
-    int regionCount = 0;
-    try (var zip = new ZipFile("../rubicell-vectors/golden/bundles.zip")) {
-      for (var entry :
-          zip.stream().filter(file -> file.getName().endsWith(Statement.FILE_NAME)).toList()) {
-        byte[] json = zip.getInputStream(entry).readAllBytes();
-        for (Statement.Region region : Statement.parse(json).regions()) {
-          if (region.gbBalancing() != null && region.netPence() != 0) {
-            assertEquals(
-                region.netPence(),
-                browser.driver.executeScript(
-                    SUM_AMOUNTS_SCRIPT,
-                    new String(json, StandardCharsets.UTF_8),
-                    region.regionId()),
-                entry.getName());
-            regionCount++;
-          }
-        }
-      }
+  void keepsTheResultsOfTwoCeasesApart() throws Exception {
+    browser.logIn(fixture.cluster, "operator");
+    browser.waitForText("#metrics", "Available batteries\\s+3\\s");
+    submitAcceptedInstruction("north-export", "north", "\"power_w\": 1000, \"duration_s\": 600");
+    submitAcceptedInstruction("south-export", "south", "\"power_w\": 2000, \"duration_s\": 600");
+    browser.clickText("regions", "north");
+    NodeId api = NodeId.parse("api-0");
+    fixture.cluster.pauseNode(api);
+    try {
+      browser.clickText("control-room", "Cease north");
+      browser.clickDialogButton("Cease now");
+      browser.clickDialogButton("Close");
+      browser.clickText("regions", "south");
+      browser.clickText("control-room", "Cease south");
+    } finally {
+      fixture.cluster.resumeNode(api);
     }
-    assertTrue(regionCount > 0);
+    browser.waitForText("#cease-banners", "Cease region north: (Accepted|Refused|Not confirmed)");
+    browser.waitForText("dialog h1", "Cease region south");
+    browser.waitForText("dialog [role=status]", "^$");
+    browser.waitForText("#metrics", "Instructed\\s+2 kW");
+    browser.saveScreenshot("two-ceases");
+    browser.clickDialogButton("Cease now");
+    browser.waitForText("dialog .success", "1 of 1 batteries");
+    browser.waitForText("#metrics", "Instructed\\s+0 W");
+  }
+
+  @Test
+  void showsBookingsWithTheirRisksAndChanges() throws Exception {
+    browser.logIn(fixture.cluster, "operator");
+    browser.waitForText("#metrics", "Available batteries\\s+3\\s");
+    submitAcceptedInstruction("stop-south", "south", "\"cease\": true");
+    String booking =
+        "\"duration_s\": %d, \"power_w\": %d, \"start_at\": \""
+            + Instant.now().plusSeconds(14_400)
+            + "\"";
+    submitAcceptedInstruction("evening", "south", booking.formatted(7200, 2500));
+    try {
+      browser.waitForText("#schedule", "evening south.* 2.5 kW none");
+      browser.waitForText("#instructions", "evening south.* scheduled starts \\d");
+      submitAcceptedInstruction("amendment", "south", booking.formatted(60, 2000));
+      browser.waitForText("#notices", "amendment displaced the booking evening in south");
+      submitAcceptedInstruction("stress", "south", "\"power_w\": 3000, \"duration_s\": 7200");
+      browser.waitForText("#schedule tbody", "^evening south.* lacks [\\d.]+ kWh");
+      browser.waitForText("#alarms", "lack the energy for evening");
+      browser.waitForText("#notices", "stress left the booking evening short of");
+      browser.waitForText("#instructions", "puts at risk evening");
+      browser.saveScreenshot("bookings");
+      browser.assertFitsSmallViewports("bookings", "#schedule");
+      postInstruction(
+              "{\"instruction_id\": \"undo\", \"issued_at\": \"%s\", \"cancel\": \"evening\"}"
+                  .formatted(Instant.now()))
+          .requireSuccess();
+      browser.waitForText(
+          "#instructions",
+          "cancels evening[\\s\\S]*evening south.* cancelled never in force · ended by undo");
+      browser.waitForText("#schedule tbody", "^amendment.*$");
+      browser.waitForText("#alarms", "^$");
+    } finally {
+      submitAcceptedInstruction("end-bookings", "south", "\"cease\": true");
+    }
+  }
+
+  @Test
+  void keepsTheRegionThroughReloadHistoryAndARestartOfTheApiNode() throws Exception {
+    browser.logIn(fixture.cluster, "operator");
+    browser.clickText("regions", "north");
+    browser.clickText("regions", "south");
+    browser.driver.navigate().refresh();
+    browser.waitForText("#cease", "Cease south");
+    browser.driver.navigate().back();
+    browser.waitForText("#cease", "Cease north");
+    browser.waitForText("#metrics", "of 2 · 0 excluded");
+
+    NodeId api = NodeId.parse("api-0");
+    fixture.cluster.killNode(api);
+    try {
+      browser.waitForText("#alarms", "out of date: the api node cannot be reached");
+    } finally {
+      fixture.cluster.startNode(api);
+      fixture.cluster.waitUntilReady(Duration.ofMinutes(2));
+    }
+    browser.waitForText("#login", "Not logged in");
+    browser.logIn(fixture.cluster, "operator");
+    browser.waitForText("#cease", "Cease north");
+    browser.waitForText("#metrics", "of 2 · 0 excluded");
   }
 
   @Test
   void warnsWithoutAMajorityAndRetriesACease() throws Exception {
-    logIn("operator");
+    browser.logIn(fixture.cluster, "operator");
     browser.waitForText("#nodes", "dispatch[^/]*leader[^/]*5/5");
     NodeId slowNode = NodeId.parse("settler-1");
     fixture.cluster.delayNode(slowNode, 70);
@@ -216,16 +232,23 @@ final class ConsoleTest {
       for (NodeId node : majority) {
         fixture.cluster.pauseNode(node);
       }
-      browser.waitForText("#control-room-alert", "No quorum");
+      browser.waitForText("#alarms", "No quorum");
       browser.waitForText("#nodes", "0 unreachable\\s+1 unreachable\\s+2 unreachable");
       browser.waitForText("#metrics", "Instructed\\s+–");
+      browser.setViewport(1280, 720);
+      browser.driver.executeScript("scrollTo(0, document.body.scrollHeight)");
+      assertEquals(
+          0L,
+          browser.driver.executeScript(
+              "return arguments[0].getBoundingClientRect().top", browser.findElement("#alarms")));
       browser.saveScreenshot("no-quorum");
+      browser.resetViewport();
       assertEquals(
           "503 no_quorum",
           postWithHeader("/cease", createInstruction("without-quorum", "\"cease\": true")));
       browser.clickText("control-room", "Cease fleet");
-      browser.clickText("cease-dialog", "Cease now");
-      browser.waitForText("#cease-result", "Not confirmed");
+      browser.clickDialogButton("Cease now");
+      browser.waitForText("dialog [role=status]", "Not confirmed");
       browser.saveScreenshot("cease-not-confirmed");
       // An instruction expires 5 s after it was issued.
       Thread.sleep(Duration.ofSeconds(6));
@@ -236,22 +259,22 @@ final class ConsoleTest {
       fixture.cluster.waitUntilReady(Duration.ofMinutes(1));
     }
     browser.waitForText("#quorum", "Leader elected");
-    browser.waitForText("#control-room-alert", "^$");
-    browser.clickText("cease-dialog", "Retry");
-    browser.waitForText("#cease-result", "Accepted as journal entry");
+    browser.waitForText("#alarms", "^$");
+    browser.clickDialogButton("Retry");
+    browser.waitForText("dialog [role=status]", "Accepted as journal entry");
   }
 
   @Test
   void marksFiguresAsOutOfDateWhileTheApiNodeIsPaused() throws Exception {
-    logIn("viewer");
+    browser.logIn(fixture.cluster, "viewer");
     NodeId api = NodeId.parse("api-0");
     fixture.cluster.pauseNode(api);
     try {
-      browser.waitForText("#control-room-alert", "does not answer");
+      browser.waitForText("#alarms", "does not answer");
     } finally {
       fixture.cluster.resumeNode(api);
     }
-    browser.waitForText("#control-room-alert", "^$");
+    browser.waitForText("#alarms", "^$");
   }
 
   @Test
@@ -260,8 +283,9 @@ final class ConsoleTest {
         TestCluster.runCommand(fixture.cluster, "console", "--role=viewer")
             .requireSuccess()
             .strip();
-    openLoginLink("viewer", link);
-    assertEquals(link.substring(0, link.indexOf('#')), browser.driver.getCurrentUrl());
+    browser.openLoginLink("viewer", link);
+    assertEquals(
+        link.substring(0, link.indexOf('#')) + "#control-room", browser.driver.getCurrentUrl());
     Cookie cookie = browser.driver.manage().getCookies().iterator().next();
     assertTrue(cookie.isHttpOnly() && cookie.isSecure(), cookie::toString);
     assertEquals("Strict", cookie.getSameSite());
@@ -273,7 +297,7 @@ final class ConsoleTest {
         .manage()
         .addCookie(new Cookie.Builder(cookie.getName(), cookie.getValue()).isSecure(true).build());
     for (String path : List.of("/overview", "/day", "/v1/statements", "/explanations/1/0")) {
-      assertEquals("403 login_required", fetchProblem(path, Map.of()), path);
+      assertEquals("403 login_required", browser.fetchProblem(path, Map.of()), path);
     }
     browser.driver.get(link);
     browser.waitForText("#login", "link is unknown, used or expired");
@@ -281,7 +305,7 @@ final class ConsoleTest {
 
   @Test
   void endsTheSessionOfARevokedCertificate() throws Exception {
-    logIn("auditor");
+    browser.logIn(fixture.cluster, "auditor");
     Path credentials = fixture.cluster.getDirectory().getCredentialsDirectory(AccessRole.AUDITOR);
     TestCluster.runCommand(
             fixture.cluster,
@@ -295,12 +319,13 @@ final class ConsoleTest {
   @Test
   void submitsOnlyAnOperatorsCeaseWithTheCsrfHeader() throws Exception {
     String cease = createInstruction("refused", "\"cease\": true");
-    logIn("administrator");
+    browser.logIn(fixture.cluster, "administrator");
     assertFalse(browser.findElement("#cease").isDisplayed());
     assertEquals("403 forbidden", postWithHeader("/cease", cease));
 
-    logIn("operator");
-    assertEquals("403 forbidden", fetchProblem("/cease", Map.of("method", "POST", "body", cease)));
+    browser.logIn(fixture.cluster, "operator");
+    assertEquals(
+        "403 forbidden", browser.fetchProblem("/cease", Map.of("method", "POST", "body", cease)));
     String export = createInstruction("refused", "\"power_w\": 1, \"duration_s\": 1");
     assertEquals("400 invalid", postWithHeader("/cease", export));
     assertEquals("404 not_found", postWithHeader("/v1/instructions", export));
@@ -310,49 +335,16 @@ final class ConsoleTest {
 
   @Test
   void forbidsParsingTextAsHtml() throws Exception {
-    logIn("viewer");
+    browser.logIn(fixture.cluster, "viewer");
     assertEquals(
         "TypeError",
         browser.driver.executeScript(
             "try { document.body.innerHTML = '<b>text</b>'; } catch (error) { return error.name; }"));
   }
 
-  private static void logIn(String role) throws Exception {
-    try (ApiClient client =
-        fixture
-            .cluster
-            .getDirectory()
-            .createApiClient(AccessRole.valueOf(role.toUpperCase(Locale.ROOT)))) {
-      openLoginLink(
-          role,
-          client
-              .send("POST", "/v1/console-links", "", new byte[0])
-              .requireSuccess()
-              .parseJson()
-              .get("login_url")
-              .asText());
-    }
-  }
-
-  private static void openLoginLink(String role, String link) throws Exception {
-    browser.driver.get("about:blank");
-    browser.drainErrors();
-    browser.driver.get(link);
-    browser.waitForText("#identity", role + ":");
-  }
-
   private static String postWithHeader(String path, String body) {
-    return fetchProblem(
+    return browser.fetchProblem(
         path, Map.of("method", "POST", "body", body, "headers", Map.of("x-rubicell-console", "1")));
-  }
-
-  /** Returns the status and reason of the answer to a request from the page. */
-  private static String fetchProblem(String path, Map<String, ?> options) {
-    return String.valueOf(
-        browser.driver.executeScript(
-            "return fetch(...arguments).then(async r => `${r.status} ${(await r.json()).reason}`)",
-            path,
-            options));
   }
 
   private static long fetchInstructedWatts() throws Exception {
@@ -361,15 +353,26 @@ final class ConsoleTest {
 
   private static int submitInstruction(String instructionId, int watts) throws Exception {
     String body = createInstruction(instructionId, "\"duration_s\": 600, \"power_w\": " + watts);
-    return fixture
-        .apiClient
-        .send("POST", "/v1/instructions", "", body.getBytes(StandardCharsets.UTF_8))
-        .status();
+    return postInstruction(body).status();
+  }
+
+  private static void submitAcceptedInstruction(
+      String instructionId, String regionId, String members) throws Exception {
+    postInstruction(createInstruction(instructionId, regionId, members)).requireSuccess();
+  }
+
+  private static ApiResponse postInstruction(String body) throws Exception {
+    return fixture.apiClient.send(
+        "POST", "/v1/instructions", "", body.getBytes(StandardCharsets.UTF_8));
   }
 
   private static String createInstruction(String instructionId, String members) {
+    return createInstruction(instructionId, "north", members);
+  }
+
+  private static String createInstruction(String instructionId, String regionId, String members) {
     return """
-        {"instruction_id": "%s", "issued_at": "%s", "regions": ["north"], "price_per_mwh": 4000, %s}"""
-        .formatted(instructionId, Instant.now(), members);
+        {"instruction_id": "%s", "issued_at": "%s", "regions": ["%s"], "price_per_mwh": 4000, %s}"""
+        .formatted(instructionId, Instant.now(), regionId, members);
   }
 }

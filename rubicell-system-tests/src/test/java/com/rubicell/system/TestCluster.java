@@ -46,6 +46,20 @@ public final class TestCluster {
   /** As {@link #startCluster(Path)}, after {@code editor} has changed the topology document. */
   public static LocalCluster startCluster(Path directory, Consumer<ObjectNode> editor)
       throws IOException, InterruptedException {
+    LocalCluster cluster = createCluster(directory, editor);
+    try {
+      cluster.start();
+      cluster.waitUntilReady(TIMEOUT);
+    } catch (IOException e) {
+      cluster.close();
+      throw e;
+    }
+    return cluster;
+  }
+
+  /** As {@link #startCluster(Path, Consumer)}, but starts no node. */
+  static LocalCluster createCluster(Path directory, Consumer<ObjectNode> editor)
+      throws IOException {
     ObjectNode document = LocalTopology.createDocument(1, 1, 1);
     document
         .withObjectProperty("cluster")
@@ -63,8 +77,6 @@ public final class TestCluster {
             cluster.getDirectory().getNodeDirectory(node).resolve("jvm.options"),
             LIGHT_JVM_OPTIONS);
       }
-      cluster.start();
-      cluster.waitUntilReady(TIMEOUT);
     } catch (IOException e) {
       cluster.close();
       throw e;

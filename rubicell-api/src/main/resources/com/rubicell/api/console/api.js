@@ -7,6 +7,7 @@ export class ApiError extends Error {
   /** @param {{reason: string, detail: string, final?: boolean}} problem */
   constructor(problem) {
     super(problem.detail);
+    this.reason = problem.reason;
     this.isFinalRefusal = problem.final === true;
   }
 }
@@ -36,6 +37,13 @@ export async function fetchJson(path, signal) {
 
 /** @param {unknown} error */
 export function describeError(error) {
+  // A request or its body fails with a TypeError if the connection does.
+  if (error instanceof TypeError) {
+    return "the api node cannot be reached";
+  }
+  if (error instanceof DOMException) {
+    return "the api node does not answer";
+  }
   return error instanceof Error ? error.message : String(error);
 }
 
@@ -47,8 +55,12 @@ export class Poller {
    * @param {number} intervalMillis
    * @param {(signal: AbortSignal) => Promise<void>} task
    * @param {(message: string) => void} errorHandler
+   * @param {{timeoutMillis?: number, maxDutyCycle?: number}} options `maxDutyCycle` is the greatest
+   *   share of the time that the task may run, which lengthens the interval after a slow run
    */
-  constructor(intervalMillis, task, errorHandler) {
+  constructor(intervalMillis, task, errorHandler, options = {}) {
+    this.timeoutMillis = options.timeoutMillis ?? POLL_TIMEOUT_MILLIS;
+    this.maxDutyCycle = options.maxDutyCycle ?? 1;
     this.intervalMillis = intervalMillis;
     this.task = task;
     this.errorHandler = errorHandler;
@@ -60,14 +72,18 @@ export class Poller {
     this.#controller = new AbortController();
     const { signal } = this.#controller;
     while (!signal.aborted) {
+      const startMillis = performance.now();
       try {
-        await this.task(AbortSignal.any([signal, AbortSignal.timeout(POLL_TIMEOUT_MILLIS)]));
+        await this.task(AbortSignal.any([signal, AbortSignal.timeout(this.timeoutMillis)]));
       } catch (error) {
         if (!signal.aborted) {
           this.errorHandler(describeError(error));
         }
       }
-      await new Promise((resolve) => setTimeout(resolve, this.intervalMillis));
+      const idleMillis = (performance.now() - startMillis) * (1 / this.maxDutyCycle - 1);
+      await new Promise((resolve) =>
+        setTimeout(resolve, Math.max(this.intervalMillis, idleMillis)),
+      );
     }
   }
 

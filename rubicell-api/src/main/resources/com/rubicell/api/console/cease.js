@@ -1,75 +1,161 @@
-import { ApiError, describeError, sendRequest } from "./api.js";
-import { getElement, getTypedElement } from "./dom.js";
+import { ApiError, Poller, describeError, fetchJson, sendRequest } from "./api.js";
+import { countSetpoints } from "./delivery.js";
+import { createElement, createSpan, getElement } from "./dom.js";
+import { formatCount } from "./format.js";
 
 const TIMEOUT_MILLIS = 10_000;
 
-const dialog = getTypedElement("cease-dialog", HTMLDialogElement);
-const confirmButton = getTypedElement("cease-confirm", HTMLButtonElement);
-const closeButton = getElement("cease-close");
-const result = getElement("cease-result");
-
-/** @param {string} className @param {string} text */
-function showResult(className, text) {
-  result.className = className;
-  result.textContent = text;
-}
+const EXPLANATION =
+  "The batteries go to 0 W. Every instruction and booking here ends, and none resumes. " +
+  "It is journaled with your name. A later instruction dispatches the batteries again.";
 
 /**
- * Asks for confirmation, then submits a cease. A retry repeats the same request, so it cannot
- * cease twice. If that request is finally refused, as it is once it has expired, a new one follows.
- * @param {string} regionId empty for the whole fleet
- * @param {() => Date} getServerTime
+ * One cease, from its confirmation to its delivery. If the dialog is closed while the request is in
+ * progress, a banner carries the result, so that it cannot appear in another cease's dialog.
  */
-export function openCeaseDialog(regionId, getServerTime) {
-  dialog.showModal();
-  if (confirmButton.disabled) {
-    return; // The previous request is still in progress.
+export class CeaseDialog {
+  /** @type {string | undefined} the request whose outcome is not known */
+  #body;
+  #isSubmitting = false;
+  #result = createElement("p", { role: "status" });
+  #bannerText = createSpan("");
+  #banner = createElement(
+    "p",
+    { className: "alert toolbar" },
+    this.#bannerText,
+    createElement("button", { className: "link", onclick: () => this.showDialog() }, "Show"),
+  );
+  #closeButton = createElement(
+    "button",
+    { className: "align-right", autofocus: true, onclick: () => this.#dialog.close() },
+    "Cancel",
+  );
+  #confirmButton = createElement(
+    "button",
+    { className: "danger", onclick: () => this.#handleConfirmation() },
+    "Cease now",
+  );
+  #dialog = createElement("dialog", { onclose: () => this.#handleClose() });
+  /** @type {Poller | undefined} */
+  #deliveryPoller;
+
+  /** @param {string} regionId empty for the whole fleet @param {() => Date} getServerTime */
+  constructor(regionId, getServerTime) {
+    this.regionId = regionId;
+    this.getServerTime = getServerTime;
+    this.title = regionId ? `Cease region ${regionId}` : "Cease the whole fleet";
+    this.#dialog.ariaLabel = this.title;
+    this.#dialog.append(
+      createElement("h1", {}, `${this.title}?`),
+      createElement("p", {}, EXPLANATION),
+      this.#result,
+      createElement("div", { className: "toolbar" }, this.#closeButton, this.#confirmButton),
+    );
   }
-  /** @type {string | undefined} */
-  let body;
-  getElement("cease-title").textContent = regionId
-    ? `Cease region ${regionId}?`
-    : "Cease the whole fleet?";
-  showResult("", "");
-  closeButton.textContent = "Cancel";
-  closeButton.onclick = () => dialog.close();
-  confirmButton.textContent = "Cease now";
-  confirmButton.hidden = false;
-  const submitCease = async () => {
-    const isRepeated = body !== undefined;
-    body ??= JSON.stringify({
+
+  showDialog() {
+    this.#banner.remove();
+    document.body.append(this.#dialog);
+    this.#dialog.showModal();
+  }
+
+  #handleClose() {
+    this.#dialog.remove();
+    if (this.#isSubmitting) {
+      getElement("cease-banners").append(this.#banner);
+    } else {
+      this.#deliveryPoller?.stopPolling();
+    }
+  }
+
+  /** @param {"success" | "warning" | "error"} severity @param {string} text */
+  #showResult(severity, text) {
+    this.#result.className = severity;
+    this.#banner.dataset.severity = severity;
+    if (this.#result.textContent !== text) {
+      this.#result.textContent = text;
+      this.#bannerText.textContent = `${this.title}: ${text}`;
+    }
+  }
+
+  async #handleConfirmation() {
+    this.#closeButton.textContent = "Close";
+    this.#closeButton.focus();
+    this.#isSubmitting = this.#confirmButton.disabled = true;
+    this.#showResult("warning", "Submitting…");
+    await this.#submitCease();
+    this.#isSubmitting = this.#confirmButton.disabled = false;
+  }
+
+  /**
+   * A retry repeats the same request, so it cannot cease twice. If that request is finally refused,
+   * as it is once it has expired, a new one follows.
+   */
+  async #submitCease() {
+    const isRepeated = this.#body !== undefined;
+    this.#body ??= JSON.stringify({
       instruction_id: `cease-${crypto.randomUUID()}`,
-      issued_at: getServerTime().toISOString(),
-      regions: [regionId || "*"],
+      issued_at: this.getServerTime().toISOString(),
+      regions: [this.regionId || "*"],
       cease: true,
     });
-    confirmButton.disabled = true;
-    closeButton.textContent = "Close";
-    showResult("", "Submitting…");
     try {
       const response = await sendRequest("/cease", {
         method: "POST",
-        body,
+        body: this.#body,
         signal: AbortSignal.timeout(TIMEOUT_MILLIS),
       });
-      showResult("success", `Accepted as journal entry ${(await response.json()).index}.`);
-      confirmButton.hidden = true;
+      this.#followDelivery(await response.json());
+      this.#confirmButton.hidden = true;
     } catch (error) {
       const isFinalRefusal = error instanceof ApiError && error.isFinalRefusal;
-      body = isFinalRefusal ? undefined : body;
+      this.#body = isFinalRefusal ? undefined : this.#body;
       if (isFinalRefusal && isRepeated) {
-        await submitCease();
+        await this.#submitCease();
         return;
       }
-      showResult(
+      this.#showResult(
         "error",
-        `${isFinalRefusal ? "Refused" : "Not confirmed"}: ${describeError(error)}`,
+        `${isFinalRefusal ? "Refused" : "Not confirmed"}: ${describeError(error)}.`,
       );
-      confirmButton.textContent = "Retry";
-      dialog.showModal(); // The operator may have closed it while waiting.
-    } finally {
-      confirmButton.disabled = false;
+      this.#confirmButton.textContent = "Retry";
     }
-  };
-  confirmButton.onclick = submitCease;
+  }
+
+  /** @param {Outcome} acceptance */
+  #followDelivery({ index, instruction_id: instructionId, skipped_regions: skippedRegions }) {
+    const prefix =
+      `Accepted as journal entry ${index}.` +
+      (skippedRegions
+        ? ` Not ceased in ${skippedRegions.join(", ")}, where an instruction issued later is in force.`
+        : "");
+    this.#showResult("warning", `${prefix} Waiting for the batteries…`);
+    this.#deliveryPoller = new Poller(
+      500,
+      async (signal) => {
+        /** @type {Required<Outcome>} */
+        const { delivery } = await fetchJson(`/v1/instructions/${instructionId}`, signal);
+        const [severity, text] = describeDelivery(delivery);
+        this.#showResult(skippedRegions ? "error" : severity, `${prefix} ${text}`);
+      },
+      (message) => this.#showResult("error", `${prefix} Its delivery is not known: ${message}.`),
+    );
+    this.#deliveryPoller.restartPolling();
+  }
+}
+
+/** @param {Delivery} delivery @returns {["success" | "warning" | "error", string]} */
+function describeDelivery(delivery) {
+  const totalCount = countSetpoints(delivery);
+  const stoppedCount = delivery.applied + delivery.continued + delivery.idle;
+  const text = `${formatCount(stoppedCount)} of ${formatCount(totalCount)} batteries are known to have stopped.`;
+  if (stoppedCount > 0 && stoppedCount === totalCount) {
+    return ["success", text];
+  }
+  return [
+    stoppedCount === 0 ? "error" : "warning",
+    delivery.superseded > 0
+      ? `${text} A newer instruction has replaced the cease.`
+      : `${text} The others may run until their leases end.`,
+  ];
 }

@@ -2,6 +2,11 @@
 
 /** @typedef {Node | string} Content */
 
+const FOCUSABLE_SELECTOR = "a, button, input, select";
+
+/** Long enough to aim at an element and click it. */
+const INTERACTION_TIMEOUT_MILLIS = 5000;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -47,6 +52,11 @@ export function createDownloadLink(text, href, fileName) {
   return createElement("a", { className: "button", href, download: fileName }, text);
 }
 
+/** @param {string} text @param {boolean} isWarning */
+export function createWarningBadge(text, isWarning) {
+  return createSpan(isWarning ? "badge warning" : "muted", text);
+}
+
 /** @param {string} label @param {string} value @param {string} note */
 export function createMetric(label, value, note, className = "") {
   return createElement(
@@ -84,7 +94,48 @@ export function updateChildren(parent, children) {
     } else if (child instanceof HTMLTableRowElement) {
       updateChildren(previous, [...child.children]);
     } else if (!previous.isEqualNode(child)) {
-      previous.replaceWith(child);
+      replaceElement(previous, child);
     }
   });
+}
+
+/** Moves the focus to the corresponding control. @param {Element} previous @param {Element} next */
+function replaceElement(previous, next) {
+  /** @param {Element} root */
+  const listControls = (root) => [root, ...root.querySelectorAll(FOCUSABLE_SELECTOR)];
+  const focusIndex = listControls(previous).findIndex(
+    (control) => control === document.activeElement,
+  );
+  previous.replaceWith(next);
+  const control = listControls(next)[focusIndex];
+  if (control instanceof HTMLElement) {
+    control.focus({ preventScroll: true });
+  }
+}
+
+/**
+ * Returns a test of whether the user is aiming within `element`, so that its content must not move.
+ * @param {HTMLElement} element
+ */
+export function trackInteraction(element) {
+  let lastEventMillis = -Infinity;
+  element.onpointermove = element.onkeyup = () => (lastEventMillis = performance.now());
+  element.onpointerleave = () => (lastEventMillis = -Infinity);
+  return () => performance.now() - lastEventMillis < INTERACTION_TIMEOUT_MILLIS;
+}
+
+/**
+ * Replaces the banners that stay at the top of the window.
+ * @param {string[]} errors
+ * @param {string[]} warnings
+ */
+export function showAlarms(errors, warnings = []) {
+  updateChildren(
+    getElement("alarms"),
+    [...errors, ...warnings].map((text, index) => {
+      const banner = createElement("p", { className: "alert" }, text);
+      banner.dataset.severity = index < errors.length ? "error" : "warning";
+      return banner;
+    }),
+  );
 }

@@ -1,107 +1,141 @@
 /** Leads from a statement to its regions, instructions, batteries and readings. */
 
-import { describeError, sendRequest } from "./api.js";
-import {
-  createDownloadLink,
-  createElement,
-  createLinkButton,
-  createSpan,
-  getElement,
-} from "./dom.js";
-import {
-  formatCompleteness,
-  formatCount,
-  formatEnergy,
-  formatMoney,
-  formatPrice,
-  formatTime,
-} from "./format.js";
+import { describeError } from "./api.js";
+import { createCsvColumns, downloadCsv, fetchLines, parseCsv } from "./csv.js";
+import { createElement, createLinkButton, createSpan, getElement } from "./dom.js";
+import { formatCompleteness, formatEnergy, formatMoney, formatPrice } from "./format.js";
+import { setParameters } from "./route.js";
 import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
 
 /** @import { Column } from "./table.js" */
 
 /**
- * One level below the list of regions. `batteries` lists the totals of a region's batteries.
- * @typedef {{kind: "region" | "instruction" | "batteries" | "battery", id: string}} Selector
+ * One level below the list of regions. Its kind is `region`, `instruction`, `battery`, or
+ * `batteries` for the totals of a region's batteries.
+ * @typedef {{kind: string, id: string}} Selector
  */
 
-/** @typedef {(kind: Selector["kind"], id: string) => HTMLElement} LinkFactory */
+/** @typedef {(kind: string, id: string) => HTMLElement} LinkFactory */
 
 /**
  * @typedef {object} Line
- * @property {string} label
- * @property {boolean} [isInstruction]
+ * @property {keyof typeof LINE_LABELS} kind
+ * @property {string} [instructionId]
  * @property {string} [price]
- * @property {bigint | string} volumeJoules
+ * @property {bigint | string} [volumeJoules]
  * @property {bigint | string} [deliveredJoules]
- * @property {bigint | string} pence
+ * @property {bigint | string} [pence]
+ */
+
+/**
+ * @template Row
+ * @typedef {{header: string[], formatRow: (row: Row) => string[]}} CsvFormat
  */
 
 const PAGE_SIZE = 15;
 
-/** @type {Record<string, string>} */
-const TITLES_BY_CSV_COLUMN = {
-  battery_id: "Battery",
-  region_id: "Region",
-  instruction_id: "Instruction",
-  readings_counted: "Readings",
-  readings_expected: "Expected readings",
-  metered_j: "Metered",
-  delivered_j: "Delivered",
-  uninstructed_j: "Uninstructed",
-  invalid_reference_j: "Invalid reference",
-  time: "Time",
-  energy_j: "Energy (J)",
-  counted_as: "Counted as",
-  instruction_index: "Instruction entry",
-  journal: "Journal",
-  entry_index: "Reading entry",
-  offset: "Offset",
+const LINE_LABELS = {
+  instruction: "Instruction",
+  offer: "Offer",
+  bid: "Bid",
+  non_delivery: "Non-delivery charge",
+  imbalance: "Imbalance, at the system price",
+};
+
+/** @type {CsvFormat<SettledRegion>} */
+const REGION_CSV = {
+  header: [
+    "region_id",
+    "readings_counted",
+    "readings_expected",
+    "metered_j",
+    "uninstructed_j",
+    "invalid_reference_j",
+    "net_pence",
+  ],
+  formatRow: (region) => [
+    region.region_id,
+    region.readings_counted,
+    region.readings_expected,
+    region.energy.metered_j,
+    region.energy.uninstructed_j,
+    region.energy.invalid_reference_j,
+    region.net_pence,
+  ],
+};
+
+/** @type {CsvFormat<Line>} */
+const LINE_CSV = {
+  header: ["line", "instruction_id", "price_per_mwh", "volume_j", "delivered_j", "amount_pence"],
+  formatRow: (line) =>
+    [
+      line.kind,
+      line.instructionId,
+      line.price && Number(`${line.price}E-5`).toFixed(5),
+      line.volumeJoules,
+      line.deliveredJoules,
+      line.pence,
+    ].map((field) => String(field ?? "")),
 };
 
 const container = getElement("drill-down");
 let controller = new AbortController();
 
+/** @param {string} text such as `region.north.battery.first` @returns {Selector[]} */
+export function parsePath(text) {
+  return [...text.matchAll(/(region|instruction|batteries|battery)\.([\w-]+)/g)].map(
+    ([, kind, id]) => ({ kind, id }),
+  );
+}
+
+/**
+ * The container takes the focus, because the link is about to be replaced.
+ * @param {string} label
+ * @param {Selector[]} path
+ */
+export function createPathLink(label, path) {
+  return createLinkButton(label, () => {
+    container.focus();
+    setParameters({ path: path.flatMap(({ kind, id }) => [kind, id]).join(".") });
+  });
+}
+
+export function hideDrillDown() {
+  controller.abort();
+  container.hidden = true;
+}
+
 /** @param {Statement} statement @param {Selector[]} path */
 export async function showDrillDown(statement, path) {
   controller.abort();
   controller = new AbortController();
+  const { signal } = controller;
   /** @type {LinkFactory} */
-  const createLink = (kind, id) =>
-    createLinkButton(id, () => showDrillDown(statement, [...path, { kind, id }]));
-  const breadcrumbs = ["Regions", ...path.map((selector) => selector.id)].flatMap((label, depth) =>
+  const createLink = (kind, id) => createPathLink(id, [...path, { kind, id }]);
+  const ids = path.map((selector) => selector.id);
+  const breadcrumbs = ["Regions", ...ids].flatMap((label, depth) =>
     depth === path.length
       ? [createElement("strong", {}, label)]
-      : [
-          createLinkButton(label, () => showDrillDown(statement, path.slice(0, depth))),
-          createSpan("muted", "›"),
-        ],
+      : [createPathLink(label, path.slice(0, depth)), createSpan("muted", "›")],
   );
-  const csvUrl = getCsvUrl(statement, path);
-  const fileName = [
-    statement.period,
-    `r${statement.revision}`,
-    ...path.map((selector) => selector.id),
-  ].join("-");
   const filterInput = createElement("input", {
     type: "search",
     placeholder: "Filter",
     ariaLabel: "Filter by the first column",
   });
-  const actions = createSpan(
-    "toolbar align-right",
-    filterInput,
-    createDownloadLink("CSV", csvUrl, `${fileName}.csv`),
-  );
-  const placeholder = createSpan("muted", "Reading the period's bundle…");
+  const csvButton = createElement("button", { disabled: true }, "CSV");
+  const actions = createSpan("toolbar align-right", filterInput, csvButton);
+  const tableContainer = createElement("div", {});
+  const progress = createSpan("muted", "Reading the period's bundle…");
   container.replaceChildren(
     createElement("div", { className: "toolbar" }, ...breadcrumbs, actions),
-    placeholder,
+    tableContainer,
+    progress,
   );
   container.hidden = false;
 
-  /** @template Row @param {Row[]} rows @param {Column<Row>[]} columns */
-  function showTable(rows, columns) {
+  /** @template Row @param {Row[]} rows @param {Column<Row>[]} columns @param {CsvFormat<Row>} csv */
+  function showTable(rows, columns, { header, formatRow }) {
     const table = new PagedTable(columns, PAGE_SIZE);
     const applyFilter = () => {
       const text = filterInput.value.trim().toLowerCase();
@@ -113,26 +147,46 @@ export async function showDrillDown(statement, path) {
     };
     filterInput.oninput = applyFilter;
     applyFilter();
-    placeholder.replaceWith(table.element);
+    csvButton.disabled = false;
+    csvButton.onclick = () =>
+      downloadCsv(
+        { header, rows: table.getRows().map(formatRow) },
+        `${[statement.period, `r${statement.revision}`, ...ids].join("-")}.csv`,
+      );
+    tableContainer.replaceChildren(table.element);
   }
 
-  const region = statement.regions.find((other) => other.region_id === path.at(0)?.id);
-  if (region === undefined) {
-    showTable(statement.regions, createRegionColumns(createLink));
-  } else if (path.length === 1) {
-    actions.prepend(createLink("batteries", "Batteries"));
-    showTable(listLines(region), createLineColumns(createLink));
-  } else {
-    try {
-      const response = await sendRequest(csvUrl, { signal: controller.signal });
-      const [header, ...rows] = parseCsv(await response.text(), region.region_id);
-      showTable(
-        rows,
-        header.map((name, index) => createCsvColumn(name, index, createLink)),
-      );
-    } catch (error) {
-      placeholder.replaceWith(createSpan("alert", describeError(error)));
+  const region = statement.regions.find((other) => other.region_id === ids[0]);
+  const fetchTable = async () =>
+    parseCsv(await fetchLines(getCsvUrl(statement, path), signal), ids[0]);
+  try {
+    if (path.length === 0) {
+      showTable(statement.regions, createRegionColumns(createLink), REGION_CSV);
+    } else if (region === undefined) {
+      throw new RangeError(`this revision has no region ${ids[0]}`);
+    } else if (path.length === 1) {
+      actions.prepend(createLink("batteries", "Batteries"));
+      const lines = listLines(region, statement.system_price);
+      showTable(lines, createLineColumns(createLink), LINE_CSV);
+      if ("gb_balancing" in region) {
+        // This algorithm prices a region's volume as a whole, so only a replay has its instructions.
+        const instructionLines = listInstructionLines(await fetchTable());
+        showTable([...lines, ...instructionLines], createLineColumns(createLink), LINE_CSV);
+      }
+    } else {
+      const { header, rows } = await fetchTable();
+      const columns = createCsvColumns(header, ([batteryId]) => createLink("battery", batteryId));
+      showTable(rows, columns, { header, formatRow: (row) => row });
     }
+    progress.remove();
+  } catch (error) {
+    progress.replaceWith(
+      createSpan(
+        "alert toolbar",
+        `The table cannot be completed: ${describeError(error)}.`,
+        createLinkButton("Retry", () => showDrillDown(statement, path)),
+      ),
+    );
   }
 }
 
@@ -147,46 +201,11 @@ function getCsvUrl({ period, revision }, path) {
   return `/explanations/${period}/${revision}?${new URLSearchParams(parameters)}`;
 }
 
-/**
- * Returns the header and the rows of one region, or all rows if there is no region column. The
- * fields are identifiers, numbers and times, so none is quoted. An apostrophe occurs only as the
- * guard against spreadsheet formulas.
- * @param {string} text
- * @param {string} regionId
- */
-function parseCsv(text, regionId) {
-  const lines = text.replaceAll("'", "").trimEnd().split("\n");
-  const header = lines[0].split(",");
-  const regionIndex = header.indexOf("region_id");
-  const rows = lines
-    // A fleet's file has mostly other regions' lines, which need not be split.
-    .filter((line, index) => index > 0 && (regionIndex < 0 || line.includes(regionId)))
-    .map((line) => line.split(","))
-    .filter((row) => regionIndex < 0 || row[regionIndex] === regionId);
-  return [header, ...rows];
-}
-
-/** @param {string} name @param {number} index @param {LinkFactory} createLink @returns {Column<string[]>} */
-function createCsvColumn(name, index, createLink) {
-  const title = TITLES_BY_CSV_COLUMN[name] ?? name;
-  /** @param {string[]} row */
-  const getField = (row) => row[index];
-  switch (name) {
-    case "battery_id":
-      return createTextColumn(title, getField, (row) => createLink("battery", getField(row)));
-    case "time":
-      return createTextColumn(title, (row) => formatTime(getField(row)));
-    case "region_id":
-    case "instruction_id":
-    case "counted_as":
-      return createTextColumn(title, getField);
-    default:
-      return createNumberColumn(
-        title,
-        getField,
-        name.endsWith("_j") && name !== "energy_j" ? formatEnergy : formatCount,
-      );
-  }
+/** @param {import("./csv.js").CsvTable} table a region's explanation @returns {Line[]} */
+function listInstructionLines({ rows }) {
+  return rows
+    .filter(([kind]) => kind === "instruction")
+    .map(([, instructionId]) => ({ kind: "instruction", instructionId }));
 }
 
 /** @param {LinkFactory} createLink @returns {Column<SettledRegion>[]} */
@@ -216,8 +235,9 @@ function createLineColumns(createLink) {
   return [
     createTextColumn(
       "Line",
-      (line) => line.label,
-      (line) => (line.isInstruction ? createLink("instruction", line.label) : line.label),
+      (line) => line.instructionId ?? LINE_LABELS[line.kind],
+      (line) =>
+        line.instructionId ? createLink("instruction", line.instructionId) : LINE_LABELS[line.kind],
     ),
     createNumberColumn("Price per MWh", (line) => line.price, formatPrice),
     createNumberColumn("Volume", (line) => line.volumeJoules, formatEnergy),
@@ -229,22 +249,23 @@ function createLineColumns(createLink) {
 /**
  * Lists the amounts that add up to the region's net amount.
  * @param {SettledRegion} region
+ * @param {SystemPrice | undefined} systemPrice
  * @returns {Line[]}
  */
-function listLines(region) {
+function listLines(region, systemPrice) {
   if ("pay_as_instructed" in region) {
     const result = region.pay_as_instructed;
     return [
       ...result.lines.map((line) => ({
-        label: line.instruction_id,
-        isInstruction: true,
+        kind: /** @type {const} */ ("instruction"),
+        instructionId: line.instruction_id,
         price: line.price,
         volumeJoules: line.instructed_j,
         deliveredJoules: line.delivered_j,
         pence: line.amount_pence,
       })),
       {
-        label: "Non-delivery charge",
+        kind: "non_delivery",
         volumeJoules: result.shortfall_j,
         pence: -BigInt(result.non_delivery_charge_pence),
       },
@@ -255,24 +276,29 @@ function listLines(region) {
   const nonDeliveredBid = BigInt(result.non_delivered_bid_j);
   return [
     {
-      label: "Offer",
+      kind: "offer",
       price: result.offer_price,
       volumeJoules: result.offer_j,
       deliveredJoules: BigInt(result.offer_j) - nonDeliveredOffer,
       pence: result.offer_pence,
     },
     {
-      label: "Bid",
+      kind: "bid",
       price: result.bid_price,
       volumeJoules: result.bid_j,
       deliveredJoules: BigInt(result.bid_j) - nonDeliveredBid,
       pence: result.bid_pence,
     },
     {
-      label: "Non-delivery charge",
+      kind: "non_delivery",
       volumeJoules: nonDeliveredOffer + nonDeliveredBid,
       pence: result.non_delivery_pence,
     },
-    { label: "Imbalance", volumeJoules: result.imbalance_j, pence: result.imbalance_pence },
+    {
+      kind: "imbalance",
+      price: systemPrice?.price,
+      volumeJoules: result.imbalance_j,
+      pence: result.imbalance_pence,
+    },
   ];
 }

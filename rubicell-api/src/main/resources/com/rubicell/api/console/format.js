@@ -3,6 +3,8 @@
 /** @typedef {string | number | bigint} Integer */
 
 const LOCALE = "en-GB";
+const TIME_ZONE = "Europe/London";
+const MAX_LISTED_ID_COUNT = 3;
 const COUNT_FORMAT = new Intl.NumberFormat(LOCALE);
 const QUANTITY_FORMAT = new Intl.NumberFormat(LOCALE, {
   maximumSignificantDigits: 3,
@@ -15,8 +17,14 @@ const MONEY_FORMAT = new Intl.NumberFormat(LOCALE, {
 });
 const TIME_FORMAT = new Intl.DateTimeFormat(LOCALE, {
   timeStyle: "medium",
-  timeZone: "Europe/London",
+  timeZone: TIME_ZONE,
 });
+const DATE_FORMAT = new Intl.DateTimeFormat(LOCALE, {
+  day: "numeric",
+  month: "short",
+  timeZone: TIME_ZONE,
+});
+const ZONE_FORMAT = new Intl.DateTimeFormat(LOCALE, { timeZone: TIME_ZONE, timeZoneName: "short" });
 
 /** @param {Integer} count */
 export function formatCount(count) {
@@ -34,9 +42,14 @@ export function formatPower(watts) {
   return formatQuantity(Number(watts), "W");
 }
 
+/** @param {Integer} wattHours */
+export function formatWattHours(wattHours) {
+  return formatQuantity(Number(wattHours), "Wh");
+}
+
 /** @param {Integer} joules */
 export function formatEnergy(joules) {
-  return formatQuantity(Number(joules) / 3600, "Wh");
+  return formatWattHours(Number(joules) / 3600);
 }
 
 /** @param {Integer} value @param {number} scale the number of decimal places in `value` */
@@ -67,6 +80,35 @@ export function formatCompleteness(countedReadings, expectedReadings) {
 /** @param {number | string} time Unix milliseconds or RFC 3339 */
 export function formatTime(time) {
   return TIME_FORMAT.format(new Date(time));
+}
+
+/** Returns GMT or BST. @param {number | string} time */
+export function formatZone(time) {
+  return ZONE_FORMAT.formatToParts(new Date(time)).find(({ type }) => type === "timeZoneName")
+    ?.value;
+}
+
+/** @param {number | string} time */
+export function formatDateTime(time) {
+  return `${DATE_FORMAT.format(new Date(time))} ${formatTime(time)} ${formatZone(time)}`;
+}
+
+/** Never rounds a proper part to 0% or 100%. @param {number} count @param {number} totalCount */
+export function formatShare(count, totalCount) {
+  const percent = Math.round((100 * count) / totalCount);
+  if (percent === 0 && count > 0) {
+    return "<1%";
+  }
+  return percent === 100 && count < totalCount ? ">99%" : `${percent}%`;
+}
+
+/** @param {string[]} ids */
+export function formatIds(ids) {
+  const omittedCount = ids.length - MAX_LISTED_ID_COUNT;
+  return (
+    ids.slice(0, MAX_LISTED_ID_COUNT).join(", ") +
+    (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "")
+  );
 }
 
 /** @param {Integer} difference @param {(value: Integer) => string} formatValue */

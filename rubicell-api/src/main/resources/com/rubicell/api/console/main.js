@@ -1,32 +1,46 @@
 /** Logs in, and shows the view that the URL fragment names. */
 
 import { describeError, fetchJson, sendRequest } from "./api.js";
-import { controlRoomPoller } from "./control-room.js";
-import { getElement } from "./dom.js";
-import { settlementPoller } from "./settlement.js";
+import { controlRoomView } from "./control-room.js";
+import { getElement, showAlarms } from "./dom.js";
+import { getRoute } from "./route.js";
+import { settlementView } from "./settlement.js";
 
 const LOGIN_PREFIX = "#login=";
-const POLLERS_BY_VIEW = new Map([
-  ["control-room", controlRoomPoller],
-  ["settlement", settlementPoller],
+
+/** Holds the fragment that needed a login, because a login link replaces it or opens a new tab. */
+const RETURN_ROUTE_KEY = "return-route";
+
+const VIEWS_BY_ID = new Map([
+  ["control-room", controlRoomView],
+  ["settlement", settlementView],
 ]);
 
 /** @param {string} viewId */
 function showView(viewId) {
-  for (const view of document.querySelectorAll("main")) {
-    view.hidden = view.id !== viewId;
+  if (getElement(viewId).hidden) {
+    VIEWS_BY_ID.forEach((view) => view.stopPolling());
+    showAlarms([]);
+  }
+  for (const element of document.querySelectorAll("main")) {
+    element.hidden = element.id !== viewId;
   }
   const navigation = getElement("navigation");
   navigation.hidden = viewId === "login";
   for (const link of navigation.querySelectorAll("a")) {
-    link.ariaCurrent = link.hash === `#${viewId}` ? "page" : null;
+    link.ariaCurrent = link.hash.startsWith(`#${viewId}`) ? "page" : null;
+    if (link.ariaCurrent) {
+      link.hash = location.hash;
+    }
   }
-  POLLERS_BY_VIEW.forEach((poller) => poller.stopPolling());
-  POLLERS_BY_VIEW.get(viewId)?.restartPolling();
+  VIEWS_BY_ID.get(viewId)?.showRoute();
 }
 
 /** @param {string} reason */
 function showLogin(reason) {
+  if (VIEWS_BY_ID.has(getRoute().view)) {
+    localStorage.setItem(RETURN_ROUTE_KEY, location.hash);
+  }
   getElement("login-reason").textContent = `Not logged in: ${reason}.`;
   showView("login");
 }
@@ -36,6 +50,8 @@ async function loadSession() {
     const token = location.hash.slice(LOGIN_PREFIX.length);
     history.replaceState(null, "", "/");
     await sendRequest("/login", { method: "POST", headers: { "x-rubicell-login": token } });
+    history.replaceState(null, "", `/${localStorage.getItem(RETURN_ROUTE_KEY) ?? ""}`);
+    localStorage.removeItem(RETURN_ROUTE_KEY);
   }
   /** @type {{role: string, name: string, cluster_id: string}} */
   const session = await fetchJson("/session");
@@ -46,10 +62,13 @@ async function loadSession() {
 async function handleNavigation() {
   try {
     if (getElement("navigation").hidden || location.hash.startsWith(LOGIN_PREFIX)) {
-      POLLERS_BY_VIEW.forEach((poller) => poller.stopPolling());
+      VIEWS_BY_ID.forEach((view) => view.stopPolling());
       await loadSession();
     }
-    showView(location.hash === "#settlement" ? "settlement" : "control-room");
+    if (!VIEWS_BY_ID.has(getRoute().view)) {
+      history.replaceState(null, "", "#control-room");
+    }
+    showView(getRoute().view);
   } catch (error) {
     showLogin(describeError(error));
   }
@@ -57,7 +76,7 @@ async function handleNavigation() {
 
 getElement("logout").onclick = () =>
   sendRequest("/logout", { method: "POST" }).then(
-    () => location.reload(),
+    () => location.replace("/"),
     (error) => alert(`The logout failed: ${describeError(error)}`),
   );
 addEventListener("loginrequired", (event) => showLogin(/** @type {ErrorEvent} */ (event).message));

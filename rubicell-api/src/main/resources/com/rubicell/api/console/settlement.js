@@ -1,144 +1,146 @@
 import { Poller, fetchJson } from "./api.js";
 import {
+  fetchSummaries,
+  isIncomplete,
+  pollDayTotals,
+  renderDayTotals,
+  stopPollingDayTotals,
+} from "./day-totals.js";
+import {
   createElement,
-  createMetric,
   createSpan,
   getElement,
   getTypedElement,
+  showAlarms,
+  trackInteraction,
   updateChildren,
 } from "./dom.js";
-import { formatCompleteness, formatCount, formatMoney, formatTime, sumValues } from "./format.js";
+import { formatCompleteness, formatCount, formatMoney, formatTime, formatZone } from "./format.js";
+import { getIntegerParameter, getParameter, setParameters } from "./route.js";
 import { showStatement } from "./statement.js";
 
 const PERIODS_PER_PAGE = 48;
 
+/** A page that follows the current period advances by this many at a time. */
+const PERIODS_PER_ROW = 12;
+
 /** The number of half hours on the day that summer time ends, which also fit on one page. */
 const MAX_SINGLE_PAGE_PERIODS = 50;
 
+const SECONDS_PER_DAY = 86_400;
+const NO_SELECTION = { period: "", revision: "", path: "" };
+
 const dateInput = getTypedElement("date", HTMLInputElement);
+const grid = getElement("periods");
+const isGridInUse = trackInteraction(grid);
 
-/** Empty while the view follows the current day. */
-let selectedDate = "";
-/** @type {number | undefined} undefined while the page ends at the current period */
-let pageLastPeriod;
-/** @type {number | undefined} */
-let selectedPeriod;
+/** The day and the last period of the grid. */
+let shownPage = { date: "", until: 0 };
 
-export const settlementPoller = new Poller(5000, refreshPeriods, (message) => {
-  getElement("settlement-alert").textContent = `The periods cannot be refreshed: ${message}`;
+const poller = new Poller(2000, refreshPeriods, (message) => {
+  showAlarms([`These statements may be out of date: ${message}.`]);
+  getElement("settlement-data").classList.add("stale");
 });
 
 dateInput.onchange = () => {
   if (dateInput.validity.valid) {
-    selectPage(undefined);
+    setParameters({ ...NO_SELECTION, date: dateInput.value, until: "" });
   }
 };
 
-/** @param {number | undefined} lastPeriod */
-function selectPage(lastPeriod) {
-  selectedDate = dateInput.value;
-  pageLastPeriod = lastPeriod;
-  settlementPoller.restartPolling();
+/** @type {View} */
+export const settlementView = {
+  showRoute() {
+    if (![shownPage.date, ""].includes(getParameter("date"))) {
+      getElement("settlement-data").hidden = true;
+    }
+    poller.restartPolling();
+  },
+  stopPolling() {
+    poller.stopPolling();
+    stopPollingDayTotals();
+  },
+};
+
+/** @param {SettlementDay} day */
+function selectLastPeriod(day) {
+  const selectedPeriod = getIntegerParameter("period");
+  if (selectedPeriod === undefined && shownPage.date === day.date && isGridInUse()) {
+    return shownPage.until;
+  }
+  const period = selectedPeriod ?? day.current_period;
+  return period - (period % PERIODS_PER_ROW) + PERIODS_PER_ROW - 1;
 }
 
 /** @param {AbortSignal} signal */
 async function refreshPeriods(signal) {
+  const date = getParameter("date");
   /** @type {SettlementDay} */
-  const day = await fetchJson(selectedDate ? `/day?date=${selectedDate}` : "/day", signal);
+  const day = await fetchJson(date ? `/day?date=${encodeURIComponent(date)}` : "/day", signal);
   const dayLength = day.last_period - day.first_period + 1;
   const pageSize = dayLength <= MAX_SINGLE_PAGE_PERIODS ? dayLength : PERIODS_PER_PAGE;
-  // The page advances a quarter at a time, so that cells do not move under the pointer.
-  const step = PERIODS_PER_PAGE / 4;
-  const requestedLastPeriod =
-    pageLastPeriod ?? day.current_period - (day.current_period % step) + step - 1;
   const lastPeriod = Math.max(
     day.first_period + pageSize - 1,
-    Math.min(day.last_period, requestedLastPeriod),
+    Math.min(day.last_period, getIntegerParameter("until") ?? selectLastPeriod(day)),
   );
   const firstPeriod = lastPeriod - pageSize + 1;
-  const revisionsByPeriod = Map.groupBy(
-    await fetchSummaries(firstPeriod, lastPeriod, signal),
-    (summary) => summary.period,
-  );
+  const summaries = await fetchSummaries(firstPeriod, lastPeriod, signal);
+  const revisionsByPeriod = Map.groupBy(summaries, (summary) => summary.period);
 
-  getElement("settlement-alert").textContent = "";
+  shownPage = { date: day.date, until: lastPeriod };
+  showAlarms([]);
+  getElement("settlement-data").hidden = false;
+  getElement("settlement-data").classList.remove("stale");
   if (document.activeElement !== dateInput) {
     dateInput.value = day.date;
   }
   getElement("period-range").textContent =
     `Periods ${formatCount(firstPeriod - day.first_period + 1)}–${formatCount(lastPeriod - day.first_period + 1)} of ${formatCount(dayLength)}`;
-  configurePageButton("earlier-periods", firstPeriod > day.first_period, lastPeriod - pageSize);
-  configurePageButton("later-periods", lastPeriod < day.last_period, lastPeriod + pageSize);
-  renderTotals(
-    [...revisionsByPeriod.values()].flatMap((revisions) => revisions.slice(-1)),
-    pageSize,
-  );
+  configurePageButton("earlier-periods", -1, firstPeriod === day.first_period);
+  configurePageButton("later-periods", 1, lastPeriod === day.last_period);
+  if (pageSize === dayLength) {
+    stopPollingDayTotals();
+    renderDayTotals(day, summaries);
+  } else {
+    pollDayTotals(day.date);
+  }
   updateChildren(
-    getElement("periods"),
+    grid,
     Array.from({ length: pageSize }, (_, index) =>
-      renderPeriod(day, firstPeriod + index, revisionsByPeriod.get(firstPeriod + index) ?? []),
+      renderPeriod(day, firstPeriod + index, revisionsByPeriod.get(firstPeriod + index)?.at(-1)),
     ),
   );
+  showStatement(revisionsByPeriod.get(getIntegerParameter("period") ?? -1) ?? []);
 }
 
-/** @param {string} id @param {boolean} isEnabled @param {number} lastPeriod */
-function configurePageButton(id, isEnabled, lastPeriod) {
-  const button = getTypedElement(id, HTMLButtonElement);
-  button.disabled = !isEnabled;
-  button.onclick = () => selectPage(lastPeriod);
+/** @param {string} id @param {1 | -1} direction @param {boolean} leavesDay */
+function configurePageButton(id, direction, leavesDay) {
+  const dayOffsetMillis = leavesDay ? direction * SECONDS_PER_DAY * 1000 : 0;
+  getElement(id).onclick = () =>
+    setParameters({
+      ...NO_SELECTION,
+      date: new Date(Date.parse(shownPage.date) + dayOffsetMillis).toISOString().slice(0, 10),
+      until: shownPage.until + direction * PERIODS_PER_PAGE,
+    });
+}
+
+/** @param {SettlementDay} day @param {number} period */
+function formatPeriodStart(day, period) {
+  const startMillis = period * day.period_s * 1000;
+  const time = formatTime(startMillis).slice(0, day.period_s % 60 === 0 ? 5 : 8);
+  const hasClockChange =
+    (day.last_period - day.first_period + 1) * day.period_s !== SECONDS_PER_DAY;
+  return hasClockChange ? `${time} ${formatZone(startMillis)}` : time;
 }
 
 /**
- * @param {number} firstPeriod
- * @param {number} lastPeriod
- * @param {AbortSignal} signal
- * @returns {Promise<StatementSummary[]>}
+ * @param {SettlementDay} day
+ * @param {number} period
+ * @param {StatementSummary | undefined} latest
  */
-async function fetchSummaries(firstPeriod, lastPeriod, signal) {
-  /** @type {{statements: StatementSummary[], truncated: boolean}} */
-  const { statements, truncated } = await fetchJson(
-    `/v1/statements?from=${firstPeriod}&to=${lastPeriod}`,
-    signal,
-  );
-  return truncated
-    ? statements.concat(
-        await fetchSummaries(statements[statements.length - 1].period + 1, lastPeriod, signal),
-      )
-    : statements;
-}
-
-/** @param {StatementSummary[]} latest @param {number} periodCount */
-function renderTotals(latest, periodCount) {
-  const countedReadings = sumValues(latest, (summary) => summary.readings_counted);
-  const expectedReadings = sumValues(latest, (summary) => summary.readings_expected);
-  updateChildren(getElement("day-metrics"), [
-    createMetric(
-      "Net amount",
-      formatMoney(latest.reduce((sum, summary) => sum + BigInt(summary.net_pence), 0n)),
-      "latest revisions of the periods shown",
-    ),
-    createMetric("Published periods", formatCount(latest.length), `of ${periodCount} shown`),
-    createMetric(
-      "Completeness",
-      formatCompleteness(countedReadings, expectedReadings),
-      `${formatCount(countedReadings)} of ${formatCount(expectedReadings)} readings`,
-    ),
-    createMetric(
-      "Corrections",
-      formatCount(sumValues(latest, (summary) => summary.revision)),
-      "revisions after the first",
-    ),
-  ]);
-}
-
-/** @param {SettlementDay} day @param {number} period @param {StatementSummary[]} revisions */
-function renderPeriod(day, period, revisions) {
-  const startTime = formatTime(period * day.period_s * 1000).slice(
-    0,
-    day.period_s % 60 === 0 ? 5 : 8,
-  );
+function renderPeriod(day, period, latest) {
+  const startTime = formatPeriodStart(day, period);
   const title = `${day.date}, period ${period - day.first_period + 1}`;
-  const latest = revisions.at(-1);
   if (latest === undefined) {
     const state = ["No statement", "In progress", ""][Math.sign(period - day.current_period) + 1];
     return createElement(
@@ -151,14 +153,10 @@ function renderPeriod(day, period, revisions) {
   return createElement(
     "button",
     {
-      className: `period ${latest.readings_counted < latest.readings_expected ? "warning" : "success"}`,
+      className: `period ${isIncomplete(latest) ? "warning" : "success"}`,
       title,
-      ariaPressed: String(period === selectedPeriod),
-      onclick: () => {
-        selectedPeriod = period;
-        showStatement(revisions, latest);
-        settlementPoller.restartPolling();
-      },
+      ariaPressed: String(period === getIntegerParameter("period")),
+      onclick: () => setParameters({ ...shownPage, period, revision: latest.revision, path: "" }),
     },
     createSpan(
       "muted",

@@ -1,43 +1,105 @@
 import { describeError, fetchJson } from "./api.js";
-import { createDownloadLink, createElement, createMetric, createSpan, getElement } from "./dom.js";
-import { showDrillDown } from "./drill-down.js";
+import { renderCorrection } from "./correction.js";
+import {
+  createDownloadLink,
+  createElement,
+  createLinkButton,
+  createMetric,
+  createSpan,
+  getElement,
+  updateChildren,
+} from "./dom.js";
+import { hideDrillDown, parsePath, showDrillDown } from "./drill-down.js";
 import {
   formatCompleteness,
   formatCount,
-  formatDifference,
   formatEnergy,
   formatMoney,
+  formatPrice,
   formatTime,
+  formatZone,
 } from "./format.js";
-import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
+import { getIntegerParameter, getParameter, setParameters } from "./route.js";
 
-const container = getElement("statement");
+const body = getElement("statement-body");
 let controller = new AbortController();
 
+/** @type {{sha256?: string, statement?: Statement, path?: string}} what is shown or loading */
+let shown = {};
+
 /**
- * Shows one of a period's revisions.
- * @param {StatementSummary[]} revisions
- * @param {StatementSummary} summary
+ * Shows the revision and the drill-down that the URL names, and whether it has been superseded.
+ * @param {StatementSummary[]} revisions those of the selected period, or none
  */
-export async function showStatement(revisions, summary) {
-  controller.abort();
-  controller = new AbortController();
-  const { signal } = controller;
+export async function showStatement(revisions) {
+  const summary =
+    revisions.find(({ revision }) => revision === getIntegerParameter("revision")) ??
+    revisions.at(-1);
+  const isChanged = shown.sha256 !== summary?.sha256;
+  if (isChanged) {
+    controller.abort();
+    controller = new AbortController();
+    shown = { sha256: summary?.sha256 };
+    body.replaceChildren(createSpan("muted", "Loading…"));
+    hideDrillDown();
+  }
+  getElement("selection").hidden = summary === undefined;
+  if (summary === undefined) {
+    return;
+  }
   const path = `/v1/statements/${summary.period}/${summary.revision}`;
-  const status = createSpan("muted", "Loading…");
-  container.replaceChildren(renderToolbar(revisions, summary, path), status);
-  container.hidden = false;
-  getElement("drill-down").hidden = true;
+  renderHeader(revisions, summary, path);
+  if (isChanged) {
+    await loadStatement(path, controller.signal);
+  }
+  if (shown.statement && shown.path !== getParameter("path")) {
+    shown.path = getParameter("path");
+    showDrillDown(shown.statement, parsePath(shown.path));
+  }
+}
+
+/** @param {string} path @param {AbortSignal} signal */
+async function loadStatement(path, signal) {
   try {
     /** @type {Statement} */
     const statement = await fetchJson(path, signal);
-    status.textContent = `Signed by ${summary.signers.join(", ")} · seal ${summary.seal} · ruleset ${statement.ruleset.version} · SHA-256 ${summary.sha256}`;
-    container.append(renderTotals(statement), ...renderCorrection(statement));
-    showDrillDown(statement, []);
-    container.scrollIntoView({ block: "nearest" });
+    shown.statement = statement;
+    body.replaceChildren(renderTotals(statement), ...renderCorrection(statement, signal));
   } catch (error) {
-    status.replaceWith(createSpan("alert", describeError(error)));
+    if (!signal.aborted) {
+      shown = {}; // The next poll tries again.
+      body.replaceChildren(
+        createSpan("alert", `The statement cannot be loaded: ${describeError(error)}.`),
+      );
+    }
   }
+}
+
+/** @param {StatementSummary[]} revisions @param {StatementSummary} summary @param {string} path */
+function renderHeader(revisions, summary, path) {
+  const latest = revisions[revisions.length - 1];
+  const children = [
+    renderToolbar(revisions, summary, path),
+    createSpan(
+      "muted",
+      `Signed by ${summary.signers.join(", ")} · seal ${summary.seal} · SHA-256 ${summary.sha256}`,
+    ),
+  ];
+  updateChildren(getElement("statement-header"), children);
+  updateChildren(
+    getElement("superseded"),
+    summary.superseded
+      ? [
+          createSpan(
+            "",
+            `Revision ${summary.revision} is superseded. The net amount is now ${formatMoney(latest.net_pence)}.`,
+          ),
+          createLinkButton(`Show revision ${latest.revision}`, () =>
+            setParameters({ revision: latest.revision }),
+          ),
+        ]
+      : [],
+  );
 }
 
 /** @param {StatementSummary[]} revisions @param {StatementSummary} summary @param {string} path */
@@ -46,29 +108,28 @@ function renderToolbar(revisions, summary, path) {
   const options = revisions.map(
     (other) =>
       new Option(
-        `Revision ${other.revision}`,
+        `Revision ${other.revision}${other.superseded ? " (superseded)" : ""}`,
         String(other.revision),
         other === summary,
         other === summary,
       ),
   );
   const select = createElement("select", { ariaLabel: "Revision" }, ...options);
-  select.onchange = () => showStatement(revisions, revisions[select.selectedIndex]);
+  select.onchange = () => setParameters({ revision: select.value });
   return createElement(
     "div",
     { className: "toolbar" },
     createElement(
       "h1",
       {},
-      `Period ${summary.settlement_period} · ${summary.settlement_date} ${formatTime(summary.period_start)}`,
+      `Period ${summary.settlement_period} · ${summary.settlement_date} ${formatTime(summary.period_start)} ${formatZone(summary.period_start)}`,
     ),
     select,
-    ...(summary === revisions.at(-1) ? [] : [createSpan("badge warning", "Superseded")]),
     createSpan(
       "toolbar align-right",
       createDownloadLink("Bundle (zip)", `${path}/bundle.zip`, `${name}.zip`),
       createDownloadLink(
-        "Batteries (CSV)",
+        "All batteries (CSV)",
         `${path}/bundle/batteries.csv`,
         `${name}-batteries.csv`,
       ),
@@ -78,15 +139,19 @@ function renderToolbar(revisions, summary, path) {
 }
 
 /** @param {Statement} statement */
-function renderTotals({ net_pence: netPence, energy, readings, system_price: systemPrice }) {
+function renderTotals({ net_pence: netPence, energy, readings, ruleset, system_price: price }) {
   return createElement(
     "div",
     { className: "metrics" },
-    createMetric(
-      "Net amount",
-      formatMoney(netPence),
-      systemPrice?.provisional ? "at a provisional system price" : "after charges",
-    ),
+    createMetric("Net amount", formatMoney(netPence), `under ${ruleset.version}`),
+    price
+      ? createMetric(
+          "System price",
+          formatPrice(price.price),
+          price.provisional ? "per MWh · provisional, and so is the amount" : "per MWh",
+          price.provisional ? "warning" : "",
+        )
+      : "",
     createMetric(
       "Metered energy",
       formatEnergy(energy.metered_j),
@@ -95,43 +160,19 @@ function renderTotals({ net_pence: netPence, energy, readings, system_price: sys
     createMetric(
       "Uninstructed energy",
       formatEnergy(energy.uninstructed_j),
-      `${formatEnergy(energy.invalid_reference_j)} with an invalid reference`,
+      `and ${formatEnergy(energy.invalid_reference_j)} with an invalid reference`,
     ),
+    energy.ineligible_j === undefined
+      ? ""
+      : createMetric(
+          "Ineligible energy",
+          formatEnergy(energy.ineligible_j),
+          "before enrolment or above the rating",
+        ),
     createMetric(
       "Completeness",
       formatCompleteness(readings.counted, readings.expected),
       `${formatCount(readings.counted)} of ${formatCount(readings.expected)} readings`,
     ),
   );
-}
-
-/** @param {Statement} statement */
-function renderCorrection({ correction, revision }) {
-  if (correction === undefined) {
-    return [];
-  }
-  /** @type {PagedTable<RegionDifference>} */
-  const table = new PagedTable(
-    [
-      createTextColumn("Region", (row) => row.region_id),
-      createNumberColumn(
-        "Readings",
-        (row) => row.readings_counted,
-        (count) => formatDifference(count, formatCount),
-      ),
-      createNumberColumn(
-        "Metered",
-        (row) => row.metered_j,
-        (joules) => formatDifference(joules, formatEnergy),
-      ),
-      createNumberColumn(
-        "Net amount",
-        (row) => row.net_pence,
-        (pence) => formatDifference(pence, formatMoney),
-      ),
-    ],
-    6,
-    [{ ...correction, region_id: "All regions" }, ...correction.regions],
-  );
-  return [createElement("h2", {}, `Difference from revision ${revision - 1}`), table.element];
 }

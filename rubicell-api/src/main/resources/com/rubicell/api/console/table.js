@@ -27,7 +27,7 @@ export function createTextColumn(title, getText, renderCell = getText) {
  * @template Row
  * @param {string} title
  * @param {(row: Row) => string | number | bigint | undefined} getValue undefined for an empty cell
- * @param {(value: string | number | bigint) => Content} formatValue
+ * @param {(value: string | number | bigint, row: Row) => Content} formatValue
  * @returns {Column<Row>}
  */
 export function createNumberColumn(title, getValue, formatValue = formatCount) {
@@ -37,9 +37,14 @@ export function createNumberColumn(title, getValue, formatValue = formatCount) {
     getSortKey: (row) => Number(getValue(row) ?? 0),
     renderCell: (row) => {
       const value = getValue(row);
-      return value === undefined ? "" : formatValue(value);
+      return value === undefined ? "" : formatValue(value, row);
     },
   };
+}
+
+/** @template Row @param {Column<Row>} column @returns {Column<Row>} */
+export function sortByMagnitude(column) {
+  return { ...column, getSortKey: (row) => Math.abs(Number(column.getSortKey(row))) };
 }
 
 /**
@@ -94,6 +99,11 @@ export class PagedTable {
     this.setRows(rows);
   }
 
+  /** Returns the rows of all pages, in the order shown. */
+  getRows() {
+    return this.#rows;
+  }
+
   /** @param {Row[]} rows */
   setRows(rows) {
     const column = this.#sortColumn;
@@ -113,7 +123,8 @@ export class PagedTable {
 
   /** @param {Column<Row>} column */
   #toggleSort(column) {
-    this.#sortDirection = column === this.#sortColumn ? -this.#sortDirection : 1;
+    const initialDirection = column.isNumeric ? -1 : 1;
+    this.#sortDirection = column === this.#sortColumn ? -this.#sortDirection : initialDirection;
     this.#sortColumn = column;
     this.#pageIndex = 0;
     const order = this.#sortDirection > 0 ? "ascending" : "descending";
@@ -138,15 +149,23 @@ export class PagedTable {
       pageCount === 0
         ? "No rows"
         : `${formatCount(startIndex + 1)}–${formatCount(startIndex + rows.length)} of ${formatCount(this.#rows.length)}`;
-    this.#previousButton.disabled = this.#pageIndex === 0;
-    this.#nextButton.disabled = this.#pageIndex >= pageCount - 1;
+    // A disabled button would lose the keyboard focus.
+    this.#previousButton.ariaDisabled = String(this.#pageIndex === 0);
+    this.#nextButton.ariaDisabled = String(this.#pageIndex >= pageCount - 1);
+    this.#previousButton.hidden = this.#nextButton.hidden = pageCount === 0;
   }
 
   /** @param {Row} row */
   #renderRow(row) {
-    const cells = this.columns.map((column) =>
-      createElement("td", { className: column.isNumeric ? "numeric" : "" }, column.renderCell(row)),
-    );
+    const cells = this.columns.map((column) => {
+      const cell = createElement(
+        "td",
+        { className: column.isNumeric ? "numeric" : "" },
+        column.renderCell(row),
+      );
+      cell.dataset.title = column.title;
+      return cell;
+    });
     return createElement("tr", {}, ...cells);
   }
 }

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -106,7 +107,10 @@ final class StatementExplanation {
     return table;
   }
 
-  /** Lists the amounts that add up to the selected region's net. */
+  /**
+   * Lists the amounts that add up to the selected region's net. Under {@code gb-balancing}, an
+   * instruction has no amount of its own.
+   */
   private Table listLines() {
     String regionId = fleet.regionIds().get(selectedRegion);
     Region region =
@@ -154,7 +158,21 @@ final class StatementExplanation {
           result.nonDeliveredOfferJ() + result.nonDeliveredBidJ(),
           "",
           result.nonDeliveryPence());
-      table.addRow("imbalance", "", "", result.imbalanceJ(), "", result.imbalancePence());
+      table.addRow(
+          "imbalance",
+          "",
+          convertPrice(Objects.requireNonNull(bundle.statement().systemPrice()).price()),
+          result.imbalanceJ(),
+          "",
+          result.imbalancePence());
+      long startMillis = bundle.inputs().interval().toMillis(0);
+      long endMillis = bundle.inputs().interval().toMillis(bundle.statement().periodSeconds());
+      for (RegionInstruction instruction :
+          bundle.inputs().schedules().get(selectedRegion).instructions()) {
+        if (instruction.isInForceDuring(startMillis, endMillis)) {
+          table.addRow("instruction", instruction.instructionId(), "", "", "", "");
+        }
+      }
     }
     return table;
   }

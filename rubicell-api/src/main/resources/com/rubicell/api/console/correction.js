@@ -1,0 +1,113 @@
+/** What a correction changed, and why. */
+
+import { ApiError, describeError, fetchJson } from "./api.js";
+import { createCsvColumns, fetchLines, parseCsv } from "./csv.js";
+import { createElement, createSpan } from "./dom.js";
+import { createPathLink } from "./drill-down.js";
+import { formatCount, formatDifference, formatEnergy, formatMoney, formatPrice } from "./format.js";
+import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
+
+const PAGE_SIZE = 6;
+
+/**
+ * Returns elements that are completed asynchronously.
+ * @param {Statement} statement
+ * @param {AbortSignal} signal
+ */
+export function renderCorrection(statement, signal) {
+  const { correction, revision } = statement;
+  if (correction === undefined) {
+    return [];
+  }
+  /** @type {PagedTable<RegionDifference>} */
+  const table = new PagedTable(
+    [
+      createTextColumn("Region", (row) => row.region_id),
+      createNumberColumn(
+        "Readings",
+        (row) => row.readings_counted,
+        (count) => formatDifference(count, formatCount),
+      ),
+      createNumberColumn(
+        "Metered",
+        (row) => row.metered_j,
+        (joules) => formatDifference(joules, formatEnergy),
+      ),
+      createNumberColumn(
+        "Net amount",
+        (row) => row.net_pence,
+        (pence) => formatDifference(pence, formatMoney),
+      ),
+    ],
+    PAGE_SIZE,
+    [{ ...correction, region_id: "All regions" }, ...correction.regions],
+  );
+  const causes = createElement("div", { id: "correction-cause" }, "Finding the cause…");
+  renderCauses(statement, Number(correction.readings_counted), signal).then(
+    (children) => causes.replaceChildren(...children),
+    (error) =>
+      causes.replaceChildren(
+        createSpan("error", `The cause is not known: ${describeError(error)}.`),
+      ),
+  );
+  return [
+    createElement("h2", {}, `Difference from revision ${revision - 1}`),
+    table.element,
+    causes,
+  ];
+}
+
+/** @param {Statement} statement @param {number} readingCount @param {AbortSignal} signal */
+async function renderCauses(statement, readingCount, signal) {
+  const path = `/v1/statements/${statement.period}/${statement.revision}`;
+  const previousPath = `/v1/statements/${statement.period}/${statement.revision - 1}`;
+  /** @type {HTMLElement[]} */
+  const children = [];
+  /** @param {string} text */
+  const addCause = (text) => children.push(createElement("h2", {}, `Cause: ${text}`));
+  if (statement.system_price) {
+    const previousPrice = formatSystemPrice((await fetchJson(previousPath, signal)).system_price);
+    const price = formatSystemPrice(statement.system_price);
+    if (price !== previousPrice) {
+      addCause(`the system price changed from ${previousPrice} to ${price}`);
+    }
+  }
+  if (readingCount > 0) {
+    const { header, rows } = parseCsv(await fetchChangedBatteries(path, previousPath, signal));
+    addCause(
+      `${formatCount(readingCount)} late ${readingCount === 1 ? "reading" : "readings"} from ${formatCount(rows.length)} ${rows.length === 1 ? "battery" : "batteries"}`,
+    );
+    const columns = createCsvColumns(header, ([batteryId, regionId]) =>
+      createPathLink(batteryId, [
+        { kind: "region", id: regionId },
+        { kind: "battery", id: batteryId },
+      ]),
+    );
+    children.push(new PagedTable(columns, PAGE_SIZE, rows).element);
+  }
+  if (children.length === 0) {
+    addCause("late inputs that changed nothing, such as duplicate readings");
+  }
+  return children;
+}
+
+/** @param {SystemPrice} systemPrice */
+function formatSystemPrice({ price, provisional }) {
+  return `${provisional ? "a provisional " : ""}${formatPrice(price)} per MWh`;
+}
+
+/** @param {string} path @param {string} previousPath @param {AbortSignal} signal */
+async function fetchChangedBatteries(path, previousPath, signal) {
+  try {
+    return await fetchLines(`${path}/bundle/changed-batteries.csv`, signal);
+  } catch (error) {
+    if (!(error instanceof ApiError && error.reason === "not_found")) {
+      throw error;
+    }
+    // A correction in an archive of format version 1 has only the whole table.
+    const previousLines = await fetchLines(`${previousPath}/bundle/batteries.csv`, signal);
+    const previousRows = new Set(previousLines.slice(1));
+    const lines = await fetchLines(`${path}/bundle/batteries.csv`, signal);
+    return lines.filter((line) => !previousRows.has(line));
+  }
+}

@@ -1,0 +1,102 @@
+/** The totals of a settlement day, from the latest revision of each of its periods. */
+
+import { Poller, fetchJson } from "./api.js";
+import { createMetric, createSpan, getElement, updateChildren } from "./dom.js";
+import { formatCompleteness, formatCount, formatMoney, formatTime, sumValues } from "./format.js";
+
+/** A day of 2 s periods has 87 pages of statements. */
+const TIMEOUT_MILLIS = 120_000;
+
+const container = getElement("day-metrics");
+
+/** @type {{date: string, poller: Poller} | undefined} */
+let polledDay;
+
+/**
+ * @param {number} firstPeriod
+ * @param {number} lastPeriod
+ * @param {AbortSignal} signal
+ * @returns {Promise<StatementSummary[]>}
+ */
+export async function fetchSummaries(firstPeriod, lastPeriod, signal) {
+  /** @type {{statements: StatementSummary[], truncated: boolean}} */
+  const { statements, truncated } = await fetchJson(
+    `/v1/statements?from=${firstPeriod}&to=${lastPeriod}`,
+    signal,
+  );
+  return truncated
+    ? statements.concat(
+        await fetchSummaries(statements[statements.length - 1].period + 1, lastPeriod, signal),
+      )
+    : statements;
+}
+
+/** Keeps the totals current for a day that has more periods than the grid. @param {string} date */
+export function pollDayTotals(date) {
+  if (polledDay?.date === date) {
+    return;
+  }
+  stopPollingDayTotals();
+  updateChildren(container, [createMetric("Net amount of the day", "…", "loading")]);
+  const poller = new Poller(
+    5000,
+    async (signal) => {
+      /** @type {SettlementDay} */
+      const day = await fetchJson(`/day?date=${date}`, signal);
+      renderDayTotals(day, await fetchSummaries(day.first_period, day.last_period, signal));
+    },
+    (message) =>
+      updateChildren(container, [
+        createSpan("alert", `The day's totals are not known: ${message}.`),
+      ]),
+    { timeoutMillis: TIMEOUT_MILLIS, maxDutyCycle: 0.1 },
+  );
+  polledDay = { date, poller };
+  poller.restartPolling();
+}
+
+export function stopPollingDayTotals() {
+  polledDay?.poller.stopPolling();
+  polledDay = undefined;
+}
+
+/** @param {SettlementDay} day @param {StatementSummary[]} summaries all those of the day */
+export function renderDayTotals(day, summaries) {
+  const latest = summaries.filter((summary) => !summary.superseded);
+  if (latest.length === 0) {
+    updateChildren(container, [createMetric("Net amount of the day", "No statements", day.date)]);
+    return;
+  }
+  const countedReadings = sumValues(latest, (summary) => summary.readings_counted);
+  const expectedReadings = sumValues(latest, (summary) => summary.readings_expected);
+  const incompleteCount = latest.filter(isIncomplete).length;
+  const endedCount = Math.min(day.current_period, day.last_period + 1) - day.first_period;
+  updateChildren(container, [
+    createMetric(
+      "Net amount of the day",
+      formatMoney(latest.reduce((sum, summary) => sum + BigInt(summary.net_pence), 0n)),
+      `latest revisions at ${formatTime(day.now_ms)}`,
+    ),
+    createMetric(
+      "Published periods",
+      formatCount(latest.length),
+      `of ${formatCount(endedCount)} that have ended`,
+    ),
+    createMetric(
+      "Incomplete periods",
+      formatCount(incompleteCount),
+      `${formatCompleteness(countedReadings, expectedReadings)} of ${formatCount(expectedReadings)} readings counted`,
+      incompleteCount > 0 ? "warning" : "",
+    ),
+    createMetric(
+      "Corrections",
+      formatCount(sumValues(latest, (summary) => summary.revision)),
+      "revisions after the first",
+    ),
+  ]);
+}
+
+/** @param {StatementSummary} summary */
+export function isIncomplete(summary) {
+  return summary.readings_counted < summary.readings_expected;
+}

@@ -1,0 +1,166 @@
+/** The list of recent outcomes, and the search for one by id. */
+
+import { ApiError, describeError, fetchJson } from "./api.js";
+import { renderDelivery } from "./delivery.js";
+import {
+  createSpan,
+  createWarningBadge,
+  getElement,
+  getTypedElement,
+  updateChildren,
+} from "./dom.js";
+import { formatCount, formatDateTime, formatIds, formatPower, formatTime } from "./format.js";
+import { getParameter, setParameters } from "./route.js";
+import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
+
+const MAX_RETAINED_EVENT_COUNT = 1000;
+
+const STATE_CLASS_NAMES = {
+  accepted: "success",
+  active: "success",
+  scheduled: "accent",
+  completed: "muted",
+  superseded: "muted",
+  cancelled: "muted",
+};
+
+const searchInput = getTypedElement("instruction-search", HTMLInputElement);
+const refusalsCheckbox = getTypedElement("refusals-only", HTMLInputElement);
+const pauseCheckbox = getTypedElement("pause-list", HTMLInputElement);
+
+/** @type {PagedTable<Outcome>} */
+const table = new PagedTable(
+  [
+    createTextColumn(
+      "Time",
+      (outcome) => outcome.time,
+      (outcome) => formatTime(outcome.time),
+    ),
+    createTextColumn("Instruction", (outcome) => outcome.instruction_id),
+    createTextColumn("Regions", ({ regions = [] }) =>
+      regions.includes("*") ? "whole fleet" : formatIds(regions),
+    ),
+    createNumberColumn("Peak power", (outcome) => outcome.peak_power_w, formatPower),
+    createNumberColumn(
+      "Peak shortfall",
+      (outcome) => outcome.max_shortfall_w,
+      (watts) => createWarningBadge(formatPower(watts), watts !== 0),
+    ),
+    createTextColumn("State", (outcome) => renderState(outcome).textContent, renderState),
+    createTextColumn("Delivery or cause", (outcome) => outcome.detail ?? "", renderDetails),
+  ],
+  8,
+);
+
+/** @type {Outcome[]} */
+let refusals = [];
+
+/** @type {{latestOutcomes: Outcome[], refusals: Outcome[]}} */
+let listedOutcomes = { latestOutcomes: [], refusals };
+
+getElement("instructions").append(table.element);
+searchInput.onchange = () => setParameters({ instruction: searchInput.value.trim() });
+searchInput.oninput = () => searchInput.value || setParameters({ instruction: "" });
+refusalsCheckbox.onchange = () => setParameters({ refusals: refusalsCheckbox.checked ? 1 : "" });
+
+/**
+ * At peak a sample spans 3 s of instructions, so rare events are kept in the page.
+ * @template {{index: number}} FeedEvent
+ * @param {FeedEvent[]} retainedEvents newest first
+ * @param {FeedEvent[]} sampledEvents newest first
+ */
+export function retainEvents(retainedEvents, sampledEvents) {
+  return sampledEvents
+    .filter(({ index }) => index > (retainedEvents[0]?.index ?? 0))
+    .concat(retainedEvents)
+    .slice(0, MAX_RETAINED_EVENT_COUNT);
+}
+
+/** @param {InstructionReference} reference */
+export function formatReference(reference) {
+  return reference.instruction_id ?? `entry ${reference.instruction_index}`;
+}
+
+export function updateInstructionFilters() {
+  searchInput.value = getParameter("instruction");
+  refusalsCheckbox.checked = getParameter("refusals") !== "";
+}
+
+/** @param {Outcome[]} latestOutcomes newest first @param {AbortSignal} signal */
+export async function refreshOutcomes(latestOutcomes, signal) {
+  refusals = retainEvents(
+    refusals,
+    latestOutcomes.filter(({ outcome }) => outcome === "refused"),
+  );
+  if (!pauseCheckbox.checked) {
+    listedOutcomes = { latestOutcomes, refusals };
+  }
+  const refusalCount = refusals.filter(isInScope).length;
+  updateChildren(getElement("refusal-count"), [
+    createWarningBadge(formatCount(refusalCount), refusalCount > 0),
+  ]);
+  const instructionId = getParameter("instruction");
+  let message = "";
+  try {
+    table.setRows(
+      instructionId
+        ? [await fetchJson(`/v1/instructions/${encodeURIComponent(instructionId)}`, signal)]
+        : listedOutcomes[refusalsCheckbox.checked ? "refusals" : "latestOutcomes"].filter(
+            isInScope,
+          ),
+    );
+  } catch (error) {
+    if (!(error instanceof ApiError)) {
+      throw error;
+    }
+    table.setRows([]);
+    message = `No result: ${describeError(error)}.`;
+  }
+  getElement("search-result").textContent = message;
+}
+
+/** @param {Outcome} outcome */
+function isInScope({ regions = [] }) {
+  const regionId = getParameter("region");
+  return !regionId || regions.includes(regionId) || regions.includes("*");
+}
+
+/** @param {Outcome} outcome */
+function renderState({ reason, state, unsent }) {
+  if (reason || unsent) {
+    return createSpan("badge error", reason?.replaceAll("_", " ") ?? "never sent");
+  }
+  const label = state ?? "accepted";
+  return createSpan(`badge ${STATE_CLASS_NAMES[label]}`, label);
+}
+
+/** @param {Outcome} outcome */
+function renderProgress({ detail, cancel, state, spans = [], delivery }) {
+  if (delivery === undefined) {
+    return detail ?? `cancels ${cancel}`;
+  }
+  if (spans.length === 0) {
+    return "never in force";
+  }
+  return state === "scheduled"
+    ? `starts ${formatDateTime(Math.min(...spans.map((span) => Date.parse(span.start_at))))}`
+    : renderDelivery(delivery);
+}
+
+/** @param {Outcome} outcome */
+function renderDetails(outcome) {
+  /** @type {[label: string, className: string, ids: string[] | undefined][]} */
+  const effects = [
+    ["ended by", "muted", outcome.ended_by && [formatReference(outcome.ended_by)]],
+    ["displaces", "muted", outcome.cancel ? [] : outcome.displaced?.map(formatReference)],
+    ["puts at risk", "warning", outcome.at_risk?.map(formatReference)],
+    ["not ceased in", "error", outcome.skipped_regions],
+  ];
+  return createSpan(
+    "",
+    renderProgress(outcome),
+    ...effects.flatMap(([label, className, ids]) =>
+      ids?.length ? [createSpan(className, ` · ${label} ${formatIds([...new Set(ids)])}`)] : [],
+    ),
+  );
+}

@@ -63,6 +63,9 @@ public final class BatterySession {
   /** The last setpoint that the battery applied, or 0 if it is not known to follow one. */
   long appliedIndex;
 
+  /** The setpoint from which continuations have led to {@link #appliedIndex}. */
+  private long confirmedIndex;
+
   /** The grant time on which the battery's lease is based. */
   long leaseMillis;
 
@@ -209,11 +212,17 @@ public final class BatterySession {
 
   void recordApplied(long setpointIndex) {
     appliedIndex = Math.max(appliedIndex, setpointIndex);
+    confirmedIndex = Math.max(confirmedIndex, setpointIndex);
     // A battery that has confirmed 0 W needs no lease.
     if (hasAppliedLastSent() && !sent.hasPower()) {
       appliedIndex = 0;
       setIdle(true);
     }
+  }
+
+  /** Returns whether a refusal of {@code setpointIndex} disproves {@link #appliedIndex}. */
+  boolean dependsOn(long setpointIndex) {
+    return setpointIndex >= confirmedIndex && setpointIndex <= appliedIndex;
   }
 
   boolean hasAppliedLastSent() {

@@ -117,8 +117,11 @@ final class SetpointSender {
     BatterySession.Attempt attempt = session.findAttempt(setpointIndex, deadlineUptimeMillis);
     if (attempt != null) {
       inFlight.completeAttempt(session, attempt, result, nowMillis);
-    } else if (result == ConfirmationResult.EXPIRED && setpointIndex == session.appliedIndex) {
+    } else if (result == ConfirmationResult.EXPIRED && session.dependsOn(setpointIndex)) {
       // The battery refused a renewal or a continuation, so it follows something else or nothing.
+      if (session.hasAppliedLastSent()) {
+        session.servedIndex = 0;
+      }
       session.appliedIndex = 0;
     } else {
       return;

@@ -111,7 +111,8 @@ public final class BatteryState {
 
   /**
    * Integrates the held setpoint over the part of an interval in which it was active. Earlier
-   * setpoints are not kept, so integrate up to the present before each {@link #applySetpoint}.
+   * setpoints are not kept, so integrate up to the present before each {@link #applySetpoint} and
+   * {@link #continueSetpoint}.
    */
   public long computeEnergyMillijoules(long fromUptimeMillis, long toUptimeMillis) {
     if (!isActive(fromUptimeMillis)) {

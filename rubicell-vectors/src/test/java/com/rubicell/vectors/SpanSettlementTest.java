@@ -161,6 +161,67 @@ class SpanSettlementTest {
             .toList());
   }
 
+  /** The ramp's part is 18,000 x (79.7^2 - 50^2) J, which is worth 308.17 pence. */
+  @Test
+  void paysTheRemainderOfARampThatIsCutWithinSeconds() throws IOException {
+    assertEquals(
+        List.of("69337620 J, 308 pence", "108000000 J, 480 pence"),
+        settleJournals(Ruleset.createDefault(2, 60), SpanSettlementTest::appendCutRamp)
+            .getFirst()
+            .regions()
+            .getFirst()
+            .payAsInstructed()
+            .lines()
+            .stream()
+            .map(line -> line.instructedJ() + " J, " + line.amountPence() + " pence")
+            .toList());
+  }
+
+  /**
+   * The ramp offers 180 MJ, the newer booking adds 108 MJ less the 45 MJ that it displaces, and the
+   * cancellation unwinds seconds 181 to 200. Nothing is delivered.
+   */
+  @Test
+  void unwindsARampThatIsCutWithinSeconds() throws IOException {
+    assertEquals(
+        new GbBalancingResult(
+            12_000_000,
+            8_000_000,
+            0,
+            243_000_000,
+            -64_800_000,
+            178_200_000,
+            0,
+            178_200_000,
+            810,
+            -144,
+            -99,
+            -495),
+        settleJournals(
+                new Ruleset.GbBalancing(2, 10_000_000, 30), SpanSettlementTest::appendCutRamp)
+            .getFirst()
+            .regions()
+            .getFirst()
+            .gbBalancing());
+  }
+
+  /** Books 36 kW/s from 100.5 s, which stays in force from 150.5 s to 180.2 s. */
+  private static void appendCutRamp(SyntheticJournals journals) {
+    journals.appendEntry(
+        new BidOfferPrices(
+            CALLER, PERIOD, List.of(new BidOfferPrices.RegionPrices(0, 12_000_000, 8_000_000))));
+    long rampIndex =
+        journals.appendInstruction(
+            "ramp",
+            16_000_000,
+            START_MILLIS + 100_500,
+            new int[] {0, 100_000},
+            List.of(SyntheticJournals.splitLevels(0, 0, 3_600_000)));
+    journals.appendBooking("newer", START_MILLIS + 90_500, 1_800_000, 60, 16_000_000);
+    journals.advanceTime(START_MILLIS + 180_200);
+    journals.appendCancellation("ramp", rampIndex);
+  }
+
   /** Books each piece ahead, or starts it on time with a span that the next piece cuts. */
   private static void appendPieces(
       SyntheticJournals journals, int[] boundSeconds, long watts, long price, boolean isBooked) {

@@ -33,12 +33,19 @@ record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
         !isNewLevel
             ? RegionAvailability.AVOIDED_LINK_CLASS
             : isFrequent ? RegionAvailability.MARGINAL_LINK_CLASS : MIN_PREFERRED_LINK_CLASS;
-    return new SetpointColumn(
-        capacity, presentWatts, capacity.computeTargets(minLinkClass, FULL_LOAD));
+    return new SetpointColumn(capacity, Boolean.getBoolean("fromIdle") ? new int[0] : presentWatts, capacity.computeTargets(minLinkClass, FULL_LOAD));
   }
 
   /** Makes {@code column} sum to {@code levelWatts}, which is at most the total capacity. */
   void reachLevel(SetpointColumn column, Capacity capacity, long levelWatts) {
+    if (Boolean.getBoolean("proRata")) {
+      column.approachLevel(capacity.totalWatts(), capacity.wattsByClass());
+      int[] setpoints = column.scaleTo(levelWatts);
+      for (int offset = 0; offset < setpoints.length; offset++) {
+        column.setWatts(offset, Math.abs(setpoints[offset]));
+      }
+      return;
+    }
     long[] wattsByLinkClass = capacity.sumByLinkClass();
     long preferredWatts = Arrays.stream(wattsByLinkClass).skip(MIN_PREFERRED_LINK_CLASS).sum();
     int load =

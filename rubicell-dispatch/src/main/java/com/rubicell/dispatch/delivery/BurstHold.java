@@ -61,7 +61,7 @@ final class BurstHold {
   int computeMinLinkClass(long nowMillis) {
     decayWeights(nowMillis);
     long maxWindowMillis = DECAY_MILLIS * SCALE / Math.max(1, earlierWeight);
-    return maxWindowMillis >= windowMillis || nowMillis >= burstEndMillis
+    return Boolean.getBoolean("noHold") || maxWindowMillis >= windowMillis || nowMillis >= burstEndMillis
         ? 0
         : BatteryLink.classifyWindow((int) maxWindowMillis * 1000 / windowMillis);
   }

@@ -133,7 +133,9 @@ final class BatteryLink {
   int getLeastWindowMillis(int windowMillis) {
     return roundTrip.getSampleCount() == 0
         ? 0
-        : Math.min(computeMaxWindowMillis(windowMillis), roundTrip.getMinMillis());
+        : Math.min(
+            computeMaxWindowMillis(windowMillis),
+            roundTrip.getMinMillis() + RoundTripEstimate.MARGIN_MILLIS);
   }
 
   int getLinkClass() {

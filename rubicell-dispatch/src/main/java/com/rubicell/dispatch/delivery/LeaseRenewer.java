@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
  * and probes.
  */
 final class LeaseRenewer {
+  private final int windowMillis;
   private final GatewayClock clock;
   private final BatterySink sink;
   private final int epoch;
@@ -17,6 +18,7 @@ final class LeaseRenewer {
 
   LeaseRenewer(ClusterSettings settings, GatewayClock clock, BatterySink sink) {
     this.clock = clock;
+    windowMillis = settings.deliveryWindowMillis();
     this.sink = sink;
     epoch = settings.epoch();
     holdTimeoutMillis = TimeUnit.SECONDS.toMillis(settings.holdTimeoutSeconds());
@@ -82,7 +84,9 @@ final class LeaseRenewer {
     long latestIndex = session.region.getLatestIndex();
     if (session.appliedIndex == 0
         || session.isFollowing(latestIndex)
-        || (session.region.findCurrentBatch() != null && !session.link.isMissingDeadlines())) {
+        || (session.region.findCurrentBatch() != null
+            && !session.link.isMissingDeadlines()
+            && session.link.getLeastWindowMillis(windowMillis) <= clock.getRecentWindowMillis())) {
       return false;
     }
     sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);

@@ -343,12 +343,14 @@ final class SetpointSender {
   /** Returns whether the battery could take the setpoint. */
   private boolean sendSetpoint(
       BatterySession session, SetpointBatch batch, int row, long nowMillis) {
-    if (session.link.isSlow() || !InFlightSetpoints.hasRoom(session)) {
+    if (session.link.isSlow()
+        || session.link.getLeastWindowMillis(windowMillis) > clock.getRecentWindowMillis()
+        || !InFlightSetpoints.hasRoom(session)) {
       return false;
     }
     // A fresh grant leaves more than half of the window, so a longer link is tried under any such
     // grant.
-    if (Math.min(session.link.getMinRoundTripMillis(), windowMillis / 2)
+    if (Math.min(session.link.getLeastWindowMillis(windowMillis), windowMillis / 2)
         > clock.getGrantDeadlineMillis() - nowMillis) {
       if (!session.isQueued) {
         session.isQueued = true;

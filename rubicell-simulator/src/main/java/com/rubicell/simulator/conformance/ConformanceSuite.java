@@ -5,8 +5,10 @@ import static com.rubicell.model.battery.ConfirmationResult.EXPIRED;
 import static com.rubicell.model.battery.ConfirmationResult.STALE;
 
 import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.MutableSetpoint;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.simulator.conformance.DeviceEvent.Confirmation;
 import com.rubicell.simulator.conformance.DeviceEvent.Reading;
 import com.rubicell.simulator.conformance.DeviceEvent.Status;
@@ -41,7 +43,7 @@ public final class ConformanceSuite {
 
   private final ScriptedGateway gateway;
   private final int watts;
-  private Status status = new Status(0, 0, 0);
+  private Status status = new Status(0, 0, 0, StatusExtension.NONE);
 
   /** {@code watts} is the power that the device is told to export and to import. */
   public ConformanceSuite(ScriptedGateway gateway, int watts) {
@@ -106,6 +108,8 @@ public final class ConformanceSuite {
               expectReading(0, 0);
             }),
         new Check(
+            "follows the rules for continuations, if it declares them", this::checkContinuations),
+        new Check(
             "goes idle when the lease expires",
             () -> checkIdleAfter(createSetpoint(1, 30, watts, SHORT_LEASE_MILLIS))),
         new Check(
@@ -155,6 +159,44 @@ public final class ConformanceSuite {
           "uptime_ms advanced by " + uptimeChange + " in " + elapsedMillis + " ms");
     }
     status = latest;
+  }
+
+  private void checkContinuations() throws CheckFailure, InterruptedException {
+    if (!status.extension().acceptsContinuations()) {
+      return;
+    }
+    sendInvalidContinuation(20, 21);
+    MutableSetpoint ramp = createSetpoint(1, 22, watts, LONG_LEASE_MILLIS);
+    ramp.setPoint(1, LONG_LEASE_MILLIS, 0);
+    sendSetpoint(ramp, APPLIED);
+    sendInvalidContinuation(22, 23);
+    sendSetpoint(createSetpoint(1, 24, watts, LONG_LEASE_MILLIS), APPLIED);
+    sendInvalidContinuation(22, 25);
+    sendInvalidContinuation(24, 23);
+    sendContinuation(24, 26);
+    expectReading(26, watts);
+    sendSetpoint(createSetpoint(1, 25, 0, LONG_LEASE_MILLIS), STALE);
+  }
+
+  /** Returns the continuation's {@code hold_until_ms}. */
+  private long sendContinuation(long index, long nextIndex) {
+    long endMillis = estimateUptimeMillis() + LONG_LEASE_MILLIS;
+    var continuation =
+        new Continuation(
+            new LeaseRenewal(status.bootId(), 1, index, endMillis),
+            nextIndex,
+            nextIndex,
+            endMillis);
+    ScriptedConnection connection = gateway.getSubscriber();
+    connection.sendCommand(
+        writer -> writer.writeContinuation(connection.getTestedSlot(), continuation));
+    return endMillis;
+  }
+
+  private void sendInvalidContinuation(long index, long nextIndex)
+      throws CheckFailure, InterruptedException {
+    expectConfirmation(
+        new Confirmation(status.bootId(), nextIndex, sendContinuation(index, nextIndex), EXPIRED));
   }
 
   private void checkIdleAfter(MutableSetpoint setpoint) throws CheckFailure, InterruptedException {

@@ -1,13 +1,15 @@
 package com.rubicell.simulator.conformance;
 
 import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.StatusExtension;
 
 /** Something that the device under test did. */
 sealed interface DeviceEvent {
   record Subscription() implements DeviceEvent {}
 
   /** {@code receivedMillis} is on the test's monotonic clock. */
-  record Status(long bootId, long uptimeMillis, long receivedMillis) implements DeviceEvent {}
+  record Status(long bootId, long uptimeMillis, long receivedMillis, StatusExtension extension)
+      implements DeviceEvent {}
 
   record Reading(long second, int energyJoules, long instructionIndex) implements DeviceEvent {}
 

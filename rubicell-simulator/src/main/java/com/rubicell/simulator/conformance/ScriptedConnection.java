@@ -155,7 +155,9 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
       int stateOfChargeWattHours,
       StatusExtension extension) {
     addEvent(
-        slot, new DeviceEvent.Status(bootId, uptimeMillis, ScriptedGateway.getMonotonicMillis()));
+        slot,
+        new DeviceEvent.Status(
+            bootId, uptimeMillis, ScriptedGateway.getMonotonicMillis(), extension));
   }
 
   @Override

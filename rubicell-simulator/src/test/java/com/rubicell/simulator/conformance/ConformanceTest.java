@@ -69,7 +69,7 @@ final class ConformanceTest {
               }
             });
     assertEquals(
-        20, lines.stream().filter(line -> line.startsWith("PASS")).count(), lines.getLast());
+        21, lines.stream().filter(line -> line.startsWith("PASS")).count(), lines.getLast());
   }
 
   @Test

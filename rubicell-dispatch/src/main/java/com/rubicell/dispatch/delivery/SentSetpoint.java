@@ -9,10 +9,16 @@ final class SentSetpoint {
   private long sentMillis;
   private int finalWatts;
 
+  /** The first of the consecutive setpoints that have had this power. */
+  private long powerIndex;
+
   /** Null if the power is constant, which saves most sessions a cache miss. */
   private int @Nullable [] wattsByPoint;
 
   void setSetpoint(SetpointBatch batch, int row, long journalTimeMillis) {
+    if (!hasSamePower(batch, row, journalTimeMillis)) {
+      powerIndex = batch.times.setpointIndex();
+    }
     times = batch.times;
     sentMillis = journalTimeMillis;
     finalWatts = batch.getWatts(row, times.getPointCount() - 1);
@@ -52,6 +58,10 @@ final class SentSetpoint {
           times.getPointMillis(point) <= journalTimeMillis || getWatts(point - 1) == finalWatts;
     }
     return isSame;
+  }
+
+  boolean hasKeptPowerOf(long setpointIndex) {
+    return setpointIndex >= powerIndex;
   }
 
   boolean hasPower() {

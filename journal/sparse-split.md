@@ -13,6 +13,26 @@ simulated time, with the benchmark's workloads, link model and inverters. A writ
 allowed some 70 runs. It has no TLS, no read cost and no scheduler, so it ranks policies and is optimistic about tails.
 Figures from real processes are in `docs/performance.md`.
 
+## What each part gains
+
+Commit 2a25617 has the switches. Each cell is the acknowledgement p99 in ms, the delivery p99, and thousands of setpoints, for 9,000
+batteries over 60 s. Every row has the new windows.
+
+| Split | Hold | Continuations | `stress` | `emergency` |
+|---|---|---|---|---|
+| Pro rata | | | 214, 448, 418 | 214, 414, 515 |
+| Pro rata | Yes | | 177, 513, 357 | 210, 475, 422 |
+| Sparse | | | 96, 166, 141 | 212, 357, 459 |
+| Sparse | Yes | | 4, 236, 85 | 199, 438, 356 |
+| Incremental | Yes | | 4, 239, 89 | 195, 437, 362 |
+| Incremental | | Yes | 96, 170, 112 | 42, 345, 43 |
+| **Incremental** | Yes | Yes | 4, 258, 68 | 35, 415, 35 |
+
+`stress` needs the sparse split and the hold, and `emergency` the incremental split and continuations. The hold costs about 80 ms of delivery.
+
+On `tracking`, with the same control loop and three seeds, the response p50 is 1.24 to 1.30 times pro rata's, and the p99 1.02 to 1.04 times. The error
+p99 is 0.7% to 1.0% against 1.4% to 1.9%, with a fifth of the setpoints.
+
 ## Decisions
 
 **The link class is journaled, in the availability byte.** Soft state on the leader would cost no entries, but a new leader

@@ -84,9 +84,7 @@ final class LeaseRenewer {
     long latestIndex = session.region.getLatestIndex();
     if (session.appliedIndex == 0
         || session.isFollowing(latestIndex)
-        || (session.region.findCurrentBatch() != null
-            && !session.link.isMissingDeadlines()
-            && session.link.getLeastWindowMillis(windowMillis) <= clock.getRecentWindowMillis())) {
+        || mayAwaitSetpoint(session)) {
       return false;
     }
     sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);
@@ -102,6 +100,26 @@ final class LeaseRenewer {
     session.leaseMillis = clock.getGrantMillis();
     long staggerMillis = holdTimeoutMillis / 5 * ((session.offset * 0x9E3779B9) >>> 22) / 1024;
     return session.link.toUptimeMillis(session.leaseMillis + holdTimeoutMillis - staggerMillis);
+  }
+
+  /**
+   * One late packet is no reason to interrupt a battery that already has the power of its next
+   * setpoint.
+   */
+  private boolean mayAwaitSetpoint(BatterySession session) {
+    SetpointBatch batch = session.region.findCurrentBatch();
+    if (batch == null
+        || session.link.getLeastWindowMillis(windowMillis) > clock.getRecentWindowMillis()) {
+      return false;
+    }
+    if (!session.link.isMissingDeadlines()) {
+      return true;
+    }
+    int row = batch.findRow(session);
+    return row >= 0
+        && !session.link.isSlow()
+        && session.sent.hasKeptPowerOf(session.appliedIndex)
+        && session.sent.hasSamePower(batch, row, clock.getJournalTimeMillis(session.statusMillis));
   }
 
   private LeaseRenewal createRenewal(

@@ -240,6 +240,19 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void expiredSetpointDoesNotInterruptBatteryWhosePowerIsUnchanged() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(2000);
+    long index = cluster.submitInstruction(0, 1000);
+    for (int millis = 0; millis < 2500; millis += 10) {
+      battery.delayMillis = millis < 1000 ? 300 : 5;
+      cluster.runForMillis(10);
+      assertEquals(1000, battery.getPowerWatts());
+    }
+    assertEquals(index, battery.getInstructionIndex());
+  }
+
+  @Test
   void stopsBatteryThatIsTooSlowForItsNextSetpoint() {
     cluster.submitInstruction(0, 1000);
     cluster.runForMillis(100);

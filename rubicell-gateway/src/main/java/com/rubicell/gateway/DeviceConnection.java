@@ -55,7 +55,9 @@ final class DeviceConnection extends MqttConnection {
   // Owned by WriteScheduler.
   boolean isInSlice;
   boolean isInFlushQueue;
-  long flushQueuedMillis;
+
+  /** From the latest status. */
+  boolean acceptsBatchedAcknowledgements;
 
   private final Gateway gateway;
 

@@ -185,6 +185,6 @@ public final class Gateway {
     if (recoveryGate.isOpen()) {
       credits.grantCredit(uploader, tickMillis);
     }
-    writes.flushDeferred(tickMillis);
+    writes.flushDeferred(tickMillis, delivery.getGrantAgeMillis());
   }
 }

@@ -39,6 +39,12 @@ final class ReadingSubmitter implements UploadListener {
 
   private static final int MAX_ACKNOWLEDGEMENT_AGE_MILLIS = 1550;
 
+  /**
+   * A battery that accepts batched PUBACKs waits this much longer. Three then share a write, which
+   * leaves half of the 6 s after which it changes gateway.
+   */
+  private static final int BATCHING_DELAY_MILLIS = 2200;
+
   /** The answer then precedes the 6 s after which a client changes gateway. */
   private static final int HOLD_TIMEOUT_MILLIS = 5000;
 
@@ -290,6 +296,7 @@ final class ReadingSubmitter implements UploadListener {
     return MIN_ACKNOWLEDGEMENT_AGE_MILLIS
         + Math.floorMod(
             connection.id, MAX_ACKNOWLEDGEMENT_AGE_MILLIS - MIN_ACKNOWLEDGEMENT_AGE_MILLIS)
+        + (connection.acceptsBatchedAcknowledgements ? BATCHING_DELAY_MILLIS : 0)
         - ageMillis;
   }
 

@@ -73,6 +73,7 @@ final class ReportProcessor implements ReportHandler {
       int stateOfChargeWattHours,
       StatusExtension extension) {
     BatterySession session = findSession(slot);
+    getSource().acceptsBatchedAcknowledgements = extension.acceptsBatchedAcknowledgements();
     // A battery that cannot receive setpoints must not count as available.
     if (getSource().checkSubscription() && session != null) {
       gateway.delivery.recordStatus(

@@ -34,6 +34,12 @@ final class WriteScheduler implements BatterySink {
   /** The PUBACKs of one commit take less time than this. */
   private static final int MAX_QUEUE_BUSY_MILLIS = 100;
 
+  /**
+   * Longer than a failover. A gateway with an older grant may be cut off, and a late PUBACK would
+   * postpone its battery's change of gateway.
+   */
+  private static final int MAX_DEFERRING_GRANT_AGE_MILLIS = 500;
+
   private final Environment environment;
   private final DeviceRegistry devices;
 
@@ -43,7 +49,6 @@ final class WriteScheduler implements BatterySink {
   /** By device index. Scanning this array costs less than keeping a timer for each device. */
   private long[] deadlinesMillis = new long[0];
 
-  private final FlushAdvance advance = new FlushAdvance();
   private long tickMillis;
 
   /** When {@link #flushQueue} was last empty. */
@@ -130,7 +135,6 @@ final class WriteScheduler implements BatterySink {
   void scheduleFlush(DeviceConnection connection) {
     if (!connection.isInFlushQueue) {
       connection.isInFlushQueue = true;
-      connection.flushQueuedMillis = tickMillis;
       if (flushQueue.isEmpty()) {
         queueStartMillis = tickMillis;
         environment.schedule(0, this::flushQueued);
@@ -165,11 +169,12 @@ final class WriteScheduler implements BatterySink {
         || (!flushQueue.isEmpty() && tickMillis - queueStartMillis >= MAX_QUEUE_BUSY_MILLIS);
   }
 
-  void flushDeferred(long nowMillis) {
+  void flushDeferred(long nowMillis, int grantAgeMillis) {
     tickMillis = nowMillis;
-    advance.recordQueueDelay(
-        flushQueue.isEmpty() ? 0 : nowMillis - flushQueue.getFirst().flushQueuedMillis);
-    long dueMillis = nowMillis + advance.getMillis() - (isFanOutActive ? FAN_OUT_HOLD_MILLIS : 0);
+    long dueMillis =
+        grantAgeMillis >= MAX_DEFERRING_GRANT_AGE_MILLIS
+            ? NO_DEADLINE - 1
+            : nowMillis - (isFanOutActive ? FAN_OUT_HOLD_MILLIS : 0);
     isFanOutActive = false;
     for (int index = 0; index < deadlinesMillis.length; index++) {
       if (deadlinesMillis[index] <= dueMillis) {

@@ -221,7 +221,7 @@ final class SimulatedBattery implements BatteryDevice {
   /** Each boot runs either the released firmware or one with continuations. */
   @Override
   public StatusExtension getStatusExtension() {
-    return state.getBootId() % 4 == 0 ? StatusExtension.NONE : StatusExtension.CONTINUATIONS_ONLY;
+    return state.getBootId() % 4 == 0 ? StatusExtension.NONE : StatusExtension.ALL_FEATURES;
   }
 
   @Override

@@ -11,6 +11,9 @@ public record StatusExtension(int maxChargeWatts, int maxDischargeWatts, int fea
   /** The feature bit of a battery that accepts a {@link Continuation}. */
   public static final int CONTINUATION_FEATURE = 1;
 
+  /** The feature bit of a battery that keeps sending while its PUBACKs wait for a few seconds. */
+  public static final int BATCHED_ACKNOWLEDGEMENT_FEATURE = 2;
+
   /** What a status without the extension means. */
   public static final StatusExtension NONE =
       new StatusExtension(Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
@@ -19,7 +22,18 @@ public record StatusExtension(int maxChargeWatts, int maxDischargeWatts, int fea
   public static final StatusExtension CONTINUATIONS_ONLY =
       new StatusExtension(Integer.MAX_VALUE, Integer.MAX_VALUE, CONTINUATION_FEATURE);
 
+  /** The extension of a battery that has every feature and declares no limit. */
+  public static final StatusExtension ALL_FEATURES =
+      new StatusExtension(
+          Integer.MAX_VALUE,
+          Integer.MAX_VALUE,
+          CONTINUATION_FEATURE | BATCHED_ACKNOWLEDGEMENT_FEATURE);
+
   public boolean acceptsContinuations() {
     return (features & CONTINUATION_FEATURE) != 0;
+  }
+
+  public boolean acceptsBatchedAcknowledgements() {
+    return (features & BATCHED_ACKNOWLEDGEMENT_FEATURE) != 0;
   }
 }

@@ -122,7 +122,7 @@ final class SimulatedBattery implements BatteryDevice {
   @Override
   public StatusExtension getStatusExtension() {
     return thread.conditions.firmware() == Firmware.CURRENT
-        ? StatusExtension.CONTINUATIONS_ONLY
+        ? StatusExtension.ALL_FEATURES
         : StatusExtension.NONE;
   }
 

@@ -43,10 +43,6 @@ final class StreamPoller implements EpollIoHandle {
 
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
 
-  /** The first polls after a write come sooner, because a nearby peer is about to answer. */
-  private static final long ANSWER_POLL_INTERVAL_NANOS = 200_000;
-
-  private static final int ANSWER_POLL_COUNT = 4;
   private static final long YIELD_INTERVAL_NANOS = 1_000_000;
 
   /** This many writes between two polls are a full slice, so more are likely to follow. */
@@ -70,7 +66,6 @@ final class StreamPoller implements EpollIoHandle {
   private long lastPollNanos = System.nanoTime();
   private int eventCount;
   private int nextEventIndex;
-  private int answerPollCount;
   private int writeCount;
   private long nextYieldNanos = lastPollNanos;
   private boolean isPolling;
@@ -134,7 +129,6 @@ final class StreamPoller implements EpollIoHandle {
 
   void recordWrite() {
     writeCount++;
-    answerPollCount = ANSWER_POLL_COUNT;
   }
 
   @Override
@@ -187,10 +181,9 @@ final class StreamPoller implements EpollIoHandle {
     boolean hasInput = eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount;
     if (isPolling) {
       yieldIfBusy(hasInput, nowNanos);
-      long intervalNanos = answerPollCount > 0 ? ANSWER_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
-      answerPollCount = Math.max(0, answerPollCount - 1);
       var _ =
-          eventLoop.schedule(this::pollStreams, hasInput ? 0 : intervalNanos, TimeUnit.NANOSECONDS);
+          eventLoop.schedule(
+              this::pollStreams, hasInput ? 0 : POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     }
   }
 

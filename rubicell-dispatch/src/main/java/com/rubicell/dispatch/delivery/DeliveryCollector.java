@@ -59,11 +59,11 @@ final class DeliveryCollector {
     OpenDelivery delivery = ledger.findDelivery(result.key());
     if (delivery != null) {
       Bitmaps bitmaps = getBitmaps(delivery);
-      PackedOffsets.addToBitmap(result.appliedOffsets(), delivery.batteryCount(), bitmaps.applied);
-      PackedOffsets.addToBitmap(
+      PackedBitmap.addToBitmap(result.appliedOffsets(), delivery.batteryCount(), bitmaps.applied);
+      PackedBitmap.addToBitmap(
           result.unconfirmedOffsets(), delivery.batteryCount(), bitmaps.unconfirmed);
-      PackedOffsets.addToBitmap(result.idleOffsets(), delivery.batteryCount(), bitmaps.idle);
-      PackedOffsets.addToBitmap(
+      PackedBitmap.addToBitmap(result.idleOffsets(), delivery.batteryCount(), bitmaps.idle);
+      PackedBitmap.addToBitmap(
           result.continuedOffsets(), delivery.batteryCount(), bitmaps.continued);
       bitmaps.dueTick = Math.min(bitmaps.dueTick, tickCount + PROVISIONAL_DELAY_TICKS);
     }

@@ -46,7 +46,7 @@ public record GatewayReport(
     static final Limits NONE = new Limits(new int[0], new byte[0]);
   }
 
-  /** The packed offsets of the batteries with each outcome; see {@link DeliveryCounts}. */
+  /** A {@link PackedBitmap} of the batteries with each outcome; see {@link DeliveryCounts}. */
   public record Result(
       DeliveryKey key,
       byte[] appliedOffsets,

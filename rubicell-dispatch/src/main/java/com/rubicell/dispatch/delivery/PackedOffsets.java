@@ -47,16 +47,4 @@ final class PackedOffsets {
     }
     return offsets;
   }
-
-  /** Sets the offsets below {@code limit} in {@code bitmap}. */
-  static void addToBitmap(byte[] packedOffsets, int limit, BitSet bitmap) {
-    int[] values = IntColumn.decode(packedOffsets);
-    int runCount = values.length / 2;
-    int end = 0;
-    for (int run = 0; run < runCount && end + values[run] < limit; run++) {
-      int start = end + values[run];
-      end = start + values[runCount + run];
-      bitmap.set(start, Math.min(end, limit));
-    }
-  }
 }

@@ -169,9 +169,9 @@ final class SetpointBatch {
   GatewayReport.Result createResult() {
     return new GatewayReport.Result(
         key,
-        PackedOffsets.encode(applied),
-        PackedOffsets.encode(unconfirmed),
-        PackedOffsets.encode(idle),
-        PackedOffsets.encode(continued));
+        PackedBitmap.encode(applied),
+        PackedBitmap.encode(unconfirmed),
+        PackedBitmap.encode(idle),
+        PackedBitmap.encode(continued));
   }
 }

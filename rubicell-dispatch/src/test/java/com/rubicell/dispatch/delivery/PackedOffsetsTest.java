@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.BitSet;
 import java.util.SplittableRandom;
@@ -16,11 +15,6 @@ class PackedOffsetsTest {
       random.ints(random.nextInt(1 << (seed % 14)), 0, 2_000).forEach(offsets::set);
       byte[] packed = PackedOffsets.encode(offsets);
       assertArrayEquals(offsets.stream().toArray(), PackedOffsets.decode(packed), "seed " + seed);
-
-      int limit = random.nextInt(2_100);
-      var bitmap = new BitSet();
-      PackedOffsets.addToBitmap(packed, limit, bitmap);
-      assertEquals(offsets.get(0, limit), bitmap, "seed " + seed);
     }
   }
 }

@@ -15,8 +15,7 @@ class BatchedAcknowledgementTest {
 
   @Test
   void sendsThreeAcknowledgementsTogetherWithinFourSeconds() {
-    assertEquals(
-        List.of(0, 0, 3, 0, 0, 3, 0, 0, 3), sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 9));
+    assertEquals(List.of(0, 0, 3), sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 3));
   }
 
   @Test

@@ -19,10 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,10 +48,12 @@ class ArchiveFaultTest {
   private static LocalCluster cluster;
   private static List<NodeId> settlers;
   private static Path archive;
+  private static long futurePeriod;
   private static StatementSummary firstStatement;
 
   @BeforeAll
   static void startCluster() throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("mosquitto_pub"), "mosquitto_pub is not on PATH");
     archive = Files.createDirectory(directory.resolve("archive"));
     mountArchive(archive);
     fixture =
@@ -64,6 +68,9 @@ class ArchiveFaultTest {
     cluster = fixture.cluster;
     settlers = cluster.getSettings().getSettlers();
     fixture.enrolLateBattery();
+    futurePeriod =
+        Instant.now().plus(Duration.ofHours(1)).getEpochSecond() / SettlingCluster.PERIOD_SECONDS;
+    fixture.uploadLateReading(futurePeriod);
     fixture.startFleet();
     firstStatement = fixture.dispatchAndWaitForDelivery();
   }
@@ -75,7 +82,9 @@ class ArchiveFaultTest {
 
   @AfterAll
   static void stopCluster() throws IOException {
-    fixture.close();
+    if (fixture != null) {
+      fixture.close();
+    }
   }
 
   @Test
@@ -123,7 +132,16 @@ class ArchiveFaultTest {
   @Test
   @Order(3)
   void publishesAndExportsWithoutTheArchiveAfterOldSealsAreEvicted() throws Exception {
-    evictFirstStatement();
+    // No restart, which would use the registry's file and so protect it from eviction.
+    waitUntilEvicted(fixture.waitForSeal(1));
+    for (NodeId settler : settlers) {
+      try (Stream<Path> seals = Files.list(resolveLocalFile(settler, SealFiles.DIRECTORY))) {
+        assertTrue(
+            seals.anyMatch(
+                seal ->
+                    Files.exists(seal.resolve("journal-1-period-" + futurePeriod + ".payloads"))));
+      }
+    }
     disconnectArchive();
     for (NodeId settler : settlers.subList(0, 2)) {
       cluster.killNode(settler);
@@ -161,7 +179,6 @@ class ArchiveFaultTest {
   @Test
   @Order(5)
   void publishesAndArchivesNewPeriodsWhileACorrectionIsImpossible() throws Exception {
-    assumeTrue(ExternalPrograms.isInstalled("mosquitto_pub"), "mosquitto_pub is not on PATH");
     evictFirstStatement();
     String readingsPath = formatReadingsPath(firstStatement);
     flipBit(archive.resolve(readingsPath));
@@ -209,16 +226,22 @@ class ArchiveFaultTest {
 
   /** A restart ends the protection of recently used files from eviction. */
   private static void evictFirstStatement() throws Exception {
-    List<Path> files =
-        settlers.stream()
-            .map(settler -> resolveLocalFile(settler, formatReadingsPath(firstStatement)))
-            .toList();
-    if (files.stream().anyMatch(Files::exists)) {
+    if (hasLocalCopy(firstStatement)) {
       fixture.waitForSeal(firstStatement.seal() + RETAINED_SEAL_COUNT + 2);
       settlers.forEach(cluster::killNode);
       startAllNodes();
-      waitUntil(files + " are evicted", () -> files.stream().noneMatch(Files::exists));
+      waitUntilEvicted(firstStatement);
     }
+  }
+
+  private static void waitUntilEvicted(StatementSummary statement) throws Exception {
+    waitUntil("seal " + statement.seal() + " is evicted", () -> !hasLocalCopy(statement));
+  }
+
+  private static boolean hasLocalCopy(StatementSummary statement) {
+    return settlers.stream()
+        .anyMatch(
+            settler -> Files.exists(resolveLocalFile(settler, formatReadingsPath(statement))));
   }
 
   /** Returns a statement {@code sealCount} seals after the newest, once it is archived. */

@@ -59,10 +59,13 @@ public record Storage(
   public void archiveAndEvict() throws IOException {
     boolean hasAdvanced;
     do {
-      hasAdvanced = archiver.archiveNextSeal();
-      // Eviction comes first, because recording the progress needs free space.
-      evictor.evictFiles();
-      evictor.addCorrections(archiver.archiveCorrections());
+      try {
+        hasAdvanced = archiver.archiveNextSeal();
+        evictor.addCorrections(archiver.archiveCorrections());
+      } finally {
+        // A full archive can still be read, so old files need not fill this disk too.
+        evictor.evictFiles();
+      }
     } while (hasAdvanced);
   }
 }

@@ -22,7 +22,16 @@ These were decided by argument. The rejected options were not built.
 | What to keep locally | Every registry file, by name. Merged ones are superseded copies, and it misses a relative: a baseline imported days ahead is in an evicted seal when its period closes. | Ask the replay's own indexes: the schedule, the early ranges of the carried state, and the retained bundles. |
 | Finding damage | Read everything each day: 14 TB for each year of history. | 4 MiB/s for each settler from random starting points, half of it for the seals that can still be repaired from a settler. |
 
-## Wrong guess
+## Measured
+
+One run on a contended machine, with 10,003 batteries, periods of 2 s, and each settler on a file system of 12 MiB: one battery's
+backlog corrected 100 periods. Corrections waited for space, and all were published 9.7 s after the upload. The last 48
+revisions 0 on one settler, which span that time, took at most 101 ms from their seals.
+
+## Wrong guesses
+
+The first test of publication without the archive also passed on the old code. It restarted the settlers to hasten eviction, and
+a start reads the registry, which protects its file for a minute.
 
 While the archive is unreachable, an empty settler asks its peers how far it reaches, and copies everything later. That passed
 for the first two replacements in `ArchiveFaultTest`, and the third never became ready: the first two had used the answer

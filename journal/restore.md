@@ -26,6 +26,13 @@ These were decided by argument. The rejected options were not built.
 A snapshot has one settler's signature, not a quorum's, because replicas take theirs at different indexes. Statements do not
 depend on it: settlers replay the entries, and check each seal's carried-state digest.
 
+## Measured
+
+On a contended 32-core machine, `restore --dry-run` took 2.4, 2.7 and 2.8 s after `bench --workload stress --scale 1
+--batteries-per-connection 500 --instructions-per-minute 20 --duration-s 330 --period-s 20`, which has 180,000 batteries and 20
+seals. No log had reached the 32 MiB at which a replica writes its first snapshot, so that is a replay from index 1.
+`RestoreTest` shows that both journals start from archived snapshots. A history of months has not been timed.
+
 ## Wrong guesses
 
 - Keeping each journal whole seemed to be independent of the others. It is not: seals name shards' entries, and readings

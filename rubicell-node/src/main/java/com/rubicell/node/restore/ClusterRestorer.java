@@ -266,8 +266,14 @@ public final class ClusterRestorer {
     int[] regionSizes = state.listRegionSizes();
     if (regionSizes.length > 0) {
       var cease =
-          InstructionRequest.createConstant(
-              "rubicell-restore-epoch-" + settings.epoch(), timeMillis, List.of(), 0, 0, 1);
+          new InstructionRequest(
+              "rubicell-restore-epoch-" + settings.epoch(),
+              timeMillis,
+              List.of(),
+              /* price= */ 0,
+              Optional.empty(),
+              new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS},
+              new long[2]);
       List<RegionSplit> splits =
           IntStream.range(0, regionSizes.length)
               .mapToObj(

@@ -3,6 +3,7 @@ package com.rubicell.simulator.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.FleetCsv;
@@ -41,6 +42,16 @@ public final class Administration {
                         .send("POST", path, "text/csv", csv.toString().getBytes(UTF_8))
                         .requireSuccess()));
       }
+    }
+  }
+
+  /** Makes the next seal also revise the periods that are over a day old. */
+  static void requestRevisions(ClusterDirectory cluster) throws IOException, InterruptedException {
+    try (ApiClient client = cluster.createApiClient(AccessRole.ADMINISTRATOR)) {
+      Polling.waitForValue(
+          "the revision request",
+          () ->
+              Optional.of(client.postJson("/v1/revisions", JsonNodeFactory.instance.objectNode())));
     }
   }
 

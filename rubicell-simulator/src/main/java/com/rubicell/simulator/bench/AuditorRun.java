@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ import java.util.function.Consumer;
  * After a run: waits for settlement, downloads and verifies every bundle, and checks the histories.
  */
 public final class AuditorRun {
-  /** Waiting ends when no new statement has appeared for this long. */
+  /** Waiting ends when the run's periods have had no new statement for a period and this long. */
   private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(90);
 
   /** The time in which the delivery records of the last instruction reach the journal. */
@@ -140,6 +141,10 @@ public final class AuditorRun {
         0L);
     long lastPeriod =
         expectedCounts.keySet().stream().mapToLong(Long::longValue).max().orElseThrow();
+    if ((lastPeriod + 1 - Collections.min(expectedCounts.keySet())) * settings.periodSeconds()
+        >= TimeUnit.DAYS.toSeconds(1)) {
+      Administration.requestRevisions(cluster);
+    }
     long sealNanos =
         TimeUnit.SECONDS.toNanos(
             (lastPeriod + 1) * settings.periodSeconds() + settings.closeGraceSeconds());
@@ -151,13 +156,14 @@ public final class AuditorRun {
     List<StatementSummary> summaries = List.of();
     long progressNanos = System.nanoTime();
     while (!expectedCounts.isEmpty()
-        && System.nanoTime() - progressNanos < SETTLEMENT_TIMEOUT.toNanos()) {
+        && System.nanoTime() - progressNanos
+            < SETTLEMENT_TIMEOUT.plusSeconds(settings.periodSeconds()).toNanos()) {
       Thread.sleep(250);
-      int previousCount = summaries.size();
+      long previousCount = countRevisions(summaries, lastPeriod);
       summaries =
           Polling.waitForValue(
               "the list of statements", () -> Optional.of(client.listStatements()));
-      if (summaries.size() > previousCount) {
+      if (countRevisions(summaries, lastPeriod) > previousCount) {
         progressNanos = System.nanoTime();
       }
       for (StatementSummary summary : summaries) {
@@ -166,6 +172,10 @@ public final class AuditorRun {
       }
     }
     return summaries;
+  }
+
+  private static long countRevisions(List<StatementSummary> summaries, long lastPeriod) {
+    return summaries.stream().filter(summary -> summary.period() <= lastPeriod).count();
   }
 
   private Map<String, Answer> fetchAnswers(Queue<InstructionRecord> remaining)

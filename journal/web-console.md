@@ -80,4 +80,36 @@ The DOM is built by a few functions of our own, since a framework would bring a 
 | One simulated hub of 36 never stayed connected | "500 silent" in a benchmark screenshot | Reported: `NegativeArraySizeException` in the fleet simulator |
 | A simulated fleet told 3 kW first metered 4.5 kW | The chart in a test screenshot | The first reading covered up to 2 s; see [bugs-gateway.md](bugs-gateway.md) |
 | The latency panel counted 4,000 a minute at 2,000 instructions a minute | A benchmark screenshot | The operator client sends each to two api nodes, so the label says "answers" |
-| Under load every visible instruction was still `pending` | The same screenshot | The panel also totals delivery over the last 100 |
+| Under load every visible instruction was still `pending` | The same screenshot | *Pause list* and the search by id |
+
+## Wrong figures (rows F1 to F12)
+
+The twelve rows had four roots.
+
+| Root | Rows | Mechanism |
+|---|---|---|
+| No data was shown as zero, and acceptance as success | F1, F4, F5 | The leader reports how many batteries `metered_w` covers. The cease dialog follows delivery. Headroom uses delivered power. |
+| State lived in module variables and one shared dialog | F2, F3, F7, F10 | The URL is the only store of the view, and every poll renders from it. Each cease is an object with its own dialog. |
+| A total or file came from another source than the figure beside it | F9, F10 | CSV is written from the table's rows. Totals come from the day's listing. |
+| The page showed the API's numbers, not their meaning | F6, F8, F11, F12 | Shares of needed setpoints, the instruction's state, and a correction's cause |
+
+| Decision | Options | Choice |
+|---|---|---|
+| A cease fails after its dialog was closed | Reopen the dialog; a banner | A banner. A reopened dialog puts *Retry* for region A under a pointer that was about to confirm region B. |
+| A refusal's regions | A new entry type; memory in the api node; the entry's `detail` | `detail` ends with them, and one class writes and parses that suffix. A new type would change both verifiers for a field that settles nothing, and memory would cover one node until its restart. |
+| The fleet's schedule | Every browser asks for every region; a new fleet query; the shared sampler asks for eight regions a second | The sampler. 40 regions take 5 s, and the cost does not grow with browsers or regions. |
+| Day totals with short periods | Sum the visible page (the fault); list the whole day | The whole day, in a poller that runs at most 10% of the time. The total states its time, because it can lag the grid. A day of half hours needs no extra request. |
+| Worst region first | Sort by error; ignore errors within 5% and hold the order under the pointer | The latter, so that meter noise does not reorder rows |
+| Instructions under `gb-balancing` | Add them to the statement; replay | Replay, through `explain --region`. Statement bytes are frozen. |
+
+Since a split uses only the batteries that it needs, a small instruction has mostly `idle` setpoints. "1% applied" would read
+as a failure, so idle setpoints are in no share.
+
+Screenshots showed three relatives that no assertion had. The chart drew a straight line across a pause of the api node. A
+row said "shortfall 0 W" beside a region's 3 kW, because `max_shortfall_w` is about allocation and `shortfall_w` is now
+about readings. The sticky banner covered the cease button when the browser scrolled to it. Reading `JournalClock` showed a fourth:
+a cease was dated by the api node's wall clock, which journal time no longer follows, so a wrong clock would have refused every cease.
+
+A real clock-change day took three attempts. Setting the clock offset after the nodes had started did nothing, because journal time
+ignores steps. Starting the nodes ten months ahead left `settlement_start` at the present, with 14,000 periods to seal first.
+The test now creates a cluster on the Friday before the change, kills it, and starts it again on the Monday.

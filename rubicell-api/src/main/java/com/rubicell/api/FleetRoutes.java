@@ -16,7 +16,10 @@ import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.security.SecureRandom;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +33,15 @@ import java.util.stream.IntStream;
 
 /** Endpoints that enrol, change and describe batteries and regions. */
 public final class FleetRoutes {
+  /** Generated Python clients write the offset of a query parameter without a colon. */
+  private static final DateTimeFormatter START_FORMAT =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .appendPattern("[XXX][XX]")
+          .toFormatter()
+          .withResolverStyle(ResolverStyle.STRICT);
+
   private static final int MAX_CONFLICT_COUNT = 10_000;
 
   private final DispatchAccess access;
@@ -262,7 +274,8 @@ public final class FleetRoutes {
     long startMillis;
     try {
       // The plus sign of an offset arrives as a space unless the caller percent-encodes it.
-      startMillis = OffsetDateTime.parse(text.replace(' ', '+')).toInstant().toEpochMilli();
+      startMillis =
+          OffsetDateTime.parse(text.replace(' ', '+'), START_FORMAT).toInstant().toEpochMilli();
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "start_at must be an RFC 3339 time with an offset, such as 2027-01-08T17:00:00Z, but was '"

@@ -39,8 +39,9 @@ final class JsonFields {
             });
   }
 
+  /** Generated clients send an unset field as null or, if it is an array, as an empty one. */
   boolean hasField(String name) {
-    return object.hasNonNull(name);
+    return object.hasNonNull(name) && !(object.get(name).isArray() && object.get(name).isEmpty());
   }
 
   String getText(String name) {
@@ -116,7 +117,7 @@ final class JsonFields {
   }
 
   private JsonNode getValue(String name, Predicate<JsonNode> isValid, String expected) {
-    if (!hasField(name)) {
+    if (!object.hasNonNull(name)) {
       throw new IllegalArgumentException(name + " is missing; it must be " + expected);
     }
     if (!isValid.test(object.get(name))) {

@@ -6,6 +6,12 @@ info:
     Dispatch, fleet administration and settlement statements. Power is in watts, and export is
     positive. The caller's role is the OU of its certificate, and x-roles lists the roles that an
     operation admits. Every error is an RFC 9457 problem.
+servers:
+  - url: https://{host}:{port}
+    description: Any api node.
+    variables:
+      host: {default: 127.0.0.1}
+      port: {default: "7002"}
 security:
   - clientCertificate: []
 paths:
@@ -403,7 +409,7 @@ paths:
       responses:
         "200":
           description: A ZIP archive.
-          content: {application/zip: {}}
+          content: {application/zip: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/statements/{period}/{revision}/bundle/{name}:
     get:
@@ -416,8 +422,8 @@ paths:
         - {name: name, in: path, required: true, example: batteries.csv, schema: {type: string}}
       responses:
         "200":
-          description: The file.
-          content: {application/json: {}, text/csv: {}, text/plain: {}}
+          description: The exact bytes of the file, as JSON, CSV or plain text.
+          content: {"*/*": {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/statement-files:
     get:
@@ -431,7 +437,7 @@ paths:
       responses:
         "200":
           description: The bytes.
-          content: {application/octet-stream: {}}
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/consistency-proof:
     get:
@@ -444,7 +450,7 @@ paths:
       responses:
         "200":
           description: An RFC 6962 consistency proof.
-          content: {text/plain: {}}
+          content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.yaml:
     get:
@@ -454,7 +460,7 @@ paths:
       responses:
         "200":
           description: OpenAPI 3.1.
-          content: {application/yaml: {}}
+          content: {application/yaml: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
@@ -466,10 +472,12 @@ components:
   requestBodies:
     Csv:
       required: true
-      content: {text/csv: {}}
+      description: The text of a CSV file. The media type of the request is ignored.
+      content: {text/plain: {schema: {type: string}}}
     MarketFile:
       required: true
-      content: {text/csv: {schema: {type: string}}, application/json: {schema: {type: [object, array]}}}
+      description: The text of a CSV or JSON file. The media type of the request is ignored.
+      content: {text/plain: {schema: {type: string}}}
     BatteryIds:
       required: true
       content:
@@ -504,16 +512,20 @@ components:
       type: object
       additionalProperties: false
       required: [instruction_id, issued_at]
-      oneOf:
-        - required: [regions, power_w, duration_s, price_per_mwh]
-        - required: [regions, profile, price_per_mwh]
-        - required: [regions, cease]
-        - required: [cancel]
+      description: Has exactly one of power_w, profile, cease and cancel.
+      # Client generators drop the properties of a schema that also has oneOf, and ignore this form.
+      if: {type: object}
+      then:
+        oneOf:
+          - required: [regions, power_w, duration_s, price_per_mwh]
+          - required: [regions, profile, price_per_mwh]
+          - required: [regions, cease]
+          - required: [cancel]
       properties:
         instruction_id: {$ref: "#/components/schemas/Id"}
         issued_at: {type: string, format: date-time, description: At most 5 s in the past and 1 s in the future.}
         regions: {type: array, minItems: 1, maxItems: 1024, uniqueItems: true, items: {type: string}, description: "Region ids, or only * for the whole fleet."}
-        price_per_mwh: {type: [number, string], description: "GBP, with at most five decimals and a magnitude of at most 1000000."}
+        price_per_mwh: {type: number, description: "GBP, with at most five decimals and a magnitude of at most 1000000. A decimal string is accepted too."}
         power_w: {$ref: "#/components/schemas/Power"}
         duration_s: {type: integer, minimum: 1, maximum: 86400}
         profile:
@@ -528,7 +540,7 @@ components:
             properties:
               offset_ms: {type: integer, minimum: 0, maximum: 86400000}
               power_w: {$ref: "#/components/schemas/Power"}
-        cease: {const: true}
+        cease: {type: boolean, description: Must be true if present.}
         cancel: {$ref: "#/components/schemas/Id", description: The instruction to end in all its regions.}
         start_at: {type: string, format: date-time, description: At most 48 hours after issued_at. The default is on acceptance.}
         after: {$ref: "#/components/schemas/Id", description: Wait for this instruction to be journaled first.}

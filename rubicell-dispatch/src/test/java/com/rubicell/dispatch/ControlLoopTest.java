@@ -123,11 +123,12 @@ class ControlLoopTest {
     assertOutputHolds(-3_000, 3);
   }
 
-  @Test
-  void keepsFailedBatteryOutAcrossReconnectionAndFailoverUntilItsRetry() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, -15, 7})
+  void keepsFailedBatteryOutAcrossReconnectionAndFailoverUntilItsRetry(int standbyWatts) {
     connectFleet(3);
     TestInverter failed = inverters.getFirst();
-    failed.response = _ -> 0;
+    failed.response = _ -> standbyWatts;
     instructPower(9_000);
     for (int seconds = 30; seconds <= 240; seconds += 30) {
       fixture.runForMillis(30_000);

@@ -164,7 +164,7 @@ public final class BatterySession {
    */
   void recordReading(long second, int joules, long instructionIndex) {
     isReadingInstructed = instructionIndex != 0;
-    if (readingMillis == NO_TIME && isReadingInstructed && joules == 0) {
+    if (readingMillis == NO_TIME && isReadingInstructed && ResponseMonitor.isStandby(joules)) {
       monitor.recordEarlierFailure();
     }
     readingMillis = statusMillis;

@@ -59,6 +59,11 @@ final class ResponseMonitor {
   private int failedSign;
   private long failedSecond;
 
+  /** Returns whether a reading shows no output. An idle inverter still draws a few watts. */
+  static boolean isStandby(int joules) {
+    return Math.abs((long) joules) < MIN_WATTS;
+  }
+
   /**
    * Records a live reading.
    *
@@ -87,7 +92,7 @@ final class ResponseMonitor {
     failedSecond = Math.min(failedSecond, second);
     outputWatts = joules;
     if (magnitude == 0) {
-      isSettled = Math.abs((long) joules) < MIN_WATTS;
+      isSettled = isStandby(joules);
       return;
     }
     boolean hasOutput = 10 * deliveredWatts >= magnitude;

@@ -23,6 +23,7 @@
     <module>rubicell-vectors</module>
     <module>rubicell-settler</module>
     <module>rubicell-client</module>
+    <module>rubicell-audit</module>
     <module>rubicell-gateway</module>
     <module>rubicell-api</module>
     <module>rubicell-simulator</module>
@@ -132,6 +133,11 @@
       <dependency>
         <groupId>com.rubicell</groupId>
         <artifactId>rubicell-settler</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rubicell</groupId>
+        <artifactId>rubicell-audit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -15,6 +15,10 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-audit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
       <artifactId>rubicell-simulator</artifactId>
     </dependency>
     <dependency>

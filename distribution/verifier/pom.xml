@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-verifier</artifactId>
+      <artifactId>rubicell-audit</artifactId>
     </dependency>
   </dependencies>
   <build>

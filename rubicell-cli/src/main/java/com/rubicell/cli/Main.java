@@ -46,6 +46,7 @@ public final class Main {
           "export",
           "verify",
           "explain",
+          "audit",
           "journal",
           "restore",
           "simulate",

@@ -41,6 +41,7 @@ class ArchitectureTest {
           "replica",
           "settler",
           "client",
+          "audit",
           "gateway",
           "api",
           "node",

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.SignedCheckpoint.NoteSignature;
@@ -123,6 +124,54 @@ class StatementPublicationTest {
   }
 
   @Test
+  void auditsNewStatementsAndAlarmsForAnInstructionWithoutAReceipt(@TempDir Path output)
+      throws Exception {
+    Path receipts = Files.createFile(output.resolve("receipts.jsonl"));
+    Path state = output.resolve("state");
+    Path log = output.resolve("audit.log");
+    Object[] arguments = listAuditArguments(state, "--follow", "--receipts", receipts);
+    Process audit =
+        CommandResult.createRubicellProcess(arguments)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      waitForText(log, "ALARM receipt: instruction instruction-");
+      waitForText(log, "was sent by operator:");
+      assertTrue(
+          CommandResult.runRubicell(arguments).standardError().contains("another audit is using"));
+      assertFalse(Files.readString(state.resolve("metrics.prom")).contains("{kind=\"receipt\"} 0"));
+
+      Files.write(receipts, Files.readAllBytes(fixture.receiptsFile));
+      waitForText(state.resolve("metrics.prom"), "{kind=\"receipt\"} 0");
+      waitForText(log, "RESOLVED receipt");
+      waitForText(log, "OK period " + (fixture.waitForSeal(1).period() + 1));
+    } finally {
+      audit.destroyForcibly().waitFor();
+    }
+
+    StatementSummary later = fixture.waitForSeal(fixture.waitForSeal(1).seal() + 1);
+    String text =
+        CommandResult.runRubicell(listAuditArguments(state, "--receipts", receipts))
+            .requireSuccess();
+    assertTrue(text.contains("OK period " + later.period()), text);
+    assertFalse(text.contains(firstStatement.sha256()), text);
+
+    // Another history: each seal that the audit has seen had a different hash.
+    Path stateFile = state.resolve("state.json");
+    JsonNode document = new ObjectMapper().readTree(stateFile.toFile());
+    document
+        .get("seal_hashes")
+        .properties()
+        .forEach(entry -> entry.setValue(new TextNode(Digest.ZERO.toHex())));
+    Files.writeString(stateFile, document.toString());
+    fixture.waitForSeal(fixture.waitForSeal(1).seal() + 1);
+    assertAuditAlarm("ALARM fork: " + state.resolve("failed-bundles"), state, "--follow");
+    assertAuditAlarm(
+        "ALARM difference: ", output.resolve("other"), "--ruleset", Digest.ZERO.toHex());
+  }
+
+  @Test
   void signsAttestationsThatCosignVerifies() throws Exception {
     assumeTrue(ExternalPrograms.isInstalled("cosign"), "cosign is not on PATH");
     Path bundle =
@@ -165,6 +214,8 @@ class StatementPublicationTest {
     SettlingCluster.waitForValue(
         "a statement of period " + period,
         () -> fixture.statements.listStatements(period, period).stream().findAny());
+    Object[] auditArguments = listAuditArguments(battery.resolve("audit"), "--from", period);
+    CommandResult.runRubicell(auditArguments).requireSuccess();
     TestCluster.runCommand(cluster, "fleet", "retire", "old").requireSuccess();
     SettlingCluster.waitForValue(
         "the retirement",
@@ -200,6 +251,12 @@ class StatementPublicationTest {
                   .map(_ -> latest);
             });
     assertTrue(correction.revision() > 0);
+    String auditOutput = CommandResult.runRubicell(auditArguments).requireSuccess();
+    assertTrue(
+        auditOutput
+            .lines()
+            .anyMatch(line -> line.matches("OK period " + period + " .* revision [1-9].*")),
+        auditOutput);
     assertOnlyChangesAreStored(correction, "old,south,1,2,250,250,0");
     assertEarlierRevisionsAreSuperseded(period);
     assertVerifiersReproduceTheInvoice(period);
@@ -262,7 +319,19 @@ class StatementPublicationTest {
 
   @Test
   void raisesAnAlarmAndPublishesWithoutADivergedSettler() throws Exception {
+    Path auditState = directory.resolve("outage-audit");
+    CommandResult.runRubicell(
+            listAuditArguments(auditState, "--from", fixture.waitForSeal(1).period()))
+        .requireSuccess();
     settlers.forEach(cluster::killNode);
+    SettlingCluster.waitForValue(
+        "an overdue statement",
+        () ->
+            Optional.of(CommandResult.runRubicell(listAuditArguments(auditState, "--overdue-s", 1)))
+                .filter(
+                    result ->
+                        result.exitStatus() == 1
+                            && result.standardOutput().contains("ALARM overdue: period")));
     falsifyLastFrontier(settlers.get(2));
     cluster.startNode(settlers.get(1));
     cluster.startNode(settlers.get(2));
@@ -310,6 +379,39 @@ class StatementPublicationTest {
     String detail = response.parseJson().path("detail").asText();
     assertEquals(expectedStatus, response.status(), detail);
     assertTrue(detail.contains(expectedDetail), detail);
+  }
+
+  private static Object[] listAuditArguments(Path state, Object... options) {
+    return Stream.concat(
+            Stream.of(
+                "audit",
+                "--state",
+                state,
+                "--cluster",
+                cluster.getDirectory().root(),
+                "--trust",
+                cluster.getDirectory().getTrustFile()),
+            Stream.of(options))
+        .toArray();
+  }
+
+  private static void assertAuditAlarm(String expectedText, Path state, Object... options)
+      throws Exception {
+    CommandResult result = CommandResult.runRubicell(listAuditArguments(state, options));
+    assertEquals(1, result.exitStatus(), result.toString());
+    assertTrue(result.standardOutput().contains(expectedText), result.toString());
+  }
+
+  private static void waitForText(Path file, String expectedText) throws Exception {
+    SettlingCluster.waitForValue(
+        expectedText,
+        () -> {
+          String text = Files.readString(file);
+          if (!text.contains(expectedText)) {
+            throw new IOException(file + " has " + text);
+          }
+          return Optional.of(text);
+        });
   }
 
   private static void assertOnlyChangesAreStored(StatementSummary correction, String expectedRow)

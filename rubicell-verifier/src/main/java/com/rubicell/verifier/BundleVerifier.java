@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * failure is a {@link VerificationException} or an {@link AttestationException}.
  */
 public final class BundleVerifier {
+  public static final String MISSING_RECEIPTS_PREFIX = "instructions without a receipt: ";
+
   private final Supplier<TrustVerifier> trustVerifierSupplier;
   private final List<Digest> pinnedRulesets;
   private final int threadCount;
@@ -199,7 +201,7 @@ public final class BundleVerifier {
       failures.addAll(receipts.mismatches());
       if (coverage.hasEveryReceipt() && !receipts.withoutReceipt().isEmpty()) {
         failures.add(
-            "instructions without a receipt: "
+            MISSING_RECEIPTS_PREFIX
                 + receipts.withoutReceipt().size()
                 + "; give every caller's receipts, or pass --partial-receipts");
       }

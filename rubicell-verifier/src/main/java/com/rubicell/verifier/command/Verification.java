@@ -43,7 +43,7 @@ public record Verification(
   /** The JSON of a run that ended at a bundle or an input file. */
   private record EarlyFailure(List<String> failures) {}
 
-  static int getDefaultThreadCount() {
+  public static int getDefaultThreadCount() {
     return Math.min(16, Runtime.getRuntime().availableProcessors());
   }
 
@@ -153,7 +153,7 @@ public record Verification(
         : null;
   }
 
-  private static String formatResult(ReplayedBundle bundle) {
+  public static String formatResult(ReplayedBundle bundle) {
     Statement statement = bundle.statement();
     return String.format(
         Locale.ROOT,

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "${sys:rubicell.commandName:-rubicell-verifier}",
     description = "Reproduces and explains Rubicell statements, offline.",
+    footer = "To download and verify statements as they appear, see 'audit --help'.",
     mixinStandardHelpOptions = true,
     version = "rubicell-verifier 0.1.0",
     scope = CommandLine.ScopeType.INHERIT,

@@ -1,0 +1,260 @@
+package com.rubicell.audit;
+
+import com.rubicell.attestation.AttestationException;
+import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.attestation.Receipt;
+import com.rubicell.attestation.SignedCheckpoint;
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.audit.Alarm.Kind;
+import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.BundleVerifier;
+import com.rubicell.verifier.bundle.VerificationException;
+import com.rubicell.verifier.command.Verification;
+import com.rubicell.verifier.replay.ReplayedBundle;
+import com.rubicell.verifier.trust.ReceiptAudit;
+import com.rubicell.verifier.trust.TrustInputs;
+import com.rubicell.verifier.trust.TrustVerifier;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Downloads and verifies what a cluster has published since the last call. Not thread-safe. */
+final class Auditor {
+  /** Bounds the work that a crash repeats, without a rewrite of the state for each bundle. */
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(10);
+
+  private static final int MAX_PERIOD_SECONDS = 1800;
+
+  /**
+   * The options of an audit.
+   *
+   * @param from the first period of a new audit, in any form that the API accepts
+   * @param acceptedEntries the indexes of entries that need no receipt
+   */
+  record Settings(
+      Path trustFile,
+      List<Digest> pinnedRulesets,
+      List<Path> receiptsFiles,
+      Set<Long> acceptedEntries,
+      String from,
+      int overdueSeconds) {}
+
+  private final Settings settings;
+  private final StateDirectory directory;
+  private final PrintWriter output;
+  private final AuditHistory history;
+  private final NavigableMap<Long, AuditHistory.Period> periods;
+  private final Instant startTime = Instant.now();
+  private ReceiptIndex receipts;
+  private TrustFile trustFile;
+  private List<Alarm> listingAlarms = List.of();
+  private Optional<Alarm> bundleFailure = Optional.empty();
+  private boolean needsListing = true;
+  private long lastSaveNanos = System.nanoTime();
+
+  Auditor(Settings settings, StateDirectory directory, PrintWriter output) throws IOException {
+    this.settings = settings;
+    this.directory = directory;
+    this.output = output;
+    history = directory.readHistory();
+    periods = history.getPeriods();
+    trustFile = TrustInputs.readTrustFile(settings.trustFile());
+    receipts = new ReceiptIndex(settings.receiptsFiles());
+  }
+
+  /** Returns whether a bundle failed. Nothing after it can be trusted. */
+  boolean hasFailedBundle() {
+    return bundleFailure.isPresent();
+  }
+
+  /** Returns a minute for periods of 30 minutes. */
+  Duration getPollInterval() {
+    return Duration.ofSeconds(Math.max(1, history.getPeriodSeconds() / 30));
+  }
+
+  /** An exception loses no progress, and the next call continues. */
+  void auditNewStatements(StatementClient client) throws IOException {
+    // The whole listing grows with the audit's age, so it is normally read once in a period.
+    if (!needsListing
+        && listAlarms(Instant.now()).isEmpty()
+        && client.listStatements(periods.lastKey() + 1, Long.MAX_VALUE).isEmpty()) {
+      return;
+    }
+    needsListing = true;
+    String from = periods.isEmpty() ? settings.from() : periods.firstKey().toString();
+    List<StatementSummary> listing = client.listStatements(from, Long.toString(Long.MAX_VALUE));
+    // These are read second, so that they include the receipts of every listed statement.
+    trustFile = TrustInputs.readTrustFile(settings.trustFile());
+    receipts = new ReceiptIndex(settings.receiptsFiles());
+    try {
+      auditListing(client, listing);
+    } finally {
+      listingAlarms = history.compareListing(listing);
+      saveHistory();
+    }
+    if (periods.isEmpty() && !hasFailedBundle()) {
+      throw new IOException("no statement is published from period " + from);
+    }
+    needsListing = history.hasDueRevision();
+  }
+
+  List<Alarm> listAlarms(Instant now) {
+    var alarms = new ArrayList<>(listingAlarms);
+    bundleFailure.ifPresent(alarms::add);
+    periods.forEach((period, verified) -> addReceiptAlarms(period, verified.receipts(), alarms));
+    long cutoffSecond = now.getEpochSecond() - settings.overdueSeconds();
+    if (!hasFailedBundle()) {
+      alarms.addAll(history.listOverdueStatements(cutoffSecond));
+    }
+    if (periods.isEmpty() && startTime.getEpochSecond() + MAX_PERIOD_SECONDS < cutoffSecond) {
+      alarms.add(new Alarm(Kind.OVERDUE, "no statement has been verified since " + startTime));
+    }
+    return alarms;
+  }
+
+  private void addReceiptAlarms(long period, ReceiptCheck check, List<Alarm> alarms) {
+    check.mismatches().forEach(message -> alarms.add(new Alarm(Kind.RECEIPT, message)));
+    for (ReceiptAudit.Unconfirmed instruction : check.withoutReceipt()) {
+      if (!receipts.hasEarlierReceipt(instruction, check.afterIndex())
+          && !settings.acceptedEntries().contains(instruction.entryIndex())) {
+        alarms.add(
+            new Alarm(
+                Kind.RECEIPT,
+                "instruction %s (entry %s) has no receipt, is billed %s pence in period %s, and was sent %s"
+                    .formatted(
+                        instruction.instructionId(),
+                        instruction.entryIndex(),
+                        instruction.amountPence(),
+                        period,
+                        instruction.entryIndex() <= check.afterIndex()
+                            ? "in an earlier period"
+                            : "by " + instruction.caller())));
+      }
+    }
+  }
+
+  private void auditListing(StatementClient client, List<StatementSummary> listing)
+      throws IOException {
+    for (int index = 0; index < listing.size() && !hasFailedBundle(); index++) {
+      StatementSummary listed = listing.get(index);
+      boolean isLatest =
+          index + 1 == listing.size() || listing.get(index + 1).period() != listed.period();
+      if (needsVerification(listed, isLatest)) {
+        auditBundle(client, listed);
+        if (System.nanoTime() - lastSaveNanos > SAVE_INTERVAL.toNanos()) {
+          saveHistory();
+        }
+      }
+    }
+  }
+
+  /** The replay of a period's latest revision recomputes those between it and revision 0. */
+  private boolean needsVerification(StatementSummary listed, boolean isLatest) {
+    AuditHistory.Period verified = periods.get(listed.period());
+    if (verified == null) {
+      return listed.revision() == 0
+          && (periods.isEmpty() || listed.period() == periods.lastKey() + 1);
+    }
+    ReceiptCheck check = verified.receipts();
+    return listed.revision() == 0
+        ? receipts.listReceipts(check.afterIndex(), check.lastIndex()).size() > check.receiptCount()
+        : isLatest && listed.revision() >= verified.digests().size();
+  }
+
+  private void auditBundle(StatementClient client, StatementSummary listed) throws IOException {
+    Path bundleDirectory = directory.getBundleDirectory(listed.formatBundleName());
+    client.exportBundle(listed.period(), listed.revision(), bundleDirectory);
+    directory.deleteOtherBundles(bundleDirectory);
+    Optional<String> storedText = directory.readCheckpoint();
+    Optional<Checkpoint> stored = storedText.map(text -> SignedCheckpoint.parse(text).checkpoint());
+    if (stored.isPresent()) {
+      client.exportConsistencyProof(bundleDirectory, stored.get());
+    }
+    try {
+      long treeSize = verifyBundle(bundleDirectory, listed, storedText);
+      if (treeSize > stored.map(Checkpoint::treeSize).orElse(0L)) {
+        directory.copyCheckpoint(bundleDirectory);
+      }
+    } catch (VerificationException | AttestationException e) {
+      String failure = String.valueOf(e.getMessage());
+      bundleFailure =
+          Optional.of(
+              new Alarm(
+                  failure.contains("forked history") ? Kind.FORK : Kind.DIFFERENCE,
+                  directory.preserveBundle(bundleDirectory, failure) + ": " + failure));
+    }
+  }
+
+  /** Adds the bundle to the history, and returns the tree size of its checkpoint. */
+  private long verifyBundle(
+      Path bundleDirectory, StatementSummary listed, Optional<String> storedCheckpoint) {
+    long afterIndex =
+        TrustInputs.parseFile(
+                bundleDirectory.resolve(MerkleFrontier.FILE_NAME), MerkleFrontier::parse)
+            .treeSize();
+    long lastIndex =
+        TrustInputs.parseFile(
+                bundleDirectory.resolve(SignedCheckpoint.FILE_NAME), SignedCheckpoint::parse)
+            .checkpoint()
+            .treeSize();
+    // No correction changes what was instructed.
+    boolean checksReceipts = listed.revision() == 0 && !settings.receiptsFiles().isEmpty();
+    List<Receipt> rangeReceipts =
+        checksReceipts ? receipts.listReceipts(afterIndex, lastIndex) : List.of();
+    var trustVerifier = new TrustVerifier(trustFile, storedCheckpoint, rangeReceipts);
+    var verifier =
+        new BundleVerifier(
+            () -> trustVerifier,
+            settings.pinnedRulesets(),
+            Verification.getDefaultThreadCount(),
+            new BundleVerifier.Coverage(false, checksReceipts));
+    ReplayedBundle bundle = verifier.verifyBundle(bundleDirectory);
+    Statement statement = bundle.statement();
+    if (statement.period() != listed.period() || statement.revision() != listed.revision()) {
+      throw new VerificationException(
+          Statement.FILE_NAME,
+          "it is revision " + statement.revision() + " of period " + statement.period());
+    }
+    var report = verifier.createReport();
+    ReceiptAudit.Result result =
+        Objects.requireNonNullElse(
+            report.receipts(), new ReceiptAudit.Result(0, 0, List.of(), List.of(), List.of()));
+    for (String failure : report.failures()) {
+      if (!result.mismatches().contains(failure)
+          && !failure.startsWith(BundleVerifier.MISSING_RECEIPTS_PREFIX)) {
+        throw new AttestationException(failure);
+      }
+    }
+    history.addBundle(
+        bundle,
+        listed.revision() > 0
+            ? Objects.requireNonNull(periods.get(listed.period())).receipts()
+            : new ReceiptCheck(
+                afterIndex,
+                lastIndex,
+                rangeReceipts.size(),
+                result.mismatches(),
+                result.withoutReceipt().stream()
+                    .filter(instruction -> !receipts.hasEarlierReceipt(instruction, afterIndex))
+                    .toList()));
+    output.println(Verification.formatResult(bundle));
+    return lastIndex;
+  }
+
+  private void saveHistory() throws IOException {
+    directory.writeHistory(history);
+    lastSaveNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,102 @@
+package com.rubicell.audit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.audit.Alarm.Kind;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.protocol.Digest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditHistoryTest {
+  private static final int PERIOD_SECONDS = 1800;
+  private static final long PERIOD = 1000;
+
+  private final AuditHistory history =
+      new AuditHistory(
+          new AuditHistory.Snapshot(
+              AuditHistory.FORMAT_VERSION,
+              PERIOD_SECONDS,
+              Map.of(PERIOD, createPeriod(1, "a")),
+              Map.of(),
+              List.of()));
+
+  @Test
+  void reportsTheNextPeriodOnlyAfterItsEnd() {
+    long endSecond = (PERIOD + 2) * PERIOD_SECONDS;
+    assertEquals(List.of(), history.listOverdueStatements(endSecond));
+    assertEquals(List.of(Kind.OVERDUE), listKinds(history.listOverdueStatements(endSecond + 1)));
+  }
+
+  @Test
+  void reportsAWithheldCorrectionAfterARestart(@TempDir Path root) throws IOException {
+    history.scheduleRevisions(createSeal(2, false, PERIOD));
+    history.putPeriod(PERIOD + 1, createPeriod(2, "b"));
+    try (var directory = new StateDirectory(root)) {
+      directory.writeHistory(history);
+      AuditHistory restored = directory.readHistory();
+      long cutoffSecond = (PERIOD + 2) * PERIOD_SECONDS + 1;
+      assertEquals(
+          List.of(
+              new Alarm(
+                  Kind.OVERDUE,
+                  "no verified revision of period 1000 counts the late inputs of seal 2")),
+          restored.listOverdueStatements(cutoffSecond));
+
+      restored.putPeriod(PERIOD, createPeriod(2, "a", "c"));
+      assertEquals(List.of(), restored.listOverdueStatements(cutoffSecond));
+    }
+  }
+
+  @Test
+  void expectsTheCorrectionOfAnOldPeriodOnlyFromASealThatRevisesAll() {
+    history.scheduleRevisions(createSeal(60, false, PERIOD));
+    assertFalse(history.hasDueRevision());
+    history.scheduleRevisions(createSeal(61, true));
+    assertTrue(history.hasDueRevision());
+  }
+
+  @Test
+  void reportsAListingThatChangesOrOmitsAVerifiedRevision() {
+    assertEquals(List.of(), compareListing("a", "5"));
+    assertEquals(List.of(Kind.DIFFERENCE), compareListing("b", "5"));
+    assertEquals(List.of(Kind.DIFFERENCE), compareListing("a", "6"));
+    assertEquals(List.of(Kind.FORK), listKinds(history.compareListing(List.of())));
+  }
+
+  private List<Kind> compareListing(String digest, String netPence) {
+    return listKinds(
+        history.compareListing(
+            List.of(
+                new StatementSummary(PERIOD, 0, 1, digest, "", "", 1, netPence, 0, 0, List.of()))));
+  }
+
+  private static List<Kind> listKinds(List<Alarm> alarms) {
+    return alarms.stream().map(Alarm::kind).toList();
+  }
+
+  private static AuditHistory.Period createPeriod(long seal, String... digests) {
+    return new AuditHistory.Period(
+        seal, List.of(digests), "5", new ReceiptCheck(0, 0, 0, List.of(), List.of()));
+  }
+
+  private static Seal createSeal(long number, boolean revisesAll, long... periods) {
+    long closedPeriod = PERIOD + number - 1;
+    return new Seal(
+        number,
+        Digest.ZERO,
+        closedPeriod,
+        closedPeriod,
+        List.of(),
+        periods,
+        revisesAll,
+        Digest.ZERO);
+  }
+}

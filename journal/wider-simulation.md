@@ -19,6 +19,12 @@ replicas exchange heartbeats. So an outage of days stops them all, uses half-hou
 **Restore only without loss.** The checkers hold one history. A restore that loses committed entries would need every checker to rewind, which is a second
 model of restore. Keeping one complete disk of each journal lets all checks run unchanged across the new epoch, with torn writes and uncommitted tails.
 
+**Cost.** On a contended machine, a seed took about 0.16 s of CPU with random faults, 0.5 s with a restore, 0.56 s with a held fault, 0.35 s with a clock step and
+3.9 s with a long outage. That is 0.43 s on average, or about 4.5 minutes for 20,000 seeds on 32 cores, without garbage collection.
+
+**Two seeded bugs are caught late.** `restore-from-oldest-log` first failed at seeds 1,734 and 7,934 on two commits, and `stalled-shard-blocks-hub` at 1,898 and 3,038.
+The other 37 fail within 600 seeds.
+
 ## What it finds in the released servers
 
 The scenarios other than restore, applied to `e105f15`: 70 of 600 seeds fail. Half of those 600 were held faults, a fifth long outages and a twentieth clock steps.
@@ -39,6 +45,8 @@ and only roles that a node talks to are drawn. The rows about the archive, bundl
 - The battery client queued an instruction index above 2^53. The gateway rejected the whole message, and the client resent it for ever.
 - A gateway that was cut off from every node kept its batteries. Its new "retry under credit" answer reset their response timeout, and it could reach no peer to shed them to.
 - With low bandwidth from the leader to the gateways, grants queued on the bulk connection while the probes on the control connection stayed fast, so no handover took place.
+- The same between a leader and its followers made commits take up to 500 ms, in 1 of 1,350 held faults.
+- A retry of an accepted and superseded instruction waited for a delivery result across a failover, for over 500 ms, in about 1 seed of 600.
 - A ramp whose remainder was 0 W was continued into a 0 W entry, in about 1 seed of 600. It now gets a stop.
 - A restore did not copy the shards' interval files, so resent readings were journaled twice.
 

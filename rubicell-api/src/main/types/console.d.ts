@@ -8,6 +8,7 @@ interface View {
 
 interface Overview {
   now_ms: number;
+  journal_time_ms: number;
   /** Absent until the first sample. */
   status?: ClusterStatus;
 }

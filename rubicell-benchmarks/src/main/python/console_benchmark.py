@@ -35,7 +35,9 @@ const waitForElement = async (selector) => {
 };
 return waitForElement(target).then(async (element) => {
   const start = performance.now();
+  const [hash, previous] = [location.hash, document.querySelector(expected)];
   element.click();
+  while (location.hash !== hash && previous?.isConnected) await new Promise((r) => setTimeout(r, 5));
   await waitForElement(expected);
   await new Promise(requestAnimationFrame);
   return Math.round(performance.now() - start);

@@ -29,8 +29,8 @@ import java.util.stream.LongStream;
 
 /**
  * Samples the cluster while a browser watches. All browsers share the samples, so the load on the
- * dispatch leader does not depend on their number. Only {@link #pollSamples} may be called from
- * outside the node thread.
+ * dispatch leader does not depend on their number. Only {@link #pollSamples} and {@link
+ * #estimateJournalTimeMillis} may be called from outside the node thread.
  */
 public final class ConsoleMonitor {
   static final int HISTORY_SECONDS = 600;
@@ -96,6 +96,7 @@ public final class ConsoleMonitor {
   private Optional<Events> events = Optional.empty();
   private long activeTickCount;
   private volatile long samplingDeadlineNanos = System.nanoTime();
+  private volatile long journalOffsetMillis;
   private volatile List<Sample> publishedSamples = List.of();
 
   ConsoleMonitor(NodeContext node, DispatchClient client, Timer acknowledgementTimer) {
@@ -116,6 +117,13 @@ public final class ConsoleMonitor {
   List<Sample> pollSamples() {
     samplingDeadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(HISTORY_SECONDS);
     return publishedSamples;
+  }
+
+  /**
+   * Returns the time by which a cease is judged, which holds even if this node's clock is wrong.
+   */
+  long estimateJournalTimeMillis() {
+    return environment.getWallClockMillis() + journalOffsetMillis;
   }
 
   private void handleTick() {
@@ -156,7 +164,11 @@ public final class ConsoleMonitor {
     client.sendQuery(
         new DispatchRequest.ListEvents(Optional.empty(), EVENT_COUNT),
         Events.class,
-        reply -> events = reply);
+        reply -> {
+          events = reply;
+          reply.ifPresent(
+              page -> journalOffsetMillis = page.timeMillis() - environment.getWallClockMillis());
+        });
     fleet.ifPresent(status -> requestSchedules(status.regions()));
     for (NodeId peer : node.getConfiguration().getTopology().getNodes()) {
       if (peer.equals(node.getNodeId())) {
@@ -194,6 +206,9 @@ public final class ConsoleMonitor {
     for (NodeId peer : node.getConfiguration().getTopology().getNodes()) {
       nodes.put(peer, Optional.ofNullable(reports.get(peer)).map(ReceivedReport::report));
     }
+    long timeMillis = environment.getWallClockMillis();
+    // The chart needs ascending times, also after a backward step of the clock.
+    history.removeIf(sample -> sample.timeMillis() >= timeMillis);
     if (!history.isEmpty()) {
       history.add(history.removeLast().removeDetails());
     }
@@ -203,7 +218,7 @@ public final class ConsoleMonitor {
     boolean hasQuorum = client.hasQuorum();
     history.add(
         new Sample(
-            environment.getWallClockMillis(),
+            timeMillis,
             hasQuorum,
             fleet.filter(_ -> hasQuorum),
             events.filter(_ -> hasQuorum),

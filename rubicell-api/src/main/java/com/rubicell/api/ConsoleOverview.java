@@ -21,6 +21,9 @@ import java.util.TreeMap;
 final class ConsoleOverview {
   private static final int LATENCY_WINDOW_SAMPLES = 60;
 
+  /** The chart has a gap between samples that are further apart, as after a pause of this node. */
+  private static final int MAX_INTERPOLATION_MILLIS = 3000;
+
   private ConsoleOverview() {}
 
   /** The history is that of {@code regionId} or, without one, of the fleet. */
@@ -75,7 +78,14 @@ final class ConsoleOverview {
     ArrayNode seconds = columns.addArray();
     ArrayNode instructedWatts = columns.addArray();
     ArrayNode meteredWatts = columns.addArray();
+    long previousMillis = samples.getFirst().timeMillis();
     for (Sample sample : samples) {
+      if (sample.timeMillis() - previousMillis > MAX_INTERPOLATION_MILLIS) {
+        seconds.add((previousMillis + sample.timeMillis()) / 2000.0);
+        instructedWatts.addNull();
+        meteredWatts.addNull();
+      }
+      previousMillis = sample.timeMillis();
       List<RegionStatus> regions =
           sample.fleet().stream()
               .flatMap(fleet -> fleet.regions().stream())

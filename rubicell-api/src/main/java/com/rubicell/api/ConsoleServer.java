@@ -93,7 +93,8 @@ public final class ConsoleServer {
             request.sendJson(
                 200,
                 ConsoleOverview.formatOverview(
-                    monitor.pollSamples(), request.findParameter("region"), getCurrentTime())));
+                        monitor.pollSamples(), request.findParameter("region"), getCurrentTime())
+                    .put("journal_time_ms", monitor.estimateJournalTimeMillis())));
     router.addGet("/day?date", ApiRouter.READERS, this::sendDay);
     router.addPost(
         "/cease",

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,29 @@ final class ConsoleTest {
   }
 
   @Test
+  void ceasesWhileTheApiNodesClockIsWrong() throws Exception {
+    browser.logIn(fixture.cluster, "operator");
+    NodeId api = NodeId.parse("api-0");
+    fixture.cluster.offsetWallClock(api, 10_000);
+    try {
+      browser.waitUntil(
+          "the api node has sampled journal time",
+          () ->
+              Objects.equals(
+                  true,
+                  browser.driver.executeScript(
+                      "return fetch('/overview').then(r => r.json()).then(o => o.now_ms - o.journal_time_ms > 9000)")));
+      browser.driver.navigate().refresh();
+      browser.waitForText("#sample-time", "Updated");
+      browser.clickText("control-room", "Cease fleet");
+      browser.clickDialogButton("Cease now");
+      browser.waitForText("dialog [role=status]", "Accepted");
+    } finally {
+      fixture.cluster.healNode(api);
+    }
+  }
+
+  @Test
   void showsBookingsWithTheirRisksAndChanges() throws Exception {
     browser.logIn(fixture.cluster, "operator");
     browser.waitForText("#metrics", "Available batteries\\s+3\\s");
@@ -241,6 +265,11 @@ final class ConsoleTest {
           0L,
           browser.driver.executeScript(
               "return arguments[0].getBoundingClientRect().top", browser.findElement("#alarms")));
+      assertEquals(
+          "cease",
+          browser.driver.executeScript(
+              "const box = arguments[0].getBoundingClientRect(); return document.elementFromPoint(box.x + 9, box.y + 9)?.id",
+              browser.findElement("#cease")));
       browser.saveScreenshot("no-quorum");
       browser.resetViewport();
       assertEquals(

@@ -291,6 +291,17 @@ class OperatorApiTest {
   }
 
   @Test
+  void takesAnEmptyArrayForAnAbsentField() throws IOException {
+    String body =
+        """
+        {"instruction_id": "empty", "issued_at": "%s", "cancel": "absent", "regions": [], "profile": []}"""
+            .formatted(Instant.now());
+    assertEquals(
+        "unknown_instruction",
+        post(operator, "/v1/instructions", body, 422).get("reason").asText());
+  }
+
+  @Test
   void limitsConcurrentFeedRequestsOfOneCaller() throws IOException {
     URI uri =
         operator

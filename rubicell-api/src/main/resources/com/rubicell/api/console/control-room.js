@@ -15,7 +15,7 @@ const NATURAL_ORDER = new Intl.Collator("en-GB", { numeric: true });
 const scopeSelect = getTypedElement("scope", HTMLSelectElement);
 const chart = createPowerChart(getElement("power-chart"));
 
-/** The server's clock minus this browser's. A cease is dated by the server's. */
+/** Journal time, by which a cease is dated, minus this browser's clock. */
 let clockOffsetMillis = 0;
 
 /** @type {string[]} Regions are never removed, so these outlast a loss of quorum. */
@@ -69,11 +69,15 @@ function markOutOfDate(cause) {
 async function refreshOverview(signal) {
   const regionId = getParameter("region");
   /** @type {Overview} */
-  const { now_ms: nowMillis, status } = await fetchJson(
+  const {
+    now_ms: nowMillis,
+    journal_time_ms: journalMillis,
+    status,
+  } = await fetchJson(
     regionId ? `/overview?region=${encodeURIComponent(regionId)}` : "/overview",
     signal,
   );
-  clockOffsetMillis = nowMillis - Date.now();
+  clockOffsetMillis = journalMillis - Date.now();
   getElement("sample-time").textContent = status
     ? `Updated ${formatTime(status.time_ms)}`
     : "Waiting for the first sample…";

@@ -39,7 +39,7 @@ export function pollDayTotals(date) {
   stopPollingDayTotals();
   updateChildren(container, [createMetric("Net amount of the day", "…", "loading")]);
   const poller = new Poller(
-    5000,
+    2000,
     async (signal) => {
       /** @type {SettlementDay} */
       const day = await fetchJson(`/day?date=${date}`, signal);

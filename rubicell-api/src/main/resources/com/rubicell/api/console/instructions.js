@@ -42,7 +42,7 @@ const table = new PagedTable(
     ),
     createNumberColumn("Peak power", (outcome) => outcome.peak_power_w, formatPower),
     createNumberColumn(
-      "Peak shortfall",
+      "Unallocated",
       (outcome) => outcome.max_shortfall_w,
       (watts) => createWarningBadge(formatPower(watts), watts !== 0),
     ),

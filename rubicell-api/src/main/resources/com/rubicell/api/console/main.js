@@ -79,6 +79,9 @@ getElement("logout").onclick = () =>
     () => location.replace("/"),
     (error) => alert(`The logout failed: ${describeError(error)}`),
   );
+new ResizeObserver(([{ contentRect }]) =>
+  document.documentElement.style.setProperty("--banners-height", `${contentRect.height}px`),
+).observe(getElement("banners"));
 addEventListener("loginrequired", (event) => showLogin(/** @type {ErrorEvent} */ (event).message));
 addEventListener("hashchange", handleNavigation);
 handleNavigation();

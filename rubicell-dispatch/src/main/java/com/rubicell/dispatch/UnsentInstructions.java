@@ -51,7 +51,10 @@ final class UnsentInstructions {
 
   /** Returns whether {@link #isUnsent} depends on results that the gateways are about to report. */
   static boolean isUndecided(EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
-    if (!hasBeenInForce(status, timeMillis)) {
+    // An instruction so short that it ends during a failover must still be acknowledged in time.
+    if (!hasBeenInForce(status, timeMillis)
+        || timeMillis - ((InstructionAccepted) status.event()).startMillis()
+            < MIN_SUPERSEDED_SPAN_MILLIS) {
       return false;
     }
     DeliveryCounts openCounts = delivery.getOpenDelivery(status.index());

@@ -63,6 +63,12 @@ public final class ConnectionShedder {
   private long grantMillis;
   private long probeMillis;
   private long sheddingEndMillis;
+
+  /**
+   * After shedding, any lapse delays the return to service, so that clients do not move to and fro.
+   */
+  private long probationEndMillis;
+
   private boolean isShedding;
 
   /** {@code gatewaySource} lists the cluster's gateways. */
@@ -117,11 +123,14 @@ public final class ConnectionShedder {
     tickMillis = nowMillis;
     if (canServe(windowMillis / 2)) {
       outages.recordService();
+    } else if (nowMillis < probationEndMillis) {
+      probationEndMillis = nowMillis + MIN_HEALTHY_MILLIS;
     }
+    boolean hasFailed = outages.hasFailed() || nowMillis < probationEndMillis;
     if (gateway.delivery.hasGrant()) {
       grantMillis = nowMillis;
     }
-    if (outages.hasFailed() && nowMillis - probeMillis >= PROBE_INTERVAL_MILLIS) {
+    if (hasFailed && nowMillis - probeMillis >= PROBE_INTERVAL_MILLIS) {
       probeMillis = nowMillis;
       gatewaySource.get().stream()
           .filter(peer -> !peer.equals(environment.getNodeId()))
@@ -131,9 +140,10 @@ public final class ConnectionShedder {
                       peer, new ConnectionOfferRequest(gateway.uploader.getShardCount())));
     }
     boolean wasShedding = isShedding;
-    isShedding = outages.hasFailed() && countOfferedConnections() > gateway.connectionCount.get();
+    isShedding = hasFailed && countOfferedConnections() > gateway.connectionCount.get();
     if (isShedding && !wasShedding && gateway.connectionCount.get() > 0) {
       sheddingEndMillis = nowMillis + SHEDDING_MILLIS;
+      probationEndMillis = nowMillis + MIN_HEALTHY_MILLIS;
       LOGGER.warn(
           "Moving {} connections to other gateways, because this one {}",
           gateway.connectionCount.get(),

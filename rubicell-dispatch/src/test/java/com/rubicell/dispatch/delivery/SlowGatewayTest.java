@@ -116,6 +116,22 @@ class SlowGatewayTest {
   }
 
   @Test
+  void batteryThatLateGrantsCannotServeIsStoppedWhenItsSetpointIsSuperseded() {
+    TestBattery distantBattery = cluster.batteries.getFirst();
+    distantBattery.delayMillis = 80;
+    distantBattery.connectTo(cluster.gateways.getFirst());
+    cluster.submitInstruction(0, 1_000);
+    cluster.runForMillis(5_000);
+    delayNode(gateway.getNodeId(), 140);
+    cluster.runForMillis(2_000);
+    assertEquals(1_000, distantBattery.getPowerWatts());
+
+    cluster.submitInstruction(0, -2_000);
+    cluster.runForMillis(1_500);
+    assertEquals(0, distantBattery.getPowerWatts());
+  }
+
+  @Test
   void silentBatteryIsAvoidedUntilItIsOffline() {
     cluster.batteries.get(2).isReachable = false;
     assertStatesAfter(1_700, "preferred preferred avoided preferred");

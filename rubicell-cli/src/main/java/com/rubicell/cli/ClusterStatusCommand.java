@@ -39,8 +39,17 @@ final class ClusterStatusCommand implements Callable<Integer> {
           "Exit 0 if this one node can stop without interrupting service, and 1 otherwise.")
   private @Nullable String stoppingNode;
 
+  @Option(
+      names = "--safe-to-lose",
+      paramLabel = "SITE",
+      description = "Exit 0 if the cluster would work without this site, and 1 otherwise.")
+  private @Nullable String lostSite;
+
   @Override
   public Integer call() throws IOException {
+    if (stoppingNode != null && lostSite != null) {
+      throw new IllegalArgumentException("give only one of --safe-to-stop and --safe-to-lose");
+    }
     ClusterDirectory directory = cluster.open();
     Topology topology = directory.getTopology();
     ClusterStatus status;
@@ -49,23 +58,42 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
     if (stoppingNode != null) {
       NodeId node = NodeId.parse(stoppingNode);
+      String host = topology.getHost(node);
       Optional<String> risk = status.findStopRisk(node);
       System.out.println(
           node
               + " on "
-              + topology.getHost(node)
+              + host
               + risk.map(text -> " is not safe to stop: " + text).orElse(" is safe to stop"));
       return risk.isEmpty() ? 0 : 1;
+    }
+    if (lostSite != null) {
+      return printSiteSafety(topology, status, lostSite) ? 0 : 1;
     }
     if (printsJson) {
       printJson(topology, status);
     } else {
       printTable(topology, status);
+      topology.getSites().forEach(site -> printSiteSafety(topology, status, site));
     }
     return topology.getNodes().stream().allMatch(status::isReady) ? 0 : 1;
   }
 
+  /** Returns whether {@code site} is safe to lose. */
+  private static boolean printSiteSafety(Topology topology, ClusterStatus status, String site) {
+    Optional<String> risk = status.findLossRisk(topology.getSiteNodes(site));
+    System.out.println(
+        "site "
+            + site
+            + risk.map(text -> " is not safe to lose: " + text).orElse(" is safe to lose"));
+    return risk.isEmpty();
+  }
+
   private static void printJson(Topology topology, ClusterStatus status) {
+    List<String> safeSites =
+        topology.getSites().stream()
+            .filter(site -> status.findLossRisk(topology.getSiteNodes(site)).isEmpty())
+            .toList();
     ArrayNode rows = JsonNodeFactory.instance.arrayNode();
     for (NodeId node : topology.getNodes()) {
       ObjectNode row =
@@ -75,6 +103,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
               .put("ready", status.isReady(node))
               .put("safe_to_stop", status.findStopRisk(node).isEmpty())
               .put("admin_port", topology.getAdminAddress(node).getPort());
+      topology
+          .findSite(node)
+          .ifPresent(
+              site -> row.put("site", site).put("site_safe_to_lose", safeSites.contains(site)));
       if (status.getReport(node) instanceof ObjectNode report) {
         row.setAll(report);
       }

@@ -81,10 +81,40 @@ class UsageErrorTest {
     assertEquals(List.of(), listWarnings(EXAMPLE_TOPOLOGY));
     assertEquals(
         List.of(
+            "sites.a has [dispatch-0, dispatch-3, dispatch-4], so its loss leaves no majority",
+            "sites.a has [metering-1-1, metering-1-2], so its loss leaves no majority",
             "hosts.core-4.example has [metering-1-1, metering-1-2], so its failure leaves no majority"),
         listWarnings(writeTopology("]\\n\"core-5.example\" = \\[", ", ")));
     assertTrue(
         listWarnings(writeTopology("(?s)\\[archive].*", "")).getFirst().startsWith("[archive]"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      180000 | 180001 | leaves gateways for 180000 connections, but cluster.planned_connections is 180001
+      \\[cluster] | gateway.max_connections = 9000\\n[cluster] | leaves gateways for 90000 connections
+      ]\\nc = \\[ | , | sites.b has [dispatch-1, dispatch-2, dispatch-4], so its loss leaves no majority
+      ]\\nc = \\[ | , | sites.b has [settler-1, settler-2], so its loss leaves no majority
+      (?s)planned[^\\n]*(.*)]\\nc = \\[ | $1, | leaves fewer than half of the gateways
+      (?s), "api-1"(.*), "api-2" | $1 | sites.a has [api-0], so its loss leaves no api node
+      "edge-6.example"] | "edge6.example"] | [sites] must list every host, but lacks [edge-6.example]
+      c = \\[ | c = ["core-1.example", | sites.c: core-1.example is already in site a
+      """)
+  void refusesSitesThatAreIncompleteOrUnsafeToLose(
+      String pattern, String replacement, String expectedMessage) throws IOException {
+    Path topology = writeTopology(pattern, replacement.translateEscapes());
+    Path root = directory.resolve("cluster");
+    assertUsageError(
+        expectedMessage, "cluster", "init", "--topology=" + topology, "--cluster=" + root);
+    assertFalse(Files.exists(root));
+  }
+
+  @Test
+  void acceptsATopologyWithoutSites() throws IOException {
+    assertEquals(List.of(), listWarnings(writeTopology("(?s)\\[sites].*?\\n\\n", "")));
   }
 
   private static List<String> listWarnings(Path topologyFile) throws IOException {

@@ -28,7 +28,7 @@ public final class ClusterConfiguration {
   public static final String FILE_NAME = "cluster.toml";
   private static final int FORMAT_VERSION = 1;
   private static final List<String> TABLES =
-      List.of("cluster", "hosts", "archive", "gateway", "journal", "settler");
+      List.of("cluster", "sites", "hosts", "archive", "gateway", "journal", "settler");
   private static final TomlMapper MAPPER =
       TomlMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
@@ -36,6 +36,7 @@ public final class ClusterConfiguration {
   private final Topology topology;
   private final ClusterSettings settings;
   private final List<String> serviceNames;
+  private final int plannedConnectionCount;
   private final boolean isPlaintext;
   private final boolean allowsFaultInjection;
 
@@ -55,9 +56,11 @@ public final class ClusterConfiguration {
     topology =
         new Topology(
             new ConfigurationTable(document, "hosts"),
+            document.optional("sites").map(_ -> new ConfigurationTable(document, "sites")),
             cluster.getInt("base_port", 7000, 1024, 62000));
     settings = parseSettings(cluster, topology);
     serviceNames = cluster.getTexts("service_names", Topology.HOST);
+    plannedConnectionCount = cluster.getInt("planned_connections", 0, 1, Integer.MAX_VALUE);
     isPlaintext = parseLoopbackFlag(cluster, "plaintext", topology);
     allowsFaultInjection = parseLoopbackFlag(cluster, "fault_injection", topology);
     cluster.refuseUnknownKeys();
@@ -95,6 +98,11 @@ public final class ClusterConfiguration {
    */
   public List<String> getServiceNames() {
     return serviceNames;
+  }
+
+  /** Returns the connections that the gateways must serve without any one site, or 0 if unset. */
+  public int getPlannedConnectionCount() {
+    return plannedConnectionCount;
   }
 
   public boolean isPlaintext() {
@@ -145,7 +153,10 @@ public final class ClusterConfiguration {
   }
 
   ClusterConfiguration withHostsOf(ClusterConfiguration other) {
-    return edit(copy -> copy.set("hosts", other.document.get("hosts")));
+    return edit(
+        copy ->
+            copy.remove(List.of("sites"))
+                .setAll(other.document.deepCopy().retain("hosts", "sites")));
   }
 
   /**

@@ -7,16 +7,19 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
- * Maps nodes to hosts and ports. A node's three ports follow from its id and {@code base_port}, so
- * adding or removing a node changes no other node's address.
+ * Maps nodes to sites, hosts and ports. A node's three ports follow from its id and {@code
+ * base_port}, so adding or removing a node changes no other node's address.
  */
 public final class Topology {
   static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}");
+  private static final Pattern SITE = Pattern.compile("[A-Za-z0-9_-]{1,64}");
   private static final int PORTS_PER_NODE = 3;
 
   /**
@@ -33,9 +36,10 @@ public final class Topology {
   private static final int MAX_API_NODE_COUNT = 7;
 
   private final NavigableMap<NodeId, String> hostsByNode = new TreeMap<>();
+  private final Map<String, String> sitesByHost = new TreeMap<>();
   private final int basePort;
 
-  Topology(ConfigurationTable hosts, int basePort) {
+  Topology(ConfigurationTable hosts, Optional<ConfigurationTable> sites, int basePort) {
     this.basePort = basePort;
     for (String host : hosts.listKeys()) {
       if (hosts.isTable(host)) {
@@ -54,6 +58,32 @@ public final class Topology {
         throw new ConfigurationException("hosts." + host + ": " + e.getMessage(), e);
       }
     }
+    sites.ifPresent(this::addSites);
+  }
+
+  /**
+   * Returns the sorted names of the sites that have a node. Without {@code [sites]}, it is empty.
+   */
+  public List<String> getSites() {
+    return getNodes().stream()
+        .flatMap(node -> findSite(node).stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public Optional<String> findSite(NodeId node) {
+    return Optional.ofNullable(sitesByHost.get(getHost(node)));
+  }
+
+  public List<NodeId> getSiteNodes(String site) {
+    List<NodeId> nodes =
+        getNodes().stream().filter(node -> site.equals(sitesByHost.get(getHost(node)))).toList();
+    if (nodes.isEmpty()) {
+      throw new ConfigurationException(
+          "no node is in site " + site + "; [sites] has " + getSites());
+    }
+    return nodes;
   }
 
   public List<NodeId> getNodes() {
@@ -110,6 +140,29 @@ public final class Topology {
   public static boolean isLoopback(String host) {
     InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
     return address == null ? host.equals("localhost") : address.isLoopbackAddress();
+  }
+
+  private void addSites(ConfigurationTable sites) {
+    for (String site : sites.listKeys()) {
+      if (!SITE.matcher(site).matches()) {
+        throw new ConfigurationException("sites." + site + ": the key must match " + SITE);
+      }
+      for (String host : sites.getTexts(site, HOST)) {
+        String previousSite = sitesByHost.put(host, site);
+        if (previousSite != null) {
+          throw new ConfigurationException(
+              "sites." + site + ": " + host + " is already in site " + previousSite);
+        }
+      }
+    }
+    List<String> missingHosts =
+        hostsByNode.values().stream()
+            .distinct()
+            .filter(host -> !sitesByHost.containsKey(host))
+            .toList();
+    if (!missingHosts.isEmpty()) {
+      throw new ConfigurationException("[sites] must list every host, but lacks " + missingHosts);
+    }
   }
 
   private void addNode(NodeId node, String host) {

@@ -36,7 +36,7 @@ public final class ClusterInitializer {
   /** Creates the authority, credentials, signing keys and empty journals of a new cluster. */
   public static ClusterDirectory createCluster(Path root, ClusterConfiguration topologyFile)
       throws IOException {
-    ConfigurationChecks.checkRoleTables(topologyFile);
+    ConfigurationChecks.checkNewCluster(topologyFile);
     ClusterConfiguration configuration =
         topologyFile.edit(
             document -> {

@@ -8,11 +8,14 @@ import com.rubicell.protocol.NodeRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The status that each node of a cluster reported. A node that did not answer has a missing JSON
@@ -119,19 +122,60 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
    * Explains why stopping {@code node} now would interrupt service, or returns empty if it is safe.
    */
   public Optional<String> findStopRisk(NodeId node) {
-    List<NodeId> group =
+    return findGroupRisk(
         reports.keySet().stream()
             .filter(other -> other.role() == node.role() && other.shard() == node.shard())
-            .toList();
+            .toList(),
+        List.of(node));
+  }
+
+  /**
+   * Explains why the cluster would not work without {@code lostNodes}, or returns empty if it
+   * would.
+   */
+  public Optional<String> findLossRisk(List<NodeId> lostNodes) {
+    for (List<NodeId> group : groupPeers(reports.keySet())) {
+      Optional<String> risk = findGroupRisk(group, lostNodes);
+      if (risk.isPresent()) {
+        NodeId node = group.getFirst();
+        return Optional.of(
+            node.role().getLabel()
+                + (node.role() == NodeRole.METERING ? " shard " + node.shard() : "")
+                + ": "
+                + risk.get());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Groups {@code nodes} by role and shard. */
+  static Collection<List<NodeId>> groupPeers(Collection<NodeId> nodes) {
+    return nodes.stream()
+        .collect(
+            Collectors.groupingBy(
+                node -> new NodeId(node.role(), node.shard(), 0),
+                TreeMap::new,
+                Collectors.toList()))
+        .values();
+  }
+
+  private Optional<String> findGroupRisk(List<NodeId> group, List<NodeId> lostNodes) {
+    NodeRole role = group.getFirst().role();
+    List<NodeId> lostMembers = group.stream().filter(lostNodes::contains).toList();
+    List<JsonNode> lostReports = lostMembers.stream().map(this::getReport).toList();
     // A slow peer cannot take over the work of a node that is not slow.
+    boolean acceptsSlowPeers = lostMembers.stream().allMatch(this::isSlow);
     List<NodeId> peers =
         group.stream()
             .filter(
-                other -> !other.equals(node) && isReady(other) && (isSlow(node) || !isSlow(other)))
+                other ->
+                    !lostNodes.contains(other)
+                        && isReady(other)
+                        && (acceptsSlowPeers || !isSlow(other)))
             .toList();
     List<JsonNode> readyPeers = peers.stream().map(this::getReport).toList();
     int requiredCount =
-        switch (node.role()) {
+        switch (role) {
           case API, GATEWAY -> 1;
           case DISPATCH, METERING, SETTLER -> group.size() / 2 + 1;
         };
@@ -143,53 +187,62 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
               + " required peers are ready"
               + (group.stream().anyMatch(this::isSlow) ? " and not slow" : ""));
     }
-    return switch (node.role()) {
-      case API -> findOperatorRisk(getReport(node), readyPeers);
-      case GATEWAY -> findCapacityRisk(getReport(node), readyPeers);
-      case DISPATCH, METERING -> findLeadershipRisk(node, peers, requiredCount);
+    return switch (role) {
+      case API -> findOperatorRisk(lostReports, readyPeers);
+      case GATEWAY -> findCapacityRisk(lostReports, readyPeers);
+      case DISPATCH, METERING -> findLeadershipRisk(lostMembers, lostNodes, peers, requiredCount);
       case SETTLER -> Optional.empty();
     };
   }
 
-  /** Requires a peer that a majority reaches, and every client that reaches {@code node}. */
-  private Optional<String> findLeadershipRisk(NodeId node, List<NodeId> peers, int majorityCount) {
-    List<NodeId> alreadyCutOffNodes = listCutOffNodes(node);
+  /**
+   * Requires a peer that a majority reaches, and every remaining client that reaches a lost one.
+   */
+  private Optional<String> findLeadershipRisk(
+      List<NodeId> lostReplicas, List<NodeId> lostNodes, List<NodeId> peers, int majorityCount) {
+    List<NodeId> ignoredClients = new ArrayList<>(reports.keySet());
+    lostReplicas.forEach(replica -> ignoredClients.retainAll(listCutOffNodes(replica)));
+    ignoredClients.addAll(lostNodes);
     for (NodeId peer : peers) {
       List<NodeId> cutOffNodes = listCutOffNodes(peer);
       if (peers.size() - peers.stream().filter(cutOffNodes::contains).count() >= majorityCount
           && cutOffNodes.stream()
               .filter(other -> other.role() == NodeRole.API || other.role() == NodeRole.GATEWAY)
-              .allMatch(alreadyCutOffNodes::contains)) {
+              .allMatch(ignoredClients::contains)) {
         return Optional.empty();
       }
     }
     return Optional.of("each of its peers is cut off from a majority, an api node or a gateway");
   }
 
-  private static Optional<String> findOperatorRisk(JsonNode report, List<JsonNode> readyPeers) {
+  private static Optional<String> findOperatorRisk(
+      List<JsonNode> lostReports, List<JsonNode> readyPeers) {
     if (readyPeers.stream()
         .allMatch(peer -> peer.path("uptime_s").asLong() >= RECONNECTION_TIMEOUT_SECONDS)) {
       return Optional.empty();
     }
     List<JsonNode> peerOperators =
         readyPeers.stream().flatMap(peer -> peer.path("operators").valueStream()).toList();
-    return report
-        .path("operators")
-        .valueStream()
+    return lostReports.stream()
+        .flatMap(report -> report.path("operators").valueStream())
         .filter(operator -> !peerOperators.contains(operator))
         .findFirst()
         .map(operator -> operator.asText() + " has not yet connected to another api node");
   }
 
-  private static Optional<String> findCapacityRisk(JsonNode report, List<JsonNode> readyPeers) {
-    long connectionCount = report.path("connections").asLong();
-    for (JsonNode peer : readyPeers) {
-      if (peer.path("uptime_s").asLong()
-              < Math.min(RETURN_TIMEOUT_SECONDS, report.path("uptime_s").asLong())
-          && peer.path("connections").asLong() < connectionCount / 2) {
-        return Optional.of("batteries are still returning to a restarted gateway");
+  private static Optional<String> findCapacityRisk(
+      List<JsonNode> lostReports, List<JsonNode> readyPeers) {
+    for (JsonNode report : lostReports) {
+      for (JsonNode peer : readyPeers) {
+        if (peer.path("uptime_s").asLong()
+                < Math.min(RETURN_TIMEOUT_SECONDS, report.path("uptime_s").asLong())
+            && peer.path("connections").asLong() < report.path("connections").asLong() / 2) {
+          return Optional.of("batteries are still returning to a restarted gateway");
+        }
       }
     }
+    long connectionCount =
+        lostReports.stream().mapToLong(report -> report.path("connections").asLong()).sum();
     long spareCount =
         readyPeers.stream()
             .mapToLong(

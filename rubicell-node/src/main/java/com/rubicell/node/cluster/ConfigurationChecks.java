@@ -23,8 +23,19 @@ import java.util.stream.Collectors;
 public final class ConfigurationChecks {
   private ConfigurationChecks() {}
 
+  /** Validates the topology of a new cluster. An update only warns, since a site may be lost. */
+  static void checkNewCluster(ClusterConfiguration configuration) {
+    checkRoleTables(configuration);
+    List<String> risks = SiteChecks.listRisks(configuration);
+    if (!risks.isEmpty()) {
+      throw new ConfigurationException(
+          "the cluster must survive the loss of any one of its [sites]:\n  "
+              + String.join("\n  ", risks));
+    }
+  }
+
   /** Validates the tables that only some roles read. */
-  static void checkRoleTables(ClusterConfiguration configuration) {
+  private static void checkRoleTables(ClusterConfiguration configuration) {
     configuration.getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class);
     configuration.getSection("gateway", GatewayOptions.class);
     configuration.getSection(JournalConfiguration.TABLE_NAME, JournalConfiguration.class);
@@ -55,22 +66,18 @@ public final class ConfigurationChecks {
             });
   }
 
-  /** Describes each way in which the loss of one host would stop a journal or lose data. */
+  /** Describes each way in which the loss of one host or site would stop a journal or lose data. */
   public static List<String> listWarnings(ClusterConfiguration configuration) {
     Topology topology = configuration.getTopology();
+    List<String> warnings = new ArrayList<>(SiteChecks.listRisks(configuration));
     if (topology.isLoopbackOnly()) {
-      return List.of();
+      return List.copyOf(warnings);
     }
-    ClusterSettings settings = configuration.getSettings();
-    List<List<NodeId>> quorumGroups =
-        new ArrayList<>(List.of(settings.getDispatchReplicas(), settings.getSettlers()));
-    topology.getNodes(NodeRole.METERING).stream()
-        .map(NodeId::shard)
-        .distinct()
-        .map(settings::getMeteringReplicas)
-        .forEach(quorumGroups::add);
-    List<String> warnings = new ArrayList<>();
-    for (List<NodeId> group : quorumGroups) {
+    List<NodeId> quorumMembers =
+        topology.getNodes().stream()
+            .filter(node -> node.role() != NodeRole.API && node.role() != NodeRole.GATEWAY)
+            .toList();
+    for (List<NodeId> group : ClusterStatus.groupPeers(quorumMembers)) {
       group.stream()
           .collect(Collectors.groupingBy(topology::getHost))
           .forEach(

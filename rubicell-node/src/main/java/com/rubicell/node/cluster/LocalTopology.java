@@ -1,5 +1,6 @@
 package com.rubicell.node.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,11 +10,14 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.ClusterConfiguration;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Describes a cluster whose nodes all listen on this machine's loopback address. */
 public final class LocalTopology {
   public static final String HOST = "127.0.0.1";
+
+  public static final List<String> SITES = List.of("a", "b", "c");
 
   private LocalTopology() {}
 
@@ -46,6 +50,22 @@ public final class LocalTopology {
             apiCount);
     ClusterConfiguration.putSettings(document, settings);
     return document;
+  }
+
+  /**
+   * Distributes the nodes of {@code document} by index over the sites a, b and c, at 127.0.0.1 to
+   * 127.0.0.3.
+   */
+  public static void distributeOverSites(ObjectNode document) {
+    JsonNode nodes = document.path("hosts").path(HOST);
+    ObjectNode hosts = document.putObject("hosts");
+    ObjectNode sites = document.putObject("sites");
+    for (JsonNode node : nodes) {
+      int siteIndex = NodeId.parse(node.asText()).index() % SITES.size();
+      String host = "127.0.0." + (siteIndex + 1);
+      hosts.withArrayProperty(host).add(node);
+      sites.putArray(SITES.get(siteIndex)).add(host);
+    }
   }
 
   private static ObjectNode createDocument(

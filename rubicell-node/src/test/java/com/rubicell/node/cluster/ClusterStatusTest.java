@@ -68,6 +68,38 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aSiteIsSafeToLoseOnlyIfEveryJournalKeepsAMajorityWithoutAllItsNodes() {
+    var status =
+        createStatus(List.of("dispatch-0", "dispatch-1", "dispatch-2", "dispatch-3"), "dispatch-4");
+    assertEquals(
+        Optional.of("dispatch: 2 of the 3 required peers are ready"),
+        status.findLossRisk(List.of(NodeId.parse("dispatch-0"), NodeId.parse("dispatch-3"))));
+    assertEquals(
+        Optional.empty(),
+        status.findLossRisk(List.of(NodeId.parse("dispatch-1"), NodeId.parse("dispatch-4"))));
+  }
+
+  @Test
+  void aSiteIsSafeToLoseOnlyIfTheOtherGatewaysCanAcceptAllItsConnections() {
+    Map<NodeId, JsonNode> reports = new TreeMap<>();
+    for (int index = 0; index < 4; index++) {
+      reports.put(
+          NodeId.parse("gateway-" + index),
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("ready", true)
+              .put("connections", 6)
+              .put("max_connections", 10));
+    }
+    List<NodeId> gateways = List.copyOf(reports.keySet());
+    var status = new ClusterStatus(reports);
+    assertEquals(Optional.empty(), status.findLossRisk(gateways.subList(0, 1)));
+    assertEquals(
+        Optional.of("gateway: its peers can accept only 8 of its 12 connections"),
+        status.findLossRisk(gateways.subList(0, 2)));
+  }
+
+  @Test
   void theLastReadyGatewayIsNotSafeToStop() {
     assertTrue(
         createStatus(List.of("gateway-0"), "gateway-1")

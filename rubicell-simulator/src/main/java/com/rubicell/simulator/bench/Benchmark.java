@@ -22,6 +22,7 @@ import com.rubicell.simulator.history.OperatorHistory;
 import com.rubicell.simulator.workload.Workload;
 import com.rubicell.simulator.workload.WorkloadDirectory;
 import com.rubicell.simulator.workload.WorkloadEvent.Fault;
+import com.rubicell.simulator.workload.WorkloadEvent.FaultTarget;
 import com.rubicell.simulator.workload.WorkloadEvent.Outage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,8 +98,7 @@ public final class Benchmark implements AutoCloseable {
     fleet.startProcesses(countProcesses(CONNECTIONS_PER_SIMULATOR), options.fieldArguments());
     fleet.waitUntilConnected();
     ObjectNode serverFigures = replayWorkload();
-    progress.accept("Draining readings");
-    fleet.waitForExit();
+
     ObjectNode report =
         new AuditorRun(
                 cluster.getDirectory(),
@@ -146,12 +146,16 @@ public final class Benchmark implements AutoCloseable {
           .forEach(fault -> faults.startTask(() -> injector.injectFault(fault, startNanos)));
       HistoryClock.sleepUntil(startNanos - SECONDS.toNanos(1));
       long initialTerms = sumTerms();
-      ObjectNode figures =
-          measureUsage(startNanos, startNanos + MILLISECONDS.toNanos(workload.computeEndMillis()));
+      long endNanos = startNanos + MILLISECONDS.toNanos(workload.computeEndMillis());
+      ObjectNode figures = measureUsage(startNanos, endNanos);
       OperatorHistory history = operator.waitForResults().getFirst();
 
-      addFaultFigures(faults.waitForResults(), history.instructions(), figures.putArray("faults"));
-      return figures.put("election_count", sumTerms() - initialTerms);
+      List<InjectedFault> injectedFaults = faults.waitForResults();
+      figures.put("election_count", sumTerms() - initialTerms);
+      progress.accept("Draining readings");
+      fleet.waitForExit();
+      addFaultFigures(injectedFaults, history.instructions(), endNanos, figures.putArray("faults"));
+      return figures;
     }
   }
 
@@ -184,8 +188,12 @@ public final class Benchmark implements AutoCloseable {
         .put("stolen_cores", roundCores(usage.stolenCores()));
   }
 
-  private static void addFaultFigures(
-      List<InjectedFault> faults, List<InstructionRecord> records, ArrayNode output) {
+  private void addFaultFigures(
+      List<InjectedFault> faults,
+      List<InstructionRecord> records,
+      long workloadEndNanos,
+      ArrayNode output)
+      throws IOException {
     for (InjectedFault fault : faults) {
       List<InstructionRecord> affected =
           records.stream()
@@ -202,6 +210,11 @@ public final class Benchmark implements AutoCloseable {
               .put("duration_ms", (fault.endNanos() - fault.startNanos()) / 1_000_000);
       fault.nodes().stream().map(Object::toString).forEach(figures.putArray("nodes")::add);
       figures.setAll(HistoryChecker.summarizeAnswers(affected));
+      ReconnectionMeasurement.putFigures(
+          directory.getHistory(),
+          fault.startNanos(),
+          Math.min(workloadEndNanos, fault.endNanos() + FAULT_TRAIL_NANOS),
+          figures);
     }
   }
 
@@ -235,17 +248,26 @@ public final class Benchmark implements AutoCloseable {
   }
 
   private ObjectNode createTopology() {
+    boolean hasSites =
+        workload.listEvents(Fault.class).stream()
+            .anyMatch(fault -> fault.target() == FaultTarget.SITE);
+    int gatewayCount =
+        Math.max(
+            countProcesses(CONNECTIONS_PER_SIMULATOR) + 1, countProcesses(CONNECTIONS_PER_GATEWAY));
+    if (hasSites) {
+      int siteCount = LocalTopology.SITES.size();
+      gatewayCount = siteCount * Math.ceilDiv(gatewayCount, siteCount - 1);
+    }
     ObjectNode document =
         LocalTopology.createDocument(
             options.shardCount() > 0
                 ? options.shardCount()
                 : Math.max(2, Math.ceilDiv(workload.fleet().size(), BATTERIES_PER_SHARD)),
-            options.gatewayCount() > 0
-                ? options.gatewayCount()
-                : Math.max(
-                    countProcesses(CONNECTIONS_PER_SIMULATOR) + 1,
-                    countProcesses(CONNECTIONS_PER_GATEWAY)),
-            2);
+            options.gatewayCount() > 0 ? options.gatewayCount() : gatewayCount,
+            hasSites ? LocalTopology.SITES.size() : 2);
+    if (hasSites) {
+      LocalTopology.distributeOverSites(document);
+    }
     int periodSeconds = options.periodSeconds();
     int windowSeconds = Math.clamp(periodSeconds / 6, 1, 60);
     while (periodSeconds % windowSeconds != 0) {

@@ -11,12 +11,13 @@ import com.rubicell.simulator.history.HistoryClock;
 import com.rubicell.simulator.workload.WorkloadEvent.Fault;
 import com.rubicell.simulator.workload.WorkloadEvent.FaultKind;
 import com.rubicell.simulator.workload.WorkloadEvent.FaultParameters;
-import com.rubicell.simulator.workload.WorkloadEvent.FaultTarget;
+import com.rubicell.transport.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,8 +68,10 @@ final class FaultInjector {
     List<NodeId> nodes = reserveNodes(fault);
     HistoryClock.sleepUntil(scheduledNanos);
     long startNanos = HistoryClock.getEpochNanos();
-    if (fault.kind() == FaultKind.KILL && fault.target() == FaultTarget.ALL) {
-      cluster.getProcesses().values().forEach(ProcessHandle::destroyForcibly);
+    if (fault.kind() == FaultKind.KILL && !fault.target().isSingleNode()) {
+      Map<NodeId, ProcessHandle> processes = cluster.getProcesses();
+      processes.keySet().retainAll(nodes);
+      processes.values().forEach(ProcessHandle::destroyForcibly);
     }
     for (NodeId node : nodes) {
       startFault(fault, node);
@@ -190,11 +193,21 @@ final class FaultInjector {
           case GATEWAY -> listUnaffectedNodes(NodeRole.GATEWAY);
           case API -> listUnaffectedNodes(NodeRole.API);
           case SETTLER -> listUnaffectedNodes(NodeRole.SETTLER);
+          case SITE -> faultyNodes.isEmpty() ? findLeaderSiteNodes() : List.of();
           case ALL -> faultyNodes.isEmpty() ? cluster.getNodes() : List.of();
         };
-    return candidates.isEmpty() || fault.target() == FaultTarget.ALL
+    return candidates.isEmpty() || !fault.target().isSingleNode()
         ? candidates
         : List.of(candidates.get(selector % candidates.size()));
+  }
+
+  private List<NodeId> findLeaderSiteNodes() {
+    Topology topology = cluster.getDirectory().getTopology();
+    return findReplicas(JournalIds.DISPATCH, true).stream()
+        .findFirst()
+        .flatMap(topology::findSite)
+        .map(topology::getSiteNodes)
+        .orElse(List.of());
   }
 
   private List<NodeId> findReplicas(int journalId, boolean isLeader) {

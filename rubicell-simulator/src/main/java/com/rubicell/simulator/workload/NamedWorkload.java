@@ -142,7 +142,7 @@ public enum NamedWorkload {
     List<FaultVariant> combinations = new ArrayList<>();
     for (FaultKind kind : kinds) {
       for (FaultTarget target : FaultTarget.values()) {
-        if (target != FaultTarget.ALL && target.supportsFault(kind)) {
+        if (target.isSingleNode() && target.supportsFault(kind)) {
           combinations.add(new FaultVariant(kind, target, false));
           if (kind == FaultKind.PARTITION) {
             combinations.add(new FaultVariant(kind, target, true));

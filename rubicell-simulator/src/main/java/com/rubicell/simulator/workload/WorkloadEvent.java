@@ -43,13 +43,19 @@ public sealed interface WorkloadEvent {
     GATEWAY,
     API,
     SETTLER,
-    ALL;
+    ALL,
+    /** Every node in the site of the dispatch leader. */
+    SITE;
+
+    public boolean isSingleNode() {
+      return this != ALL && this != SITE;
+    }
 
     /** Returns whether {@code kind} can be applied to this target. */
     public boolean supportsFault(FaultKind kind) {
       return switch (kind) {
         case PAUSE, KILL, PARTITION, ROLLING_RESTART, DELAY -> true;
-        case WIPE_DISK, ROLLBACK_DISK, CLOCK_OFFSET -> this != ALL;
+        case WIPE_DISK, ROLLBACK_DISK, CLOCK_OFFSET -> isSingleNode();
         case CORRUPT_DISK -> compareTo(METERING_FOLLOWER) <= 0;
       };
     }

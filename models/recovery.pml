@@ -13,6 +13,9 @@
  * if it refuses it: it has voted for the other, or recovered in that term, or holds the entry, or
  * has seen the higher term. A recovery inherits the fences of its round-two responders.
  *
+ * An administrator may assert that a recovering replica's disk is intact. The replica then counts
+ * itself toward its recovery quorum, until its recovery ends or starts again.
+ *
  * Each message waits in its own slot and is delivered at any later time, or never.
  * Not modelled: the log copy, snapshots, and more than one contested term or entry.
  */
@@ -54,6 +57,12 @@
 #define INHERIT_FENCES 1
 #endif
 
+#ifdef MUTATION_ASSERTED_OLD_DISK
+#define MAY_ASSERT(replica) true
+#else
+#define MAY_ASSERT(replica) !(damaged & BIT(replica))
+#endif
+
 #define BIT(index) (1 << (index))
 #define COUNT_BITS(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
 
@@ -78,6 +87,7 @@ typedef Replica {
 Replica replicas[N];
 byte winners;
 byte damaged;
+byte asserted;
 byte restart_count;
 hidden byte i, j;
 
@@ -102,6 +112,7 @@ inline clear_message(sender, receiver) {
 inline start_phase(starting, new_phase) {
   replicas[starting].phase = new_phase;
   replicas[starting].counted = 0;
+  asserted = (new_phase == ROUND_TWO -> asserted : asserted & ~BIT(starting));
   for (j : 0 .. N - 1) {
     clear_message(j, starting)
   }
@@ -124,16 +135,19 @@ inline merge_incarnations(replica, holder) {
   fi
 }
 
+#define HAS_RECOVERY_QUORUM(replica) \
+  (COUNT_BITS(replicas[replica].counted | (asserted & BIT(replica))) >= RECOVERY_QUORUM)
+
 inline check_quorum(replica) {
   if
   :: replicas[replica].phase == ACTIVE && (replicas[replica].counted & BIT(replica)) &&
          COUNT_BITS(replicas[replica].counted) > N / 2 ->
      winners = winners | BIT(replica);
      assert(winners != (BIT(0) | BIT(1)))
-  :: replicas[replica].phase == ROUND_ONE && COUNT_BITS(replicas[replica].counted) >= RECOVERY_QUORUM ->
+  :: replicas[replica].phase == ROUND_ONE && HAS_RECOVERY_QUORUM(replica) ->
      replicas[replica].incarnations[replica]++;
      start_phase(replica, ROUND_TWO)
-  :: replicas[replica].phase == ROUND_TWO && COUNT_BITS(replicas[replica].counted) >= RECOVERY_QUORUM ->
+  :: replicas[replica].phase == ROUND_TWO && HAS_RECOVERY_QUORUM(replica) ->
      damaged = damaged & ~BIT(replica);
      start_phase(replica, ACTIVE)
   :: else
@@ -188,6 +202,13 @@ end:
        restart_count < RESTARTS ->
        restart_count++;
        start_phase(replica, ROUND_ONE);
+       skip
+     }
+  :: d_step { /* An assertion, which is accepted only if it completes the quorum. */
+       replicas[replica].phase != ACTIVE && !(asserted & BIT(replica)) && MAY_ASSERT(replica) &&
+           COUNT_BITS(replicas[replica].counted) == N / 2 ->
+       asserted = asserted | BIT(replica);
+       check_quorum(replica);
        skip
      }
   :: d_step { /* The disk as it was when the cluster was created. */

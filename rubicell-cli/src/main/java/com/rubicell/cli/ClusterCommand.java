@@ -36,6 +36,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.AddShard.class,
       ClusterCommand.Up.class,
       ClusterStatusCommand.class,
+      ClusterResumeCommand.class,
       ClusterCommand.Down.class
     })
 public final class ClusterCommand {

@@ -138,6 +138,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 + status.getReport(node).path("round_trip_ms")
                 + " ms");
       }
+      if (status.lacksRecoveryQuorum(node)) {
+        System.out.println(
+            name
+                + " cannot recover, because too few of its peers are running; start them, or see 'rubicell cluster resume --help'");
+      }
       if (status.isIsolated(node)) {
         System.out.println(name + " is cut off from a majority of the dispatch replicas");
       }

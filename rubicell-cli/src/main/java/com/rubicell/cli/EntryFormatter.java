@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.consensus.DiskAssertion;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -72,7 +73,9 @@ final class EntryFormatter {
     if (header.period() != EntryHeader.NO_PERIOD) {
       json.put("period", header.period());
     }
-    if (header.journalId() == JournalIds.DISPATCH) {
+    if (header.type() == DiskAssertion.ENTRY_TYPE) {
+      json.set("payload", MAPPER.valueToTree(DiskAssertion.decodePayload(entry.payload())));
+    } else if (header.journalId() == JournalIds.DISPATCH) {
       DispatchEntry.decode(entry)
           .ifPresent(
               payload ->
@@ -88,6 +91,7 @@ final class EntryFormatter {
   private static String getTypeName(EntryHeader header) {
     return switch (header.type()) {
       case 0 -> "term_start";
+      case DiskAssertion.ENTRY_TYPE -> "disk_assertion";
       case ReadingBatch.ENTRY_TYPE -> "reading_batch";
       default ->
           DispatchEntryType.findByNumber(header.type())

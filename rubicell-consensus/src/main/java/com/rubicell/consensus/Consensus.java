@@ -1,6 +1,8 @@
 package com.rubicell.consensus;
 
 import com.rubicell.consensus.ClientMessages.LeaderWatch;
+import com.rubicell.consensus.ReplicaMessage.AssertionCommitted;
+import com.rubicell.consensus.ReplicaMessage.AssertionNotice;
 import com.rubicell.consensus.ReplicaMessage.EntryBatch;
 import com.rubicell.consensus.ReplicaMessage.EntryBatchRequest;
 import com.rubicell.consensus.ReplicaMessage.EntryRepairRequest;
@@ -31,6 +33,8 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.NodeId;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +82,7 @@ final class Consensus {
   private final RoundTripMeter peerLinks;
   private final LeaderPlacement placement;
   private final UncommittedEntries uncommittedEntries;
+  private final DiskAssertions assertions;
   private EntryDelayMeter entryDelay = new EntryDelayMeter();
   private @Nullable Leadership leadership;
 
@@ -108,6 +113,7 @@ final class Consensus {
             RoundTripMeter.PROBE_INTERVAL_NANOS);
     placement = new LeaderPlacement(state, stalls, peerLinks);
     uncommittedEntries = new UncommittedEntries(state);
+    assertions = new DiskAssertions(state);
     fetcher = new LogFetcher(state, new TransferRequest(state, peerLinks));
     recovery = new Recovery(state, fetcher, this::finishRecovery);
 
@@ -125,6 +131,8 @@ final class Consensus {
     registerHandler(ReplicaKeepalive.class, this::handleKeepalive);
     registerHandler(RecoveryRequest.class, recovery::handleRequest);
     registerHandler(RecoveryResponse.class, recovery::handleResponse);
+    registerHandler(AssertionNotice.class, this::handleAssertionNotice);
+    registerHandler(AssertionCommitted.class, (_, message) -> assertions.handleCommitted(message));
     registerHandler(VoteRequest.class, this::handleVoteRequest);
     registerHandler(VoteGrant.class, election::handleGrant);
     registerHandler(LeaderHeartbeat.class, this::handleHeartbeat);
@@ -203,6 +211,21 @@ final class Consensus {
         state.getRunningNanos() - caughtUpNanos > MAX_LAG_NANOS,
         log.isDiskExhausted(),
         peerLinks.getHealth());
+  }
+
+  ResumeResult resumeFromDisk(String caller, String reason) {
+    if (assertions.hasOwnAssertion() && !recovery.isWaitingForPeers()) {
+      return new ResumeResult(Optional.empty(), assertions.getOwnEntryIndex());
+    }
+    Optional<String> refusal = recovery.findTrustRefusal();
+    if (refusal.isEmpty()) {
+      LOGGER.warn("{} asserts that this disk is intact at {}", caller, state.getLastPosition());
+      assertions.setOwnAssertion(
+          new DiskAssertion(
+              state.self, caller, reason, clock.getLocalTimeMillis(), state.getLastPosition()));
+      recovery.trustDisk();
+    }
+    return new ResumeResult(refusal, 0);
   }
 
   /** Stops campaigning and, on the leader, stops admitting work until a follower can take over. */
@@ -285,8 +308,27 @@ final class Consensus {
     uncommittedEntries.discardOldEntries(timeMillis);
     placement.startLeadership();
     leadership = new Leadership(state, this::handleCommit);
+    List<DiskAssertion> pending = assertions.startTerm();
     leadership.appendEntry(
-        Leadership.TERM_START_TYPE, EntryHeader.NO_PERIOD, timeMillis, new byte[0]);
+        pending.isEmpty() ? Leadership.TERM_START_TYPE : DiskAssertion.ENTRY_TYPE,
+        EntryHeader.NO_PERIOD,
+        timeMillis,
+        pending.isEmpty() ? new byte[0] : DiskAssertion.encodePayload(pending));
+  }
+
+  private void handleAssertionNotice(int peer, AssertionNotice notice) {
+    if (leadership != null && assertions.isInTermStart(notice.assertion())) {
+      if (established) {
+        assertions.announceCommit(leadership.getTermStartIndex());
+      }
+      return;
+    }
+    assertions.addPending(peer, notice.assertion());
+    if (leadership != null) {
+      stepDown();
+      election.startVote(
+          "a new term must record the disk assertion of " + state.replicas.get(peer));
+    }
   }
 
   private void checkLeadershipEstablished() {
@@ -294,8 +336,10 @@ final class Consensus {
         && !established
         && applier.getAppliedIndex() >= leadership.getTermStartIndex()) {
       established = true;
+      long termStartIndex = leadership.getTermStartIndex();
       stateMachine.handleLeadershipGained(state.getTerm());
       announcer.announceLeadership();
+      assertions.announceCommit(termStartIndex);
       long term = state.getTerm();
       long gapMillis = state.getMillisSinceLeaderContact();
       state.environment.execute(
@@ -446,6 +490,7 @@ final class Consensus {
   /** A candidate that missed the leader's last entries gets them, and so needs no successor. */
   private void handleVoteRequest(int peer, VoteRequest request) {
     uncommittedEntries.sendProof(peer);
+    assertions.sendNotice(peer);
     if (request.preVote()
         && state.getRole() == ReplicaRole.FOLLOWER
         && state.isLogInCurrentTerm()
@@ -501,6 +546,7 @@ final class Consensus {
     }
     followLeader(peer);
     if (heartbeat.round() != 0) {
+      assertions.handleHeartbeat(peer);
       reportProgress(peer, heartbeat.round());
     }
     recordLeaderCommitIndex(heartbeat.commitIndex());

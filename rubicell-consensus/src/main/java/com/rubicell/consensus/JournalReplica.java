@@ -104,6 +104,15 @@ public final class JournalReplica implements ReplicatedJournal {
         completion);
   }
 
+  /**
+   * Lets a recovery that lacks one peer count this replica's own disk, on the word of {@code
+   * caller}, and journals that {@link DiskAssertion}. Repeat the call until it returns the entry's
+   * index.
+   */
+  public ResumeResult resumeFromDisk(String caller, String reason) {
+    return getConsensus().resumeFromDisk(caller, reason);
+  }
+
   private void waitForSuccessor(long timeoutNanos, Runnable completion) {
     long intervalNanos = state.options.getHeartbeatIntervalNanos();
     if (timeoutNanos <= 0 || (state.getRole() != ReplicaRole.LEADER && findLeader().isPresent())) {

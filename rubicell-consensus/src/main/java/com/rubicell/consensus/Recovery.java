@@ -4,6 +4,7 @@ import com.rubicell.consensus.ReplicaMessage.RecoveryRequest;
 import com.rubicell.consensus.ReplicaMessage.RecoveryResponse;
 import com.rubicell.consensus.storage.VoterState;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -18,7 +19,8 @@ import java.util.TreeMap;
  * acknowledgement carries the new incarnation, which makes the receiver discard the forgotten one.
  *
  * <p>The replica then copies entries up to the highest reported position and never votes in the
- * term that it has reached. No timeout weakens the quorum. The model is models/recovery.pml.
+ * term that it has reached. No timeout weakens the quorum. Only after an administrator's {@link
+ * DiskAssertion} does the replica count itself as a member of it. The model is models/recovery.pml.
  */
 final class Recovery {
   private enum Phase {
@@ -39,6 +41,7 @@ final class Recovery {
   private int source;
   private long progressNanos;
   private long progressIndex;
+  private boolean isDiskTrusted;
 
   Recovery(ReplicaState state, LogFetcher fetcher, Runnable completionListener) {
     this.state = state;
@@ -47,6 +50,7 @@ final class Recovery {
   }
 
   void start() {
+    isDiskTrusted = false;
     state.setRole(ReplicaRole.RECOVERING);
     startRound(Phase.READING_INCARNATION);
   }
@@ -61,6 +65,32 @@ final class Recovery {
   /** Discards the response of {@code peer}, which has restarted and may have forgotten it. */
   void discardResponse(int peer) {
     responses.remove(peer);
+  }
+
+  /** Returns whether the recovery waits for responses, and does not count this replica's disk. */
+  boolean isWaitingForPeers() {
+    return isCollectingResponses() && !isDiskTrusted;
+  }
+
+  /** Explains why {@link #trustDisk} must not be called now, or returns empty. */
+  Optional<String> findTrustRefusal() {
+    if (!isWaitingForPeers()) {
+      return Optional.of("it is not waiting for its peers");
+    }
+    if (state.log.getVoterState().blank()) {
+      return Optional.of("it started on an empty disk");
+    }
+    int requiredCount = state.getMajority() - 1;
+    return responses.size() < requiredCount
+        ? Optional.of(
+            responses.size() + " of the " + requiredCount + " required peers have answered it")
+        : Optional.empty();
+  }
+
+  /** Counts this replica as a member of its recovery quorum, until a recovery starts again. */
+  void trustDisk() {
+    isDiskTrusted = true;
+    checkQuorum();
   }
 
   void handleTick() {
@@ -135,7 +165,8 @@ final class Recovery {
 
   private void checkQuorum() {
     int replicaCount = state.replicas.size();
-    if (responses.size() < Math.min(replicaCount - 1, replicaCount - state.getMajority() + 1)) {
+    int memberCount = responses.size() + (isDiskTrusted ? 1 : 0);
+    if (memberCount < Math.min(replicaCount - 1, replicaCount - state.getMajority() + 1)) {
       return;
     }
     if (phase == Phase.READING_INCARNATION) {

@@ -160,6 +160,15 @@ public sealed interface ReplicaMessage extends Message {
   record ForwardedRoundTrips(SenderState sender, NodeId client, int[] roundTripsMillis)
       implements ReplicaMessage {}
 
+  /** Asks a candidate or leader to journal the assertion under which the sender recovered. */
+  @MessageId(140)
+  record AssertionNotice(SenderState sender, DiskAssertion assertion) implements ReplicaMessage {}
+
+  /** States that the committed entry {@code entryIndex} holds {@code assertion}. */
+  @MessageId(141)
+  record AssertionCommitted(SenderState sender, DiskAssertion assertion, long entryIndex)
+      implements ReplicaMessage {}
+
   /** Asks for a {@link TransferEnd}, because the response to request {@code nonce} is overdue. */
   @MessageId(124)
   record TransferProbe(SenderState sender, long nonce) implements ReplicaMessage {}

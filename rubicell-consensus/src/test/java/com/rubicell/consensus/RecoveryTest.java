@@ -16,12 +16,15 @@ import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
@@ -126,6 +129,101 @@ class RecoveryTest {
     cluster.replicas.forEach(SimulatedReplica::losePower);
     IntStream.range(1, 5).forEach(offset -> cluster.getPeer(leader, offset).restart());
     assertEquals(committedIndex + 1, cluster.waitForLeader().getStatus().appliedIndex());
+  }
+
+  @ParameterizedTest(name = "replicaCount={0}, restartCount={1}")
+  @CsvSource({"3,1", "3,2", "5,1", "5,3"})
+  void bareMajorityResumesOnlyUnderJournaledAssertions(int replicaCount, int restartCount) {
+    SimulatedCluster cluster = new SimulatedCluster(1, replicaCount);
+    cluster.commitEntries(20);
+    cluster.replicas.stream().skip(replicaCount / 2 + 1).forEach(SimulatedReplica::losePower);
+    List<SimulatedReplica> restarted = cluster.replicas.subList(0, restartCount);
+    // An assertion does not apply to the next start.
+    for (int round = 0; round < 2; round++) {
+      restarted.forEach(replica -> replica.restartWith(replica.disk));
+      cluster.runForMillis(30_000);
+      assertEquals(List.of(), cluster.getLeaders());
+
+      long firstIndex = cluster.history.getLastIndex() + 1;
+      restarted.forEach(
+          replica -> assertEquals(Optional.empty(), resumeReplica(replica).refusal()));
+      cluster.commitEntries(1);
+      cluster.runForMillis(100);
+      restarted.forEach(replica -> assertEquals(firstIndex, resumeReplica(replica).entryIndex()));
+      assertEquals(
+          IntStream.range(0, restartCount)
+              .mapToObj(index -> index + " by admin: power cut")
+              .toList(),
+          readAssertions(cluster, firstIndex));
+    }
+  }
+
+  @Test
+  void runningLeaderJournalsAnAssertionOnce() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    SimulatedReplica leader = cluster.waitForLeader();
+    SimulatedReplica follower = cluster.getPeer(leader, 1);
+    cluster.runUntil(cluster::isConverged);
+    cluster.network.blockLink(follower.nodeId, cluster.getPeer(leader, 2).nodeId);
+    follower.restartWith(follower.disk);
+    cluster.runForMillis(1_000);
+    long term = leader.getStatus().term();
+
+    assertEquals(Optional.empty(), resumeReplica(follower).refusal());
+    cluster.runForMillis(10_000);
+    assertEquals(term + 1, cluster.waitForLeader().getStatus().term());
+    assertEquals(
+        List.of(follower.nodeId.index() + " by admin: power cut"),
+        readAssertions(cluster, resumeReplica(follower).entryIndex()));
+  }
+
+  @Test
+  void wronglyAssertedDiskStillCopiesWhatItsPeersHold() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    cluster.commitEntries(1);
+    SimulatedReplica replica = cluster.replicas.getFirst();
+    SimulatedDisk oldDisk = replica.disk.copyImage();
+    cluster.replicas.getLast().losePower();
+    cluster.commitEntries(20);
+    replica.restartWith(oldDisk);
+    cluster.runForMillis(5_000);
+
+    assertEquals(Optional.empty(), resumeReplica(replica).refusal());
+    cluster.runUntil(replica::hasRecovered);
+    assertEquals(cluster.history.getLastIndex(), replica.getStatus().lastIndex());
+  }
+
+  @Test
+  void refusesAnAssertionThatIsNeedlessOrInsufficient() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    cluster.commitEntries(5);
+    SimulatedReplica intact = cluster.replicas.get(0);
+    SimulatedReplica empty = cluster.replicas.get(1);
+    assertEquals(Optional.of("it is not waiting for its peers"), resumeReplica(intact).refusal());
+
+    cluster.replicas.getLast().losePower();
+    empty.restartWith(new SimulatedDisk(cluster.simulation));
+    intact.restartWith(intact.disk);
+    cluster.runForMillis(5_000);
+    assertEquals(Optional.of("it started on an empty disk"), resumeReplica(empty).refusal());
+    assertEquals(
+        Optional.of("0 of the 1 required peers have answered it"), resumeReplica(intact).refusal());
+  }
+
+  private static ResumeResult resumeReplica(SimulatedReplica replica) {
+    return replica.getJournal().resumeFromDisk("admin", "power cut");
+  }
+
+  private static List<String> readAssertions(SimulatedCluster cluster, long index) {
+    List<Entry> entries = new ArrayList<>();
+    cluster.waitForLeader().getJournal().readEntries(index, 1, entries::addAll);
+    cluster.runUntil(() -> !entries.isEmpty());
+    assertEquals(DiskAssertion.ENTRY_TYPE, entries.getFirst().header().type());
+    return DiskAssertion.decodePayload(entries.getFirst().payload()).stream()
+        .map(
+            assertion ->
+                assertion.replica() + " by " + assertion.caller() + ": " + assertion.reason())
+        .toList();
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.ReplicaRole;
 import com.rubicell.consensus.ReplicaStatus;
+import com.rubicell.consensus.ResumeResult;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
@@ -76,6 +77,13 @@ public final class Replicas {
       replica.verifyChain(context.getClusterMarker()::writeFile);
     }
     context.setStatusSource(() -> describeStatus(replica.getStatus()));
+    context.setResumeHandler(
+        (caller, reason) -> {
+          ResumeResult result = replica.resumeFromDisk(caller, reason);
+          return result.refusal().isPresent()
+              ? Map.of("refusal", result.refusal().get())
+              : Map.of("entry_index", result.entryIndex());
+        });
     registerMetrics(environment, context.getMeterRegistry(), replica);
     context.addShutdownTask(
         () -> {

@@ -19,7 +19,6 @@ import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.ExternalPrograms;
-import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Credentials;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.PrivateFiles;
@@ -98,7 +97,7 @@ class OperationsTest {
               () ->
                   CommandResult.runRubicell(
                       "simulate", "operator", clusterOption, workload, history));
-      waitForAcceptedInstruction();
+      TestCluster.waitForAcceptedInstruction(cluster);
 
       NodeId movedNode = NodeId.parse("dispatch-4");
       runCommand(cluster, "cluster", "status", "--safe-to-stop", movedNode).requireSuccess();
@@ -295,18 +294,5 @@ class OperationsTest {
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     socket.startHandshake();
     return socket;
-  }
-
-  private static void waitForAcceptedInstruction() throws Exception {
-    try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.VIEWER)) {
-      waitUntil(
-          "an instruction is accepted",
-          () ->
-              client
-                  .get("/v1/events")
-                  .parseJson()
-                  .findValuesAsText("outcome")
-                  .contains("accepted"));
-    }
   }
 }

@@ -3,6 +3,7 @@ package com.rubicell.system;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
@@ -107,6 +108,19 @@ public final class TestCluster {
     while (!condition.call()) {
       assertTrue(System.nanoTime() - deadlineNanos < 0, "timed out waiting until " + description);
       Thread.sleep(100);
+    }
+  }
+
+  static void waitForAcceptedInstruction(LocalCluster cluster) throws Exception {
+    try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.VIEWER)) {
+      waitUntil(
+          "an instruction is accepted",
+          () ->
+              client
+                  .get("/v1/events")
+                  .parseJson()
+                  .findValuesAsText("outcome")
+                  .contains("accepted"));
     }
   }
 

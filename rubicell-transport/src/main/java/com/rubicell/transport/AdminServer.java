@@ -22,6 +22,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,6 +54,7 @@ final class AdminServer {
   private final Revocations revocations;
   private final PrometheusMeterRegistry meterRegistry;
   private final Supplier<NodeStatus> statusSource;
+  private final ResumeHandler resumeHandler;
   private final boolean allowsFaultInjection;
   private @Nullable CompletableFuture<Boolean> readiness;
   private long readinessNanos;
@@ -63,9 +65,11 @@ final class AdminServer {
       Revocations revocations,
       PrometheusMeterRegistry meterRegistry,
       Supplier<NodeStatus> statusSource,
+      ResumeHandler resumeHandler,
       boolean allowsFaultInjection) {
     this.environment = environment;
     this.tlsProvider = tlsProvider;
+    this.resumeHandler = resumeHandler;
     this.revocations = revocations;
     this.meterRegistry = meterRegistry;
     this.statusSource = statusSource;
@@ -123,6 +127,9 @@ final class AdminServer {
           sendResponse(channel, HttpResponseStatus.OK, TEXT, meterRegistry.scrape());
       case "GET /healthz", "GET /status" -> sendStatus(channel, false);
       case "GET /readyz" -> sendStatus(channel, true);
+      case "PUT /resume" ->
+          resumeReplica(
+              channel, target.parameters().getOrDefault("reason", List.of("")).getFirst());
       case String _ when allowsFaultInjection && route.equals("PUT /faults") -> {
         environment.setFaults(InjectedFaults.parseQuery(target.parameters()));
         sendResponse(channel, HttpResponseStatus.OK, TEXT, "");
@@ -134,6 +141,28 @@ final class AdminServer {
               TEXT,
               "the endpoints are /metrics, /healthz, /readyz and /status\n");
     }
+  }
+
+  private void resumeReplica(Channel channel, String reason) {
+    if (reason.isBlank()) {
+      sendResponse(
+          channel, HttpResponseStatus.BAD_REQUEST, TEXT, "the query parameter reason is missing\n");
+      return;
+    }
+    String caller =
+        tlsProvider.isEmpty()
+            ? AccessRole.ADMINISTRATOR.getLabel()
+            : Identity.fromCertificate(getCertificate(channel)).toString();
+    CompletableFuture.supplyAsync(
+            () -> resumeHandler.handleResume(caller, reason), environment::execute)
+        .thenAcceptAsync(
+            answer ->
+                sendResponse(
+                    channel,
+                    HttpResponseStatus.OK,
+                    "application/json",
+                    MAPPER.<ObjectNode>valueToTree(answer) + "\n"),
+            channel.eventLoop());
   }
 
   /** Asks the node thread, so that a node whose thread is blocked is reported as unhealthy. */
@@ -205,12 +234,16 @@ final class AdminServer {
     }
   }
 
+  private static X509Certificate getCertificate(Channel channel) {
+    return Identity.getPeerCertificate(
+        channel.pipeline().get(SslHandler.class).engine().getSession());
+  }
+
   private boolean isAllowed(Channel channel, Set<AccessRole> allowedRoles) {
     if (tlsProvider.isEmpty()) {
       return true;
     }
-    X509Certificate certificate =
-        Identity.getPeerCertificate(channel.pipeline().get(SslHandler.class).engine().getSession());
+    X509Certificate certificate = getCertificate(channel);
     return revocations.findRefusal(certificate).isEmpty()
         && allowedRoles.contains(Identity.fromCertificate(certificate).role());
   }

@@ -87,6 +87,7 @@ public final class NodeContext implements AutoCloseable {
   private FileTime configurationTime;
   private volatile Supplier<NodeStatus> statusSource = () -> new NodeStatus(false, Map.of());
   private volatile Supplier<Map<String, ?>> linkDetailsSource = Map::of;
+  private ResumeHandler resumeHandler = (_, _) -> Map.of("refusal", "it is not a replica");
 
   /**
    * {@code failureHandler} receives the first exception on the node thread, after which no task
@@ -186,6 +187,7 @@ public final class NodeContext implements AutoCloseable {
             revocations,
             meterRegistry,
             this::getStatus,
+            resumeHandler,
             configuration.allowsFaultInjection());
     NettyTransport.listen(
         adminGroup, getListenAddress(topology.getAdminAddress(nodeId)), adminServer::acceptChannel);
@@ -265,6 +267,11 @@ public final class NodeContext implements AutoCloseable {
   /** Sets the source of the status details that describe this node's links to the replicas. */
   public void setLinkDetailsSource(Supplier<Map<String, ?>> linkDetailsSource) {
     this.linkDetailsSource = linkDetailsSource;
+  }
+
+  /** Must be called by the {@link RoleStarter}. */
+  public void setResumeHandler(ResumeHandler resumeHandler) {
+    this.resumeHandler = resumeHandler;
   }
 
   /** Must be called on the node thread. */

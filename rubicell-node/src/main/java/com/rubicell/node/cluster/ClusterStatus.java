@@ -122,11 +122,26 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
    * Explains why stopping {@code node} now would interrupt service, or returns empty if it is safe.
    */
   public Optional<String> findStopRisk(NodeId node) {
-    return findGroupRisk(
-        reports.keySet().stream()
-            .filter(other -> other.role() == node.role() && other.shard() == node.shard())
-            .toList(),
-        List.of(node));
+    return findGroupRisk(listGroup(node), List.of(node));
+  }
+
+  /**
+   * Returns whether {@code node} is recovering, and too few of its peers are running for that to
+   * end.
+   */
+  public boolean lacksRecoveryQuorum(NodeId node) {
+    List<NodeId> group = listGroup(node);
+    return getReport(node).path("role").asText().equals("recovering")
+        && group.stream()
+                .filter(peer -> !peer.equals(node) && !getReport(peer).isMissingNode())
+                .count()
+            <= group.size() / 2;
+  }
+
+  private List<NodeId> listGroup(NodeId node) {
+    return reports.keySet().stream()
+        .filter(other -> other.role() == node.role() && other.shard() == node.shard())
+        .toList();
   }
 
   /**

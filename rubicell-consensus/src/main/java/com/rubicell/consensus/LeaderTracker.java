@@ -26,7 +26,7 @@ public final class LeaderTracker {
    * A leader is unreachable after at most five intervals. With the handover, the commit and a whole
    * barrier, an acknowledgement then stays within 500 ms.
    */
-  private static final long API_WATCH_INTERVAL_NANOS = 150_000_000;
+  private static final long API_WATCH_INTERVAL_NANOS = 25_000_000;
 
   private static final long LEADER_TIMEOUT_NANOS = 1_000_000_000;
 

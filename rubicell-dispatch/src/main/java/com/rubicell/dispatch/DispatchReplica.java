@@ -8,7 +8,6 @@ import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
-import com.rubicell.dispatch.request.DispatchMessages.RelayedMessage;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.RevocationFollower;
@@ -60,17 +59,13 @@ import com.rubicell.model.dispatch.Version1FleetImportPart;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
 import com.rubicell.protocol.Environment;
-import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.VersionedCodec;
 import com.rubicell.settlement.Ruleset;
-import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +88,6 @@ public final class DispatchReplica implements StateMachine {
   private final EarlyCallBuffer earlyCalls = new EarlyCallBuffer();
   private @Nullable DispatchLeader leader;
   private long leaderTerm;
-  private final Map<NodeId, NodeId> relayByApi = new TreeMap<>();
   private int firstAlgorithmVersion = Ruleset.LATEST_ALGORITHM_VERSION;
 
   private record Snapshot(
@@ -132,24 +126,7 @@ public final class DispatchReplica implements StateMachine {
       ReplicatedJournal journal,
       ParallelLoop parallelLoop,
       Consumer<String> revocationListener) {
-    environment.registerHandler(
-        RelayedMessage.class, Set.of(NodeRole.API, NodeRole.DISPATCH), this::handleRelayed);
-    this.environment =
-        (Environment)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Environment.class},
-                (_, method, arguments) -> {
-                  if (method.getName().equals("send")
-                      && arguments[0] instanceof NodeId api
-                      && relayByApi.containsKey(api)
-                      && !(arguments[1] instanceof RelayedMessage)) {
-                    environment.send(
-                        relayByApi.get(api),
-                        RelayedMessage.wrapMessage(api, (Message) arguments[1]));
-                  }
-                  return method.invoke(environment, arguments);
-                });
+    this.environment = environment;
     this.settings = settings;
     this.journal = journal;
     this.parallelLoop = parallelLoop;
@@ -240,7 +217,6 @@ public final class DispatchReplica implements StateMachine {
   @Override
   public void handleLeadershipGained(long term) {
     leaderTerm = term;
-    relayByApi.clear();
     leader =
         new DispatchLeader(
             environment,
@@ -418,21 +394,6 @@ public final class DispatchReplica implements StateMachine {
     if (leader != null) {
       poll.createPage(state.getRegistry().getRevocationKeys())
           .ifPresent(page -> environment.send(source, page));
-    }
-  }
-
-  private void handleRelayed(NodeId source, RelayedMessage relayed) {
-    if (source.role() == NodeRole.API) {
-      journal
-          .findLeader()
-          .filter(_ -> leader == null)
-          .ifPresent(current -> environment.send(current, relayed));
-    } else if (relayed.answer().isPresent() || relayed.report().isPresent()) {
-      environment.send(relayed.api(), relayed);
-    } else {
-      relayByApi.put(relayed.api(), source);
-      relayed.call().ifPresent(call -> handleCall(relayed.api(), call));
-      relayed.probe().ifPresent(_ -> handleProbe(relayed.api()));
     }
   }
 }

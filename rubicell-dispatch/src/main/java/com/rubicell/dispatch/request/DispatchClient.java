@@ -7,7 +7,6 @@ import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
-import com.rubicell.dispatch.request.DispatchMessages.RelayedMessage;
 import com.rubicell.dispatch.request.DispatchReply.CommandResult;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.journal.JournalIds;
@@ -19,7 +18,6 @@ import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
-import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.LinkedHashMap;
@@ -66,8 +64,6 @@ public final class DispatchClient {
   private @Nullable NodeId leader;
 
   private long leaderTerm;
-  private long directReportNanos;
-  private final List<NodeId> replicas;
   private boolean hasLeaderReported;
   private Admission admission = Admission.NOT_LEADER;
 
@@ -112,28 +108,12 @@ public final class DispatchClient {
       Environment environment, ClusterSettings settings, LeaderTracker leaderTracker) {
     this.environment = environment;
     this.leaderTracker = leaderTracker;
-    replicas = settings.getDispatchReplicas();
-    environment.registerHandler(
-        RelayedMessage.class,
-        Set.of(NodeRole.DISPATCH),
-        (_, relayed) -> {
-          relayed.answer().ifPresent(this::handleAnswer);
-          relayed
-              .report()
-              .filter(report -> report.term() == leaderTerm)
-              .ifPresent(report -> handleReport(leader, report));
-        });
     this.submitTimeoutNanos = ANSWER_TIMEOUT_NANOS + settings.deliveryWindowMillis() * 1_000_000L;
     this.nextRequestId = environment.getRandom().nextLong();
     environment.registerHandler(
         DispatchAnswer.class, Set.of(NodeRole.DISPATCH), (_, answer) -> handleAnswer(answer));
     environment.registerHandler(
-        AdmissionReport.class,
-        Set.of(NodeRole.DISPATCH),
-        (source, report) -> {
-          directReportNanos = elapsedNanos;
-          handleReport(source, report);
-        });
+        AdmissionReport.class, Set.of(NodeRole.DISPATCH), this::handleReport);
     leaderTracker.track(
         JournalIds.DISPATCH,
         newLeader -> {
@@ -239,7 +219,7 @@ public final class DispatchClient {
       call.lastSendNanos = elapsedNanos;
       call.lastSendTerm = leaderTerm;
       call.lastDestination = leader;
-      sendToLeader(
+      environment.send(
           leader, new DispatchCall(call.requestId, leaderTerm, call.queryCaller, call.request));
     }
   }
@@ -281,7 +261,7 @@ public final class DispatchClient {
   }
 
   private void sendProbe(NodeId destination) {
-    sendToLeader(destination, new AdmissionProbe());
+    environment.send(destination, new AdmissionProbe());
   }
 
   private void handleReport(NodeId source, AdmissionReport report) {
@@ -350,16 +330,5 @@ public final class DispatchClient {
         admission == Admission.DISK_FULL
             ? "the dispatch leader's disk is full"
             : "too many requests are waiting for the dispatch journal");
-  }
-
-  /** Also sends through the next replica once the leader has left a probe unanswered. */
-  private void sendToLeader(NodeId destination, Message message) {
-    environment.send(destination, message);
-    if (environment.getNodeId().role() == NodeRole.API
-        && elapsedNanos - directReportNanos > API_PROBE_INTERVAL_NANOS) {
-      environment.send(
-          replicas.get((destination.index() + 1) % replicas.size()),
-          RelayedMessage.wrapMessage(environment.getNodeId(), message));
-    }
   }
 }

@@ -3,8 +3,6 @@ package com.rubicell.dispatch.request;
 import com.rubicell.consensus.Admission;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
-import com.rubicell.protocol.NodeId;
-import java.util.Optional;
 
 /** The messages between {@link DispatchClient} and the dispatch leader. */
 public final class DispatchMessages {
@@ -31,27 +29,4 @@ public final class DispatchMessages {
   /** Answers a probe. */
   @MessageId(203)
   public record AdmissionReport(long term, Admission admission) implements Message {}
-
-  /** One message between {@code api} and the leader, on its way through a follower. */
-  @MessageId(210)
-  public record RelayedMessage(
-      NodeId api,
-      Optional<DispatchCall> call,
-      Optional<AdmissionProbe> probe,
-      Optional<DispatchAnswer> answer,
-      Optional<AdmissionReport> report)
-      implements Message {
-    public static RelayedMessage wrapMessage(NodeId api, Message message) {
-      return new RelayedMessage(
-          api,
-          cast(message, DispatchCall.class),
-          cast(message, AdmissionProbe.class),
-          cast(message, DispatchAnswer.class),
-          cast(message, AdmissionReport.class));
-    }
-
-    private static <T> Optional<T> cast(Message message, Class<T> type) {
-      return Optional.of(message).filter(type::isInstance).map(type::cast);
-    }
-  }
 }

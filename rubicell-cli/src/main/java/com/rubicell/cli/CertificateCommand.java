@@ -9,6 +9,7 @@ import com.rubicell.node.cluster.ClusterInitializer;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.CertificateAuthority;
+import com.rubicell.transport.CertificateSummary;
 import com.rubicell.transport.Credentials;
 import com.rubicell.transport.Identity;
 import com.rubicell.transport.Pem;
@@ -32,12 +33,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Issues, renews and revokes certificates. */
+/** Issues, lists, renews and revokes certificates. */
 @Command(
     name = "certificate",
-    description = "Issue, renew and revoke certificates.",
+    description = "Issue, list, renew and revoke certificates.",
     subcommands = {
       CertificateCommand.Issue.class,
+      IssueBatchCommand.class,
+      ListCertificatesCommand.class,
       CertificateCommand.Renew.class,
       CertificateCommand.Revoke.class
     })
@@ -53,6 +56,12 @@ public final class CertificateCommand {
     PrivateFiles.write(
         outputDirectory.resolve(Credentials.CERTIFICATE_FILE), Pem.formatCertificate(certificate));
     printCertificate(certificate, outputDirectory);
+  }
+
+  private static void recordCertificate(ClusterDirectory directory, X509Certificate certificate)
+      throws IOException {
+    new CertificateInventory(directory)
+        .addCertificates(List.of(CertificateSummary.fromCertificate(certificate)));
   }
 
   private static List<String> listHosts(ClusterDirectory directory, Identity identity) {
@@ -96,11 +105,7 @@ public final class CertificateCommand {
             "PKCS #10 signing request. Without it, a new key is written beside the certificate.")
     private @Nullable Path requestFile;
 
-    @Option(
-        names = "--days",
-        paramLabel = "DAYS",
-        description = "Validity (default: ${DEFAULT-VALUE}).")
-    private long validityDays = CertificateAuthority.DEFAULT_VALIDITY.toDays();
+    @Mixin private ValidityOption validityOption = new ValidityOption();
 
     @Option(
         names = "--output",
@@ -111,20 +116,16 @@ public final class CertificateCommand {
 
     @Override
     public Integer call() throws IOException {
-      if (validityDays < 1 || validityDays > 7300) {
-        throw new IllegalArgumentException(
-            "--days must be from 1 to 7300, but was " + validityDays);
-      }
+      Duration validity = validityOption.getValidity();
       ClusterDirectory directory = cluster.open();
       var authority = CertificateAuthority.load(directory.getAuthorityDirectory());
       var identity = new Identity(role, name);
       PublicKey publicKey =
           requestFile == null ? createKey() : SigningRequests.readPublicKey(requestFile);
-      writeCertificate(
-          authority,
-          authority.issueCertificate(
-              identity, publicKey, listHosts(directory, identity), Duration.ofDays(validityDays)),
-          outputDirectory);
+      X509Certificate certificate =
+          authority.issueCertificate(identity, publicKey, listHosts(directory, identity), validity);
+      recordCertificate(directory, certificate);
+      writeCertificate(authority, certificate, outputDirectory);
       return 0;
     }
 
@@ -150,7 +151,7 @@ public final class CertificateCommand {
     @Parameters(
         paramLabel = "DIR",
         arity = "1..*",
-        description = "Directories that hold certificate.pem.")
+        description = "Directories that hold certificate.pem and key.pem.")
     private List<Path> directories = new ArrayList<>();
 
     @Override
@@ -167,9 +168,19 @@ public final class CertificateCommand {
               "the certificate in " + directory + " is not from this cluster's authority", e);
         }
         Identity identity = Identity.fromCertificate(previous);
+        if (!Files.exists(directory.resolve(Credentials.KEY_FILE))) {
+          throw new IllegalArgumentException(
+              directory
+                  + " has no "
+                  + Credentials.KEY_FILE
+                  + "; get a new request from "
+                  + identity
+                  + " and use 'certificate issue --request'");
+        }
         // A new key, because renewing the old one would undo a revocation.
         Credentials renewed =
             authority.issueCredentials(identity, listHosts(clusterDirectory, identity));
+        recordCertificate(clusterDirectory, renewed.certificate());
         renewed.save(directory);
         printCertificate(renewed.certificate(), directory);
       }

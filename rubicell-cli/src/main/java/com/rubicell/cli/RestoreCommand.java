@@ -27,13 +27,7 @@ import picocli.CommandLine.Spec;
 public final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Option(
-      names = "--cluster",
-      required = true,
-      paramLabel = "DIR",
-      description = "Cluster directory.")
-  private Path clusterDirectory = Path.of("");
-
+  @Mixin private ClusterOption clusterOption = new ClusterOption();
   @Mixin private ArchiveOption archive = new ArchiveOption();
 
   @Option(
@@ -61,7 +55,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterRestorer restorer = createRestorer(ClusterDirectory.open(clusterDirectory));
+    ClusterRestorer restorer = createRestorer(clusterOption.open());
     RestoreReport report = isDryRun ? restorer.checkRestore() : restorer.restoreCluster();
     PrintWriter output = spec.commandLine().getOut();
     if (printsJson) {

@@ -4,15 +4,18 @@ import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.ExternalPrograms;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.CertificateAuthority;
 import com.rubicell.transport.Credentials;
 import com.rubicell.transport.Identity;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,6 +144,104 @@ class NodeIdentityTest {
     try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
       byte[] body = "{\"serial_number\": \"abc\"}".getBytes(StandardCharsets.UTF_8);
       assertEquals(400, client.send("POST", "/v1/revocations", "application/json", body).status());
+    }
+  }
+
+  @Test
+  void issuesABatchOnlyForKeysThatConnect(@TempDir Path workspace) throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("openssl"), "openssl is not on PATH");
+    String script =
+        """
+        mkdir requests p256 p384 rsa pkcs1
+        openssl ecparam -genkey -name prime256v1 -out p256/key.pem
+        openssl genpkey -algorithm ec -pkeyopt ec_paramgen_curve:P-384 -out p384/key.pem
+        openssl genpkey -algorithm rsa -out rsa/key.pem
+        openssl genrsa -traditional -out pkcs1/key.pem
+        create_request() { name=$1; shift; openssl req -new -nodes -subj /CN=any -out "requests/$name.csr" "$@"; }
+        for key in p256 p384 rsa; do create_request $key -key $key/key.pem; done
+        create_request pkcs1 -key pkcs1/key.pem -newhdr -sigopt rsa_padding_mode:pss
+        create_request ed25519 -keyout unused -newkey ed25519
+        create_request pss -keyout unused -newkey rsa-pss
+        create_request p521 -keyout unused -newkey ec -pkeyopt ec_paramgen_curve:P-521
+        """;
+    CommandResult.runProcess(new ProcessBuilder("sh", "-ec", script).directory(workspace.toFile()))
+        .requireSuccess();
+    Path requests = workspace.resolve("requests");
+    Path output = workspace.resolve("issued");
+    Object[] arguments = {
+      "certificate",
+      "issue-batch",
+      "--role=operator",
+      "--days=3",
+      "--requests",
+      requests,
+      "--output",
+      output
+    };
+
+    String error = TestCluster.runCommand(cluster, arguments).standardError();
+    assertTrue(error.contains("3 of 7 requests") && error.contains("but was secp521r1"), error);
+    assertFalse(Files.exists(output));
+    for (String name : List.of("ed25519", "pss", "p521")) {
+      Files.delete(requests.resolve(name + ".csr"));
+    }
+    TestCluster.runCommand(cluster, arguments).requireSuccess();
+
+    for (String name : List.of("p256", "p384", "rsa", "pkcs1")) {
+      Path credentials = workspace.resolve(name);
+      Files.copy(output.resolve("ca.pem"), credentials.resolve("ca.pem"));
+      Files.copy(output.resolve(name + ".crt"), credentials.resolve("certificate.pem"));
+      TestCluster.runCommand(cluster, "dispatch", "regions", "--credentials", credentials)
+          .requireSuccess();
+    }
+
+    TestCluster.runCommand(cluster, "certificate", "renew", workspace.resolve("rsa"))
+        .requireSuccess();
+    CommandResult expiring =
+        TestCluster.runCommand(cluster, "certificate", "list", "--expiring-days=30");
+    assertEquals(1, expiring.exitStatus());
+    assertEquals(
+        List.of("identity", "operator:p256", "operator:p384", "operator:pkcs1"),
+        expiring
+            .standardOutput()
+            .lines()
+            .map(line -> line.substring(0, line.indexOf(',')))
+            .sorted()
+            .toList());
+    String all = TestCluster.runCommand(cluster, "certificate", "list").requireSuccess();
+    assertTrue(all.contains("operator:rsa,") && all.contains("node:api-0,"), all);
+  }
+
+  @Test
+  void createsNoKeyForAHolderThatKeepsItsOwn(@TempDir Path issued) throws Exception {
+    Files.copy(
+        cluster
+            .getDirectory()
+            .getCredentialsDirectory(AccessRole.VIEWER)
+            .resolve(Credentials.CERTIFICATE_FILE),
+        issued.resolve(Credentials.CERTIFICATE_FILE));
+    CommandResult result = TestCluster.runCommand(cluster, "certificate", "renew", issued);
+    assertTrue(result.standardError().contains("get a new request"), result.toString());
+    assertFalse(Files.exists(issued.resolve(Credentials.KEY_FILE)));
+  }
+
+  @Test
+  void describesEveryMetric() throws Exception {
+    try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.VIEWER)) {
+      for (NodeId node : cluster.getDirectory().getTopology().getNodes()) {
+        var uri =
+            URI.create(
+                "https://127.0.0.1:"
+                    + cluster.getDirectory().getTopology().getAdminAddress(node).getPort()
+                    + "/metrics");
+        String text =
+            new String(
+                client.sendAsync(uri, "GET", "", new byte[0], TIMEOUT).get().body(),
+                StandardCharsets.UTF_8);
+        assertTrue(text.contains("# HELP rubicell_"), text);
+        assertEquals(
+            List.of(), text.lines().filter(line -> line.matches("# HELP \\S+\\s*")).toList());
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.text.ParseException;
 import java.time.Duration;
@@ -157,6 +158,10 @@ public final class CertificateAuthority {
               + identity
               + " has hosts "
               + hosts);
+    }
+    if (isNode && !(publicKey instanceof ECPublicKey)) {
+      throw new IllegalArgumentException(
+          identity + " needs an elliptic-curve key, but has " + publicKey.getAlgorithm());
     }
     Instant now = Instant.now();
     try {

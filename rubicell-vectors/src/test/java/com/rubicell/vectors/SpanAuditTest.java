@@ -119,6 +119,8 @@ class SpanAuditTest {
 
     assertResult(0, "OK", bundle);
     assertResult(0, "7 statements of 5 periods", bundles);
+    VerifierRun.runCommand("explain", bundle).assertResult(0, "north");
+    VerifierRun.runCommand("explain", bundles).assertResult(2, "holds 7 bundles; name one");
   }
 
   @Test

@@ -1,6 +1,6 @@
 package com.rubicell.transport.mqtt;
 
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import com.rubicell.transport.NativeCrypto;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 
@@ -15,9 +15,7 @@ public final class HandshakeThreads {
    * a handshake; see {@code journal/reconnect-storm.md}.
    */
   public static EventLoopGroup createGroup(int threadCount) {
-    if (AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null) {
-      AmazonCorrettoCryptoProvider.install();
-    }
+    NativeCrypto.installProvider();
     return NettyTransport.createEventLoopGroup("handshake", threadCount);
   }
 }

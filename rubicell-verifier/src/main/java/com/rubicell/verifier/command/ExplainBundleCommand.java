@@ -2,9 +2,11 @@ package com.rubicell.verifier.command;
 
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.BundleReplay;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,12 +46,22 @@ public class ExplainBundleCommand implements Callable<Integer> {
   private boolean printsCsv;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     if (!Files.isDirectory(bundleDirectory)) {
       throw new ParameterException(spec.commandLine(), bundleDirectory + " is not a directory");
     }
+    List<Path> bundles = BundleDirectories.listBundles(List.of(bundleDirectory));
+    if (bundles.size() > 1) {
+      throw new ParameterException(
+          spec.commandLine(),
+          bundleDirectory
+              + " holds "
+              + bundles.size()
+              + " bundles; name one, such as "
+              + bundles.getLast());
+    }
     try {
-      var replay = new BundleReplay(bundleDirectory, Verification.getDefaultThreadCount());
+      var replay = new BundleReplay(bundles.getFirst(), Verification.getDefaultThreadCount());
       printExplanation(
           new StatementExplanation(
               replay, replay.replayStatement(), regionId, instructionId, batteryId));

@@ -1,0 +1,88 @@
+package com.rubicell.cli;
+
+import com.rubicell.model.csv.CsvReader;
+import com.rubicell.model.csv.CsvWriter;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.CertificateSummary;
+import com.rubicell.transport.Credentials;
+import com.rubicell.transport.Identity;
+import com.rubicell.transport.Pem;
+import com.rubicell.transport.PrivateFiles;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The record of issued certificates: one CSV file for each command, beside the authority's key. */
+record CertificateInventory(ClusterDirectory cluster) {
+  private static final List<String> COLUMNS =
+      List.of("identity", "serial_number", "issued_at", "expires_at");
+
+  static String formatCsv(List<CertificateSummary> certificates) {
+    var text = new StringBuilder();
+    var writer = new CsvWriter(text, COLUMNS);
+    for (CertificateSummary certificate : certificates) {
+      writer.writeRow(
+          certificate.identity(),
+          certificate.serialNumber().toString(16),
+          Instant.ofEpochSecond(certificate.issueSecond()),
+          Instant.ofEpochSecond(certificate.expirySecond()));
+    }
+    return text.toString();
+  }
+
+  /** Call it before the certificates are written, so that none exists without a record. */
+  void addCertificates(List<CertificateSummary> certificates) throws IOException {
+    PrivateFiles.write(
+        getDirectory().resolve(certificates.getFirst().serialNumber().toString(16) + ".csv"),
+        formatCsv(certificates));
+  }
+
+  /**
+   * Returns the recorded certificates, and those that {@code cluster init} and {@code update}
+   * wrote.
+   */
+  List<CertificateSummary> listCertificates() throws IOException {
+    var certificates = new ArrayList<CertificateSummary>();
+    if (Files.isDirectory(getDirectory())) {
+      try (var files = Files.newDirectoryStream(getDirectory(), "*.csv")) {
+        for (Path file : files) {
+          certificates.addAll(readFile(file));
+        }
+      }
+    }
+    List<Path> directories =
+        Stream.concat(
+                Stream.of(AccessRole.values()).map(cluster::getCredentialsDirectory),
+                cluster.getTopology().getNodes().stream().map(cluster::getNodeDirectory))
+            .toList();
+    for (Path directory : directories) {
+      Path file = directory.resolve(Credentials.CERTIFICATE_FILE);
+      if (Files.exists(file)) {
+        certificates.add(CertificateSummary.fromCertificate(Pem.readCertificate(file)));
+      }
+    }
+    return certificates;
+  }
+
+  private static List<CertificateSummary> readFile(Path file) throws IOException {
+    return CsvReader.read(
+        file,
+        COLUMNS,
+        row ->
+            new CertificateSummary(
+                Identity.parse(row.getText("identity")),
+                new BigInteger(row.getText("serial_number"), 16),
+                row.getInstant("issued_at").getEpochSecond(),
+                row.getInstant("expires_at").getEpochSecond()));
+  }
+
+  private Path getDirectory() {
+    return cluster.getAuthorityDirectory().resolve("issued");
+  }
+}

@@ -1,0 +1,69 @@
+package com.rubicell.cli;
+
+import com.rubicell.transport.AccessRole;
+import com.rubicell.transport.CertificateSummary;
+import com.rubicell.transport.Identity;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code certificate list} command. */
+@Command(
+    name = "list",
+    description = "Print each identity's newest certificate as CSV, in order of expiry.")
+final class ListCertificatesCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--role", description = "Only this role.")
+  private @Nullable AccessRole role;
+
+  @Option(
+      names = "--expiring-days",
+      paramLabel = "DAYS",
+      description =
+          "Only those whose expiry is at most this far ahead or past. Exits with 1 if there is one.")
+  private @Nullable Integer expiringDays;
+
+  @Override
+  public Integer call() throws IOException {
+    if (expiringDays != null && expiringDays < 1) {
+      throw new IllegalArgumentException(
+          "--expiring-days must be at least 1, but was " + expiringDays);
+    }
+    var newestByIdentity = new HashMap<Identity, CertificateSummary>();
+    BinaryOperator<CertificateSummary> selectNewer =
+        BinaryOperator.maxBy(
+            Comparator.comparingLong(CertificateSummary::issueSecond)
+                .thenComparingLong(CertificateSummary::expirySecond));
+    for (CertificateSummary certificate :
+        new CertificateInventory(cluster.open()).listCertificates()) {
+      newestByIdentity.merge(certificate.identity(), certificate, selectNewer);
+    }
+    long nowSecond = Instant.now().getEpochSecond();
+    long windowSeconds =
+        expiringDays == null ? Long.MAX_VALUE : Duration.ofDays(expiringDays).toSeconds();
+    List<CertificateSummary> selected =
+        newestByIdentity.values().stream()
+            .filter(certificate -> role == null || certificate.identity().role() == role)
+            .filter(
+                certificate -> Math.abs(certificate.expirySecond() - nowSecond) <= windowSeconds)
+            .sorted(
+                Comparator.comparingLong(CertificateSummary::expirySecond)
+                    .thenComparing(certificate -> certificate.identity().name()))
+            .toList();
+    spec.commandLine().getOut().append(CertificateInventory.formatCsv(selected)).flush();
+    return expiringDays == null || selected.isEmpty() ? 0 : 1;
+  }
+}

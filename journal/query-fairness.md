@@ -23,3 +23,6 @@ Two relatives appeared in the code.
   with enough callers. A caller may now hold no more than remain free, so `n` callers leave `1 / (n + 1)` of the capacity.
 
 A query that times out while a leader is reachable now says `overloaded`, where it used to say `no_quorum`.
+
+`QueryFairnessTest` keeps 250 distinct capacity queries of a viewer open against 60,000 batteries. Before the change an operator's
+lookup got 503. After it, all 40 of the operator's queries were answered, and the viewer still got answers.

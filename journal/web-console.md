@@ -110,6 +110,12 @@ row said "shortfall 0 W" beside a region's 3 kW, because `max_shortfall_w` is ab
 about readings. The sticky banner covered the cease button when the browser scrolled to it. Reading `JournalClock` showed a fourth:
 a cease was dated by the api node's wall clock, which journal time no longer follows, so a wrong clock would have refused every cease.
 
-A real clock-change day took three attempts. Setting the clock offset after the nodes had started did nothing, because journal time
-ignores steps. Starting the nodes ten months ahead left `settlement_start` at the present, with 14,000 periods to seal first.
-The test now creates a cluster on the Friday before the change, kills it, and starts it again on the Monday.
+A real clock-change day took several attempts. Setting the clock offset after the nodes had started did nothing, because journal time
+ignores steps. An initial offset in the admin server did nothing either. The guess that `settlement_start` was the cause was wrong: the
+role starts before the admin server. The test now creates a cluster on the Friday before the change, kills it, and starts it again on the Monday.
+
+One run of `console_benchmark.py DIR --scale 0.02 --instructions-per-minute 600` (3,600 batteries, 40 regions, 8 contended
+cores) put the leader's thread at 129, 148 and 145 ms a second before login, and at 142, 138 and 151 with the control room and its
+schedule queries. A refresh grew from about 60 kB to between 113 and 129 kB. At that rate most regions have changed level within the lag
+of their readings, so most show a shortfall at any moment. Comparing readings with the level of their own second would
+fix that, and was not done.

@@ -74,11 +74,6 @@ final class AdminServer {
     this.meterRegistry = meterRegistry;
     this.statusSource = statusSource;
     this.allowsFaultInjection = allowsFaultInjection;
-    if (allowsFaultInjection) {
-      // Journal time follows only the clock that a node starts with, so tests of dates set that.
-      environment.setFaults(
-          new InjectedFaults(Set.of(), 0, Long.getLong("rubicell.initialClockOffsetMillis", 0)));
-    }
   }
 
   void acceptChannel(Channel channel) {

@@ -27,6 +27,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -157,6 +158,11 @@ public final class NodeContext implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic task handles its own failures.
   public void start(RoleStarter starter)
       throws IOException, InterruptedException, ExecutionException {
+    if (configuration.allowsFaultInjection()) {
+      // Journal time follows only the clock that a node starts with, so tests of dates set that.
+      environment.setFaults(
+          new InjectedFaults(Set.of(), 0, Long.getLong("rubicell.initialClockOffsetMillis", 0)));
+    }
     getEventLoop()
         .submit(
             () -> {

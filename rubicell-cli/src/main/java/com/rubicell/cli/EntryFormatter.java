@@ -18,6 +18,7 @@ import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -81,11 +82,18 @@ final class EntryFormatter {
               payload ->
                   json.set(
                       "payload",
-                      MAPPER
-                          .<ObjectNode>valueToTree(payload)
-                          .remove(List.of("type", "header_period"))));
+                      MAPPER.<ObjectNode>valueToTree(payload).retain(listFieldNames(payload))));
     }
     return json.toString();
+  }
+
+  /** Leaves out what Jackson derives from getters. */
+  private static List<String> listFieldNames(DispatchEntry payload) {
+    return Arrays.stream(payload.getClass().getRecordComponents())
+        .map(
+            component ->
+                PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(component.getName()))
+        .toList();
   }
 
   private static String getTypeName(EntryHeader header) {

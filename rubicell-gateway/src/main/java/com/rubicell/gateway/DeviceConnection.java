@@ -80,6 +80,8 @@ final class DeviceConnection extends MqttConnection {
   private int unacknowledgedCount;
   private boolean hasOutput;
   private boolean checksReasonCodes;
+  private boolean wasBlockedOnResend;
+  private long publishCount;
   private long inputMillis;
   private long timeSentMillis;
   private long subscriberSeenMillis;
@@ -110,6 +112,11 @@ final class DeviceConnection extends MqttConnection {
   /** Returns whether the client is known to read the reason code of a PUBACK. */
   boolean checksReasonCodes() {
     return checksReasonCodes;
+  }
+
+  /** Returns whether a reading for an unattached slot is rejected at once instead of being held. */
+  boolean isWaitingToAttach() {
+    return (checksReasonCodes || wasBlockedOnResend) && getDevice().findSubscriber() == null;
   }
 
   /** Returns the time of the last received packet. */
@@ -206,8 +213,9 @@ final class DeviceConnection extends MqttConnection {
    * otherwise gets a PUBACK; any other is disconnected.
    */
   void requestResend(int packetId, PubAck reason, String message) {
-    checksReasonCodes |= reason == PubAck.NOT_AUTHORIZED && isBlockedOnResend();
-    if (checksReasonCodes) {
+    boolean isBlocked = reason == PubAck.NOT_AUTHORIZED && isBlockedOnResend();
+    wasBlockedOnResend |= isBlocked;
+    if (checksReasonCodes || isBlocked) {
       rejectMessage(packetId, reason, message);
     } else {
       terminate(Disconnect.valueOf(reason.byteValue()), message);
@@ -466,6 +474,7 @@ final class DeviceConnection extends MqttConnection {
     return getDevice().isHub
         && subscribedTopics == 0
         && unacknowledgedCount == 1
+        && (publishCount == 1 || wasBlockedOnResend)
         && request != null
         && !request.clientId().isEmpty();
   }
@@ -475,6 +484,7 @@ final class DeviceConnection extends MqttConnection {
   }
 
   private void admitMessage(int packetId) {
+    publishCount++;
     Device connected = getDevice();
     if (packetId != NO_PACKET_ID
         && ++unacknowledgedCount > ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {

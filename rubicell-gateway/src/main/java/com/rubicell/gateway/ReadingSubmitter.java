@@ -233,8 +233,7 @@ final class ReadingSubmitter implements UploadListener {
     }
     if (device.isAttaching(slot)) {
       message.waitStartMillis = gateway.getTickMillis();
-    } else if (!device.isHub
-        || (getSource().checksReasonCodes() && device.findSubscriber() == null)) {
+    } else if (!device.isHub || getSource().isWaitingToAttach()) {
       message.rejection = message.timeoutRejection;
       return;
     }

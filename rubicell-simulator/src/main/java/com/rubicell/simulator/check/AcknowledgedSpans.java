@@ -24,7 +24,11 @@ final class AcknowledgedSpans {
 
   private record Key(long instructionIndex, String regionId) {}
 
+  /** The part of a span that the acknowledged entry {@code entryIndex} displaced. */
+  private record Displacement(long entryIndex, Span span) {}
+
   private final Map<Long, InstructionRecord> recordsByIndex;
+  private final Map<Key, List<Displacement>> displacements = new HashMap<>();
   private final Map<Key, Span> spans = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
 
@@ -36,9 +40,8 @@ final class AcknowledgedSpans {
         spans.put(new Key(column.instructionIndex(), column.regionId()), record.answer().ownSpan());
       }
     }
-    recordsByIndex
-        .values()
-        .forEach(record -> record.answer().displaced().forEach(this::subtractPart));
+    recordsByIndex.forEach(
+        (index, record) -> record.answer().displaced().forEach(part -> subtractPart(index, part)));
   }
 
   Span getSpan(SetpointColumn column) {
@@ -48,6 +51,7 @@ final class AcknowledgedSpans {
   /** Checks the spans against each other, the journal's setpoints and the lookups after the run. */
   void checkSpans(
       PublishedJournal journal, Map<String, Answer> finalAnswers, Violations violations) {
+    journal.columns().forEach(column -> checkPowerIsInSpan(column, violations));
     // What an entry displaced is unknown if its answer is not in this history.
     if (journal.decisions().stream()
         .anyMatch(
@@ -81,17 +85,19 @@ final class AcknowledgedSpans {
         });
     for (SetpointColumn column : journal.columns()) {
       if (column.entryIndex() != column.instructionIndex()) {
-        checkResplit(
-            column, partsByRegion.getOrDefault(column.regionId(), new TreeMap<>()), violations);
+        checkResplit(column, partsByRegion.getOrDefault(column.regionId(), new TreeMap<>()));
       }
     }
     errors.forEach(error -> violations.add(Kind.P1_WRONG_SPAN, error));
   }
 
-  private void subtractPart(SpanPart part) {
+  private void subtractPart(long entryIndex, SpanPart part) {
     var key = new Key(part.instructionIndex(), part.regionId());
     Span span = spans.getOrDefault(key, EMPTY);
     Span displaced = part.span();
+    displacements
+        .computeIfAbsent(key, _ -> new ArrayList<>())
+        .add(new Displacement(entryIndex, displaced));
     if (displaced.endMillis() == span.endMillis()
         && displaced.startMillis() >= span.startMillis()) {
       spans.put(key, new Span(span.startMillis(), displaced.startMillis()));
@@ -112,31 +118,44 @@ final class AcknowledgedSpans {
     partsByStart.put(part.span().startMillis(), part);
   }
 
-  /**
-   * A span's end is allowed, because the entry that cut it there may follow in the same
-   * millisecond.
-   */
-  private void checkResplit(
-      SetpointColumn column, NavigableMap<Long, SpanPart> partsByStart, Violations violations) {
-    Span span = getSpan(column);
-    long timeMillis = column.timeMillis();
-    String description =
-        "entry "
-            + column.entryIndex()
-            + " has setpoints for instruction "
-            + column.instructionIndex()
-            + " at "
-            + timeMillis;
-    Map.Entry<Long, SpanPart> current = partsByStart.lowerEntry(timeMillis);
-    if (column.hasPower() && (timeMillis < span.startMillis() || timeMillis > span.endMillis())) {
+  /** Only an earlier entry counts, because one in the same millisecond may follow the re-split. */
+  private void checkPowerIsInSpan(SetpointColumn column, Violations violations) {
+    InstructionRecord record = recordsByIndex.get(column.instructionIndex());
+    if (record == null || column.entryIndex() == column.instructionIndex() || !column.hasPower()) {
+      return;
+    }
+    boolean isDisplaced =
+        displacements
+            .getOrDefault(new Key(column.instructionIndex(), column.regionId()), List.of())
+            .stream()
+            .anyMatch(
+                part ->
+                    part.entryIndex() < column.entryIndex()
+                        && part.span().contains(column.timeMillis()));
+    if (isDisplaced || !record.answer().ownSpan().contains(column.timeMillis())) {
       violations.add(
           Kind.P2_DISPLACED_START,
-          description + ", outside its " + span + " in " + column.regionId());
-    } else if (current != null
-        && current.getValue().span().contains(timeMillis)
-        && current.getValue().instructionIndex() != column.instructionIndex()
-        && !recordsByIndex.containsKey(column.entryIndex())) {
-      errors.add(description + ", during " + current.getValue());
+          describeColumn(column) + ", outside its " + getSpan(column) + " in " + column.regionId());
     }
+  }
+
+  private void checkResplit(SetpointColumn column, NavigableMap<Long, SpanPart> partsByStart) {
+    Map.Entry<Long, SpanPart> current = partsByStart.lowerEntry(column.timeMillis());
+    if (current != null
+        && current.getValue().span().contains(column.timeMillis())
+        && current.getValue().instructionIndex() != column.instructionIndex()
+        && !column.hasPower()
+        && !recordsByIndex.containsKey(column.entryIndex())) {
+      errors.add(describeColumn(column) + ", during " + current.getValue());
+    }
+  }
+
+  private static String describeColumn(SetpointColumn column) {
+    return "entry "
+        + column.entryIndex()
+        + " has setpoints for instruction "
+        + column.instructionIndex()
+        + " at "
+        + column.timeMillis();
   }
 }

@@ -197,8 +197,13 @@ public final class BundleReader {
     List<int[]> decodedColumns = split.columns().stream().map(IntColumn::decode).toList();
     byte[] columnIndexes = split.columnIndexes();
     BitSet nonZero = new BitSet();
+    BitSet varying = new BitSet();
+    int[] initialWatts = decodedColumns.get(columnIndexes[0]);
     for (int[] watts : decodedColumns) {
       IntStream.range(0, watts.length).filter(offset -> watts[offset] != 0).forEach(nonZero::set);
+      IntStream.range(0, watts.length)
+          .filter(offset -> watts[offset] != initialWatts[offset])
+          .forEach(varying::set);
     }
     columns.put(
         new ColumnKey(entryIndex, split.regionIndex()),
@@ -207,10 +212,11 @@ public final class BundleReader {
             instructionIndex,
             header.timeMillis(),
             regionIds.get(split.regionIndex()),
-            decodedColumns.get(columnIndexes[0]),
+            initialWatts,
             decodedColumns.get(columnIndexes[columnIndexes.length - 2]),
             split.sumSetpoints(),
             nonZero,
+            varying,
             new BitSet(),
             new BitSet()));
   }

@@ -22,6 +22,7 @@ public record PublishedJournal(
    *     an instruction has in common
    * @param totalWatts the sum of the region's setpoints at each profile point
    * @param nonZero the offsets whose power is not 0 W at some point
+   * @param varying the offsets whose power differs between points
    * @param applied the offsets that the journal records as applied
    * @param notApplied the offsets that the journal records as certainly not applied
    */
@@ -34,6 +35,7 @@ public record PublishedJournal(
       int[] lastSegmentWatts,
       long[] totalWatts,
       BitSet nonZero,
+      BitSet varying,
       BitSet applied,
       BitSet notApplied) {
     boolean hasPower() {

@@ -9,6 +9,7 @@ import com.rubicell.simulator.check.Violations.Kind;
 import com.rubicell.simulator.history.InstructionRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The journaled setpoint columns of one region, joined with what clients observed of them. */
@@ -68,6 +70,14 @@ final class RegionTimeline {
           && record.answer().ownSpan().startMillis() > column.timeMillis();
     }
 
+    /** Returns a time that is not before the end of {@link #span}, if the span is known. */
+    long computeSpanEndNanos() {
+      return record == null
+          ? Long.MAX_VALUE
+          : Math.max(record.computeStartNanos(), record.answeredNanos())
+              + MILLISECONDS.toNanos(span.endMillis() - record.answer().ownSpan().startMillis());
+    }
+
     boolean hasFutureStart() {
       return record != null && record.instruction().startDelayMillis() > 0;
     }
@@ -75,7 +85,7 @@ final class RegionTimeline {
 
   private final Long2ObjectMap<ColumnState> columns = new Long2ObjectOpenHashMap<>();
   private final Map<Long, Long> startIndexByInstruction = new HashMap<>();
-  private boolean isReachable;
+  private final BitSet connectedOffsets = new BitSet();
 
   static Map<String, RegionTimeline> createTimelines(
       PublishedJournal journal, List<InstructionRecord> records, AcknowledgedSpans spans) {
@@ -130,9 +140,9 @@ final class RegionTimeline {
     return columns.values().stream().anyMatch(ColumnState::hasFutureStart);
   }
 
-  /** Notes that a dispatchable battery of this region was connected throughout the run. */
-  void markReachable() {
-    isReachable = true;
+  /** Notes that the battery at {@code offset} was connected throughout the run. */
+  void markConnected(int offset) {
+    connectedOffsets.set(offset);
   }
 
   /**
@@ -169,13 +179,10 @@ final class RegionTimeline {
 
   /** Compares the journal's delivery records with the setpoints that batteries applied. */
   void checkDelivery(long endNanos, Violations violations) {
-    Set<Long> appliedInstructions = new HashSet<>();
     for (ColumnState state : columns.values()) {
       SetpointColumn column = state.column;
-      boolean isAnyApplied = false;
       for (int offset = 0; offset < state.applied.length; offset++) {
         boolean isApplied = state.applied[offset];
-        isAnyApplied |= isApplied || state.continued[offset];
         if ((isApplied ? column.notApplied() : column.applied()).get(offset)) {
           violations.add(
               Kind.P1_WRONG_DELIVERY_RECORD,
@@ -190,12 +197,35 @@ final class RegionTimeline {
                   + " it, and the journal records the opposite");
         }
       }
-      if (isAnyApplied) {
+    }
+    checkInstructionsAreSent(endNanos, violations);
+  }
+
+  /**
+   * A stop of the whole region never counts as sending its instruction. One battery's 0 W counts
+   * only if the instruction gave no power to a battery that stayed connected.
+   */
+  private void checkInstructionsAreSent(long endNanos, Violations violations) {
+    Set<Long> reachableInstructions = new HashSet<>();
+    for (ColumnState state : columns.values()) {
+      if (!state.isProvisional() && state.column.nonZero().intersects(connectedOffsets)) {
+        reachableInstructions.add(state.column.instructionIndex());
+      }
+    }
+    Set<Long> appliedInstructions = new HashSet<>();
+    for (ColumnState state : columns.values()) {
+      SetpointColumn column = state.column;
+      IntStream offsets =
+          reachableInstructions.contains(column.instructionIndex())
+              ? column.nonZero().stream()
+              : IntStream.range(0, state.applied.length);
+      if (column.hasPower()
+          && offsets.anyMatch(offset -> state.applied[offset] || state.continued[offset])) {
         appliedInstructions.add(column.instructionIndex());
       }
     }
     for (ColumnState state : columns.values()) {
-      if (isReachable
+      if (!reachableInstructions.isEmpty()
           && !appliedInstructions.contains(state.column.instructionIndex())
           && isSendOverdue(state, endNanos)) {
         violations.add(

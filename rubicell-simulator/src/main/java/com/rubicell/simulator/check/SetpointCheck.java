@@ -29,7 +29,7 @@ final class SetpointCheck {
   private final RegionTimeline[] timelinesByRow;
   private final @Nullable ColumnState[] activeColumns;
   private final long[] lastAppliedIndexes;
-  private final boolean[] wasDispatched;
+  private final boolean[] wasConnected;
   private final boolean[] wasDisconnected;
 
   SetpointCheck(
@@ -50,7 +50,7 @@ final class SetpointCheck {
             .toArray(RegionTimeline[]::new);
     activeColumns = new ColumnState[fleet.size()];
     lastAppliedIndexes = new long[fleet.size()];
-    wasDispatched = new boolean[fleet.size()];
+    wasConnected = new boolean[fleet.size()];
     wasDisconnected = new boolean[fleet.size()];
   }
 
@@ -64,8 +64,8 @@ final class SetpointCheck {
         BatteryHistoryReader.replayHistories(historyDirectory, () -> new HistoryScan(endNanos));
     for (int row = 0; row < fleet.size(); row++) {
       scans.getFirst().recordIdle(row, endNanos);
-      if (wasDispatched[row] && !wasDisconnected[row]) {
-        timelinesByRow[row].markReachable();
+      if (wasConnected[row] && !wasDisconnected[row] && offsetsByRow[row] != Integer.MAX_VALUE) {
+        timelinesByRow[row].markConnected(offsetsByRow[row]);
       }
     }
     timelines.values().forEach(timeline -> timeline.checkDelivery(endNanos, violations));
@@ -107,6 +107,11 @@ final class SetpointCheck {
 
     HistoryScan(long endNanos) {
       this.endNanos = endNanos;
+    }
+
+    @Override
+    public void recordConnected(int row, long timeNanos) {
+      wasConnected[row] = true;
     }
 
     @Override
@@ -163,7 +168,6 @@ final class SetpointCheck {
       boolean hasPower = state.column.nonZero().get(offset);
       activeColumns[row] = hasPower ? state : null;
       lastAppliedIndexes[row] = entryIndex;
-      wasDispatched[row] |= hasPower;
       if (!state.applied[offset]) {
         state.applied[offset] = true;
         appliedCount++;
@@ -184,7 +188,7 @@ final class SetpointCheck {
           || entryIndex <= lastAppliedIndexes[row]
           || powerWatts != previousWatts
           || powerWatts != state.column.initialWatts()[offset]
-          || powerWatts != state.column.lastSegmentWatts()[offset]) {
+          || state.column.varying().get(offset)) {
         addViolation(
             Kind.P2_WRONG_CONTINUATION,
             row,
@@ -209,12 +213,13 @@ final class SetpointCheck {
     public void recordIdle(int row, long timeNanos) {
       ColumnState state = activeColumns[row];
       activeColumns[row] = null;
-      if (state == null || timeNanos <= state.supersededNanos) {
+      if (state == null) {
         return;
       }
+      long holdNanos = SECONDS.toNanos(options.settings().holdTimeoutSeconds());
       long overrunNanos = timeNanos - state.supersededNanos;
       maxOverrunNanos = Math.max(maxOverrunNanos, overrunNanos);
-      if (overrunNanos > SECONDS.toNanos(options.settings().holdTimeoutSeconds())) {
+      if (overrunNanos > holdNanos) {
         addViolation(
             Kind.P2_LEASE_OVERRUN,
             row,
@@ -223,6 +228,18 @@ final class SetpointCheck {
                 + " for "
                 + overrunNanos / 1_000_000
                 + " ms");
+      } else if (timeNanos - state.computeSpanEndNanos() > 2 * holdNanos
+          && state.column.lastSegmentWatts()[offsetsByRow[row]] != 0) {
+        // The first lease covers an outage. The next leader may renew it before it journals a stop.
+        addViolation(
+            Kind.P2_LEASE_OVERRUN,
+            row,
+            "followed entry "
+                + state.column.entryIndex()
+                + " for "
+                + (timeNanos - state.computeSpanEndNanos()) / 1_000_000
+                + " ms after its "
+                + state.span);
       }
     }
 

@@ -109,6 +109,7 @@ final class HistoryCheckerTest {
                         new long[] {500, 499},
                         BitSet.valueOf(new byte[] {1}),
                         new BitSet(),
+                        new BitSet(),
                         new BitSet()))),
         new Defect(
             "booking erased without a word",
@@ -137,6 +138,53 @@ final class HistoryCheckerTest {
             run -> {
               run.addCancellation("future", 40, 40_000);
               run.addColumn(50, 31, 90_010, 500);
+            }),
+        new Defect(
+            "displaced booking started in its first millisecond",
+            Kind.P2_DISPLACED_START,
+            run -> {
+              run.addInstruction("amendment", 40, 40_001, 50_000);
+              run.addColumn(50, 31, 90_001, 500);
+              run.applySetpoint(90_020, 50);
+            }),
+        new Defect(
+            "displaced booking started beside another caller's instruction",
+            Kind.P2_DISPLACED_START,
+            run -> {
+              run.decisions.add(new Decision("foreign", 5, "hash", true));
+              run.shortenBooking();
+              run.addColumn(50, 31, 90_001, 500);
+              run.applySetpoint(90_020, 50);
+            }),
+        new Defect(
+            "only the stop of a cancelled instruction sent",
+            Kind.P1_UNSENT,
+            run -> {
+              run.events.remove(30_100);
+              run.events.put(30_020, (recorder, time) -> recorder.recordIdle(0, time));
+              run.addCancellation("c", 40, 50_000);
+              run.addColumn(40, 30, 50_000, 0);
+              run.events.put(
+                  50_020, (recorder, time) -> recorder.recordSetpoint(0, time, 40, 0, true));
+            }),
+        new Defect(
+            "no setpoint of any instruction sent",
+            Kind.P1_UNSENT,
+            run -> run.events.keySet().removeAll(Set.of(20, 1_020, 30_020, 30_100))),
+        new Defect(
+            "no stop after the cancellation of the booking that ended a span",
+            Kind.P2_LEASE_OVERRUN,
+            run -> {
+              run.addInstruction("booking", 40, 31_000, 4_000);
+              run.addCancellation("booking", 41, 32_000);
+              run.addRecord("last", 80_000, 0, new Answer(Status.REFUSED, "no_quorum", 0, "", 0));
+            }),
+        new Defect(
+            "continuation to an entry whose power varies",
+            Kind.P2_WRONG_CONTINUATION,
+            run -> {
+              run.columns.get(1).varying().set(0);
+              run.continueSetpoint(1_010, 20, 500, 500);
             }),
         new Defect(
             "provisional setpoint of a booking",
@@ -312,6 +360,14 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void allowsAContinuationInPlaceOfASetpoint() throws IOException {
+    Run run = new Run();
+    run.continueSetpoint(1_020, 20, 500, 500);
+    JsonNode report = run.checkRun(directory);
+    assertEquals(0, report.path("violations").asInt(-1), report.toPrettyString());
+  }
+
+  @Test
   void rejectsATruncatedHistory() throws IOException {
     new Run().checkRun(directory);
     byte[] content = Files.readAllBytes(directory.resolve(HISTORY_FILE));
@@ -419,6 +475,7 @@ final class HistoryCheckerTest {
               new int[] {watts},
               new long[] {watts, watts},
               BitSet.valueOf(new long[] {Integer.signum(watts)}),
+              new BitSet(),
               new BitSet(),
               new BitSet()));
     }

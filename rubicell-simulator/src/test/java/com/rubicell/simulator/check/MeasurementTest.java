@@ -232,6 +232,7 @@ final class MeasurementTest {
             pointWatts,
             nonZero,
             new BitSet(),
+            new BitSet(),
             new BitSet()));
     return columns.size();
   }

@@ -316,6 +316,40 @@ final class SetpointChecker {
                 + idle
                 + " or its continued offsets "
                 + continued);
+    if (!continued.isEmpty()) {
+      checkContinuedOffsets(key, split, continued);
+    }
+  }
+
+  /** Requires that each battery has started an earlier setpoint that ends with the same power. */
+  private void checkContinuedOffsets(SplitKey key, RegionSplit split, BitSet continued) {
+    var unexplainedOffsets = (BitSet) continued.clone();
+    int[] finalWatts = decodeFinalWatts(split);
+    splits.forEach(
+        (earlierKey, earlier) -> {
+          if (earlierKey.regionIndex() == key.regionIndex()
+              && earlierKey.entryIndex() < key.entryIndex()
+              && earlier.startedOffsets.intersects(unexplainedOffsets)) {
+            int[] earlierWatts = decodeFinalWatts(earlier.split);
+            earlier.startedOffsets.stream()
+                .filter(
+                    offset ->
+                        unexplainedOffsets.get(offset)
+                            && earlierWatts[offset] == finalWatts[offset])
+                .forEach(unexplainedOffsets::clear);
+          }
+        });
+    Check.F1_ACCOUNTING.require(
+        unexplainedOffsets.isEmpty(),
+        () ->
+            key
+                + " is recorded as continued by "
+                + unexplainedOffsets
+                + ", which never started that power");
+  }
+
+  private static int[] decodeFinalWatts(RegionSplit split) {
+    return split.decodeSetpoints(split.levelWatts().length - 1);
   }
 
   private void checkDeliveryRecord(RegionDelivery delivery) {

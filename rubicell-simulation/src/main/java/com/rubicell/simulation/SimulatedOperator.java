@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 
 /** Submits instructions through one or both api nodes, and resubmits each until it is resolved. */
 final class SimulatedOperator {
+  private static final long STEADY_WATTS = 3000;
   private static final long RESUBMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private static final long MAX_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -30,6 +31,10 @@ final class SimulatedOperator {
   private final Set<Submission> unresolvedSubmissions = new LinkedHashSet<>();
   private final List<OperatorRequest> decidedRequests = new ArrayList<>();
   private final double statedStartProbability;
+
+  /** How often an instruction repeats one level for longer than a lease, as continuations need. */
+  private final double steadyLevelProbability;
+
   private long lastBookingEndMillis;
   private int instructionCount;
 
@@ -39,6 +44,7 @@ final class SimulatedOperator {
     this.context = context;
     this.cluster = cluster;
     statedStartProbability = context.drawElement(List.of(0.15, 0.15, 0.8));
+    steadyLevelProbability = context.drawElement(List.of(0.0, 0.0, 0.0, 0.7));
     this.checker = new OutcomeChecker(cluster.journals);
   }
 
@@ -104,6 +110,11 @@ final class SimulatedOperator {
       offsetsMillis[point] =
           point == 0 ? 0 : offsetsMillis[point - 1] + random.nextInt(1, 500 << random.nextInt(7));
       watts[point] = point > 0 && isConstant ? watts[0] : random.nextLong(-maxWatts, maxWatts + 1);
+    }
+    if (context.drawBoolean(steadyLevelProbability)) {
+      regionIds = List.of(context.drawElement(cluster.regionIds));
+      offsetsMillis = new int[] {0, random.nextInt(4000, 60_000)};
+      watts = new long[] {STEADY_WATTS, STEADY_WATTS};
     }
     if (context.drawBoolean(0.03)) {
       offsetsMillis = new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS};

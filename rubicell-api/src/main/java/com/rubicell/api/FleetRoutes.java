@@ -64,6 +64,7 @@ public final class FleetRoutes {
           1 << 20,
           request -> access.sendCommand(request, parseChange(request, action)));
     }
+    router.addGet("/v1/batteries?offset&limit", ApiRouter.READERS, this::handleBatteryPage);
     router.addGet("/v1/batteries/:id", ApiRouter.READERS, this::handleBattery);
     router.addGet(
         "/v1/regions?duration_s&start_at",
@@ -238,36 +239,55 @@ public final class FleetRoutes {
           if (reply.batteries().isEmpty()) {
             throw new ApiException(404, "not_found", "battery '" + batteryId + "' is not enrolled");
           }
-          DispatchReply.BatteryStatus battery = reply.batteries().getFirst();
-          String availability =
-              switch (battery.availability()) {
-                case RegionAvailability.OFFLINE -> "offline";
-                case RegionAvailability.CLOCK_SKEW -> "clock_skew";
-                case RegionAvailability.IDENTITY_CONFLICT -> "identity_conflict";
-                case RegionAvailability.SLOW_LINK -> "slow_link";
-                case RegionAvailability.NOT_DELIVERING -> "not_delivering";
-                default -> "available";
-              };
-          BatteryRating rating = battery.rating();
-          return JsonNodeFactory.instance
-              .objectNode()
-              .put("battery_id", batteryId)
-              .put("region_id", battery.regionId())
-              .put("shard", battery.shard())
-              .put("max_charge_w", rating.maxChargeWatts())
-              .put("max_discharge_w", rating.maxDischargeWatts())
-              .put("capacity_wh", rating.capacityWattHours())
-              .put("reserve_wh", battery.reserveWattHours())
-              .put("hub_id", rating.hubId())
-              .put(
-                  "enrolled_from", OutcomeFormatter.formatTime(1000 * battery.enrolledFromSecond()))
-              .put("availability", availability)
-              .put("excluded", battery.excluded())
-              .put(
-                  "excluded_until",
-                  battery.excludedUntilMillis().map(OutcomeFormatter::formatTime).orElse(null))
-              .put("retired", battery.retired());
+          return formatBattery(reply.batteries().getFirst());
         });
+  }
+
+  private void handleBatteryPage(ApiRequest request) {
+    access.sendQuery(
+        request,
+        new DispatchRequest.ListBatteries(
+            (int) request.getLongParameter("offset", 0, 0, Integer.MAX_VALUE),
+            (int)
+                request.getLongParameter("limit", 100, 1, DispatchRequest.ListBatteries.MAX_LIMIT)),
+        DispatchReply.Batteries.class,
+        reply -> {
+          ObjectNode page = JsonNodeFactory.instance.objectNode();
+          reply.batteries().stream()
+              .map(FleetRoutes::formatBattery)
+              .forEach(page.putArray("batteries")::add);
+          return page;
+        });
+  }
+
+  private static ObjectNode formatBattery(DispatchReply.BatteryStatus battery) {
+    String availability =
+        switch (battery.availability()) {
+          case RegionAvailability.OFFLINE -> "offline";
+          case RegionAvailability.CLOCK_SKEW -> "clock_skew";
+          case RegionAvailability.IDENTITY_CONFLICT -> "identity_conflict";
+          case RegionAvailability.SLOW_LINK -> "slow_link";
+          case RegionAvailability.NOT_DELIVERING -> "not_delivering";
+          default -> "available";
+        };
+    BatteryRating rating = battery.rating();
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("battery_id", battery.batteryId())
+        .put("region_id", battery.regionId())
+        .put("shard", battery.shard())
+        .put("max_charge_w", rating.maxChargeWatts())
+        .put("max_discharge_w", rating.maxDischargeWatts())
+        .put("capacity_wh", rating.capacityWattHours())
+        .put("reserve_wh", battery.reserveWattHours())
+        .put("hub_id", rating.hubId())
+        .put("enrolled_from", OutcomeFormatter.formatTime(1000 * battery.enrolledFromSecond()))
+        .put("availability", availability)
+        .put("excluded", battery.excluded())
+        .put(
+            "excluded_until",
+            battery.excludedUntilMillis().map(OutcomeFormatter::formatTime).orElse(null))
+        .put("retired", battery.retired());
   }
 
   private static long parseStartMillis(String text) {

@@ -134,6 +134,25 @@ paths:
           description: The schedule.
           content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/batteries:
+    get:
+      operationId: listBatteries
+      summary: Batteries in order of enrolment, retired ones included, so that an offset never shifts
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: A page. Only the last has fewer batteries than limit.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [batteries]
+                properties:
+                  batteries: {type: array, items: {$ref: "#/components/schemas/Battery"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/batteries/{id}:
     get:
       operationId: getBattery

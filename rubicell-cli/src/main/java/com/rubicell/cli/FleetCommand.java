@@ -21,7 +21,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Enrols and changes batteries. */
-@Command(name = "fleet", description = "Enrol, change, move, exclude and retire batteries.")
+@Command(
+    name = "fleet",
+    description = "List, enrol, change, move, exclude and retire batteries.",
+    subcommands = ListBatteriesCommand.class)
 public final class FleetCommand {
   @Command(name = "import", description = "Enrol the batteries of a CSV file: all of them or none.")
   int importFleet(

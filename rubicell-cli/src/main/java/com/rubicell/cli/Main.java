@@ -43,6 +43,7 @@ public final class Main {
           "market",
           "statement",
           "invoice",
+          "energy",
           "export",
           "verify",
           "explain",

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -165,6 +166,12 @@ final class QueryProcessor {
               batteryIds.stream()
                   .mapToInt(state.getFleet()::findBatteryIndex)
                   .filter(index -> index >= 0)
+                  .mapToObj(this::describeBattery)
+                  .toList());
+      case DispatchRequest.ListBatteries(int offset, int limit) ->
+          new DispatchReply.Batteries(
+              IntStream.range(offset, state.getFleet().getBatteryCount())
+                  .limit(limit)
                   .mapToObj(this::describeBattery)
                   .toList());
       case DispatchRequest.FindImportConflicts(FleetImportPart part) ->

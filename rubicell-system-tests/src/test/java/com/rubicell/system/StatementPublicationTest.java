@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -172,6 +173,28 @@ class StatementPublicationTest {
   }
 
   @Test
+  void totalsTheReadingsOfABatteryOverSeveralPeriods() throws Exception {
+    fixture.waitForSeal(firstStatement.seal() + 4);
+    assertReadingsAddUpToEnergy("first", firstStatement.period(), firstStatement.period() + 2);
+  }
+
+  @Test
+  void listsTheFleetByPageAndFilter() throws Exception {
+    assertEquals(
+        List.of("second"),
+        fixture.apiClient.getJson("/v1/batteries?offset=1&limit=1").findValuesAsText("battery_id"));
+    assertEquals(
+        "{\"batteries\":[]}", fixture.apiClient.getJson("/v1/batteries?offset=99").toString());
+    String csv =
+        TestCluster.runCommand(
+                cluster, "fleet", "list", "--where=region_id=north", "--where=battery_id=second")
+            .requireSuccess();
+    assertTrue(csv.matches("battery_id,.*\nsecond,north,5000,5000,13500,.*,false,,false\n"), csv);
+    assertEquals(
+        2, TestCluster.runCommand(cluster, "fleet", "list", "--where=region=north").exitStatus());
+  }
+
+  @Test
   void signsAttestationsThatCosignVerifies() throws Exception {
     assumeTrue(ExternalPrograms.isInstalled("cosign"), "cosign is not on PATH");
     Path bundle =
@@ -260,6 +283,11 @@ class StatementPublicationTest {
     assertOnlyChangesAreStored(correction, "old,south,1,2,250,250,0");
     assertEarlierRevisionsAreSuperseded(period);
     assertVerifiersReproduceTheInvoice(period);
+    String energy =
+        TestCluster.runCommand(cluster, "energy", "--from", period, "--to", period, "--battery=old")
+            .requireSuccess();
+    assertEquals(List.of("old,south,1,2,250,250,0"), energy.lines().skip(1).toList());
+    assertReadingsAddUpToEnergy("old", period - 1, period);
     fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
     fixture.waitForStatus(
         NodeId.parse("gateway-0"),
@@ -379,6 +407,27 @@ class StatementPublicationTest {
     String detail = response.parseJson().path("detail").asText();
     assertEquals(expectedStatus, response.status(), detail);
     assertTrue(detail.contains(expectedDetail), detail);
+  }
+
+  private static void assertReadingsAddUpToEnergy(String batteryId, long from, long to)
+      throws Exception {
+    Path bundles = fixture.exportBundles("--from", from, "--to", to);
+    LongSummaryStatistics readings =
+        CommandResult.runRubicell("explain", bundles, "--battery", batteryId, "--csv")
+            .requireSuccess()
+            .lines()
+            .skip(1)
+            .filter(line -> !line.contains("duplicate"))
+            .mapToLong(line -> Long.parseLong(line.split(",", -1)[1]))
+            .summaryStatistics();
+    String energy =
+        TestCluster.runCommand(
+                cluster, "energy", "--from", from, "--to", to, "--battery", batteryId)
+            .requireSuccess();
+    String[] totals = energy.lines().toList().getLast().split(",", -1);
+    assertTrue(readings.getCount() > 0);
+    assertEquals(readings.getCount(), Long.parseLong(totals[2]), energy);
+    assertEquals(readings.getSum(), Long.parseLong(totals[4]), energy);
   }
 
   private static Object[] listAuditArguments(Path state, Object... options) {

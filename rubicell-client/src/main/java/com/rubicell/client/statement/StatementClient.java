@@ -77,6 +77,11 @@ public final class StatementClient {
     return getBody("/v1/statements/" + period + "/" + revision);
   }
 
+  /** Returns the {@code batteries.csv} of one revision. */
+  public byte[] getBatteryTotals(long period, int revision) throws IOException {
+    return getBody("/v1/statements/" + period + "/" + revision + "/bundle/batteries.csv");
+  }
+
   /** Returns a small file by its path in the archive, or empty if none is published there. */
   public Optional<byte[]> findPublishedFile(String source) throws IOException {
     return findBody("/v1/statement-files?source=" + source);

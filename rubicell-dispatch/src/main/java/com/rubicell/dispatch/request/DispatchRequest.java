@@ -82,7 +82,8 @@ public sealed interface DispatchRequest
           FindBatteries,
           ListRulesets,
           ListMarketValues,
-          FindImportConflicts {}
+          FindImportConflicts,
+          ListBatteries {}
 
   /** Answered with {@link DispatchReply.Events} that holds the id's outcome, or nothing. */
   record FindOutcome(String instructionId) implements Query {}
@@ -122,6 +123,16 @@ public sealed interface DispatchRequest
     public FindBatteries {
       Fields.requireRange(
           "the number of battery_ids", batteryIds.size(), 1, ChangeBatteries.MAX_BATTERY_COUNT);
+    }
+  }
+
+  /** Answered with the {@link DispatchReply.Batteries} from battery index {@code offset} on. */
+  record ListBatteries(int offset, int limit) implements Query {
+    public static final int MAX_LIMIT = 1000;
+
+    public ListBatteries {
+      Fields.requireRange("offset", offset, 0, Integer.MAX_VALUE);
+      Fields.requireRange("limit", limit, 1, MAX_LIMIT);
     }
   }
 

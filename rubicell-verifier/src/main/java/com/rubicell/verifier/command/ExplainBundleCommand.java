@@ -1,12 +1,18 @@
 package com.rubicell.verifier.command;
 
+import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.BundleReplay;
+import com.rubicell.verifier.replay.ReplayedBundle;
+import com.rubicell.verifier.replay.StatementIdentity;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,7 +33,9 @@ import picocli.CommandLine.Spec;
 public class ExplainBundleCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Parameters(paramLabel = "BUNDLE", description = "The directory of one bundle.")
+  @Parameters(
+      paramLabel = "BUNDLE",
+      description = "One bundle. With --battery, also a directory of bundles.")
   private Path bundleDirectory;
 
   @Option(names = "--region", paramLabel = "ID", description = "List this region's lines.")
@@ -51,16 +59,21 @@ public class ExplainBundleCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), bundleDirectory + " is not a directory");
     }
     List<Path> bundles = BundleDirectories.listBundles(List.of(bundleDirectory));
-    if (bundles.size() > 1) {
+    if (bundles.size() > 1 && (batteryId == null || regionId != null || instructionId != null)) {
       throw new ParameterException(
           spec.commandLine(),
           bundleDirectory
               + " holds "
               + bundles.size()
               + " bundles; name one, such as "
-              + bundles.getLast());
+              + bundles.getLast()
+              + ", or give only --battery");
     }
     try {
+      if (bundles.size() > 1) {
+        printTable(listReadingsOfSpan(bundles));
+        return 0;
+      }
       var replay = new BundleReplay(bundles.getFirst(), Verification.getDefaultThreadCount());
       printExplanation(
           new StatementExplanation(
@@ -74,17 +87,49 @@ public class ExplainBundleCommand implements Callable<Integer> {
     }
   }
 
+  /** Takes each period's readings from its latest revision. */
+  private Table listReadingsOfSpan(List<Path> bundles) {
+    var latestByPeriod = new TreeMap<Long, Path>();
+    var sealByPeriod = new HashMap<Long, Long>();
+    for (Path directory : bundles) {
+      StatementIdentity identity =
+          StatementIdentity.readIdentity(new SealedFileReader(directory::resolve));
+      if (sealByPeriod.merge(identity.period(), identity.seal().number(), Math::max)
+          == identity.seal().number()) {
+        latestByPeriod.put(identity.period(), directory);
+      }
+    }
+    var tables = new ArrayList<Table>();
+    for (Path directory : latestByPeriod.values()) {
+      var replay = new BundleReplay(directory, Verification.getDefaultThreadCount());
+      ReplayedBundle bundle = replay.replayStatement();
+      if (bundle.inputs().fleet().batteryIds().contains(batteryId)) {
+        tables.add(new StatementExplanation(replay, bundle, null, null, batteryId).createTable());
+      }
+    }
+    return tables.stream()
+        .reduce(Table::addRows)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--battery: no bundle has the id '" + batteryId + "'"));
+  }
+
   private void printExplanation(StatementExplanation explanation) {
     Table table = explanation.createTable();
+    if (instructionId != null && !printsCsv) {
+      printTable(explanation.describeInstruction());
+      spec.commandLine().getOut().println();
+    }
+    printTable(table);
+  }
+
+  private void printTable(Table table) {
     PrintWriter output = spec.commandLine().getOut();
     if (printsCsv) {
       table.printCsv(output);
-      return;
+    } else {
+      table.printAligned(output);
     }
-    if (instructionId != null) {
-      explanation.describeInstruction().printAligned(output);
-      output.println();
-    }
-    table.printAligned(output);
   }
 }

@@ -18,6 +18,12 @@ final class Table {
     rows.add(values);
   }
 
+  /** Appends the rows of a table with the same header, and returns this table. */
+  Table addRows(Table other) {
+    rows.addAll(other.rows);
+    return this;
+  }
+
   void printCsv(PrintWriter output) {
     var text = new StringBuilder();
     rows.forEach(new CsvWriter(text, header)::writeRow);

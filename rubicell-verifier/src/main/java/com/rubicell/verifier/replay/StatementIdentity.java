@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /** What a replay takes from the published statement. The final comparison covers all its bytes. */
 @JsonIgnoreProperties(ignoreUnknown = true)
-record StatementIdentity(String format, long period, SealReference seal) {
+public record StatementIdentity(String format, long period, SealReference seal) {
   private static final int WINDOW_BYTES = 1 << 16;
   private static final String PERIOD_PREFIX = "\"format\":\"";
   private static final Pattern PERIOD =
@@ -26,7 +26,7 @@ record StatementIdentity(String format, long period, SealReference seal) {
       Pattern.compile("\"hash\":\"([0-9a-f]{64})\",\"number\":\"([1-9][0-9]{0,17})\"}");
 
   /** Matches the two ends of a canonical statement, and parses any other as a whole. */
-  static StatementIdentity readIdentity(SealedFileReader reader) {
+  public static StatementIdentity readIdentity(SealedFileReader reader) {
     int sizeBytes = reader.readSize(Statement.FILE_NAME);
     Matcher period = createMatcher(reader, 0, PERIOD_PREFIX, PERIOD);
     Matcher seal = createMatcher(reader, Math.max(0, sizeBytes - WINDOW_BYTES), SEAL_PREFIX, SEAL);

@@ -1,0 +1,33 @@
+# Certificates for a whole fleet, and two installation faults
+
+## Bulk issue
+
+One `certificate issue` process for each request takes 33 hours for 180,000 batteries. Each starts a JVM, builds a Bouncy Castle provider and
+syncs two files. `issue-batch` does that once, verifies and signs with AWS-LC on every core, and syncs only the inventory, since a lost
+certificate can be issued again. These changes were not timed separately.
+
+180,000 distinct P-256 requests took 16.6 s and 18.0 s (about 62 CPU seconds) on 8 CPUs of a machine that was busy with other work.
+`certificate list` then read the 360,000 records in 8.7 s.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Source of the name | The file name, which the administrator controls | The request's subject, with which a device could name another battery |
+| An unusable request | Nothing is issued, as for a fleet import | Skipping it, which a script would not notice |
+| Inventory | One atomically written CSV file for each command | One appended file, which needs a lock and can end in a partial row; the journal, because the authority works without a cluster |
+
+The nodes' TLS stack refuses Ed25519, P-521 and RSA-PSS keys (fault E5). Enabling them would add handshake types whose cost in a reconnect
+storm is unknown, so their requests are refused.
+
+## Renewal by EST is not built
+
+An online intermediate cannot be added under an existing authority: its certificate has a path length limit of 0. Either that certificate is
+issued again for the same key and installed on every node, or gateways get a second trust anchor that counts only for the battery role.
+
+## Installation (fault E9)
+
+| Fault | Reproduction | Fix |
+|---|---|---|
+| Shared archive | Two user ids wrote one `DirectoryArchive` of mode 2770. Under the unit's umask 0077 the second got `AccessDeniedException`. | With umask 0007 both succeed. Changing the mode after creation was rejected: a crash between the two steps leaves a directory that only one settler can use. |
+| `noexec` `/tmp` | In a mount namespace, a dispatch node exited with 70. | The launcher selects another temporary directory, and the node starts. |
+
+Both were checked once as root, outside systemd, and have no automated test.

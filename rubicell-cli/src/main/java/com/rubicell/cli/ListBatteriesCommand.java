@@ -1,0 +1,85 @@
+package com.rubicell.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.model.csv.CsvWriter;
+import com.rubicell.transport.AccessRole;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code fleet list} command. */
+@Command(name = "list", description = "Print the batteries as CSV, in order of enrolment.")
+final class ListBatteriesCommand implements Callable<Integer> {
+  private static final int PAGE_SIZE = 1000;
+  private static final List<String> COLUMNS =
+      List.of(
+          "battery_id",
+          "region_id",
+          "max_charge_w",
+          "max_discharge_w",
+          "capacity_wh",
+          "reserve_wh",
+          "hub_id",
+          "shard",
+          "enrolled_from",
+          "availability",
+          "excluded",
+          "excluded_until",
+          "retired");
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(
+      names = "--where",
+      paramLabel = "COLUMN=VALUE",
+      description = "Only batteries with this value, such as availability=offline. Repeatable.")
+  private Map<String, String> valueByColumn = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    if (!COLUMNS.containsAll(valueByColumn.keySet())) {
+      throw new IllegalArgumentException(
+          "the columns of --where must be among "
+              + COLUMNS
+              + ", but were "
+              + valueByColumn.keySet());
+    }
+    var text = new StringBuilder();
+    var writer = new CsvWriter(text, COLUMNS);
+    try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
+      int offset = 0;
+      JsonNode page;
+      do {
+        page =
+            client
+                .getJson("/v1/batteries?offset=" + offset + "&limit=" + PAGE_SIZE)
+                .path("batteries");
+        page.valueStream()
+            .filter(this::matchesFilters)
+            .map(ListBatteriesCommand::formatRow)
+            .forEach(writer::writeRow);
+        offset += PAGE_SIZE;
+      } while (page.size() == PAGE_SIZE);
+    }
+    spec.commandLine().getOut().append(text).flush();
+    return 0;
+  }
+
+  private boolean matchesFilters(JsonNode battery) {
+    return valueByColumn.entrySet().stream()
+        .allMatch(filter -> battery.path(filter.getKey()).asText("").equals(filter.getValue()));
+  }
+
+  private static Object[] formatRow(JsonNode battery) {
+    return COLUMNS.stream().map(column -> battery.path(column).asText("")).toArray();
+  }
+}

@@ -3,6 +3,8 @@ package com.rubicell.transport;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Locale;
 import java.util.ResourceBundle;
 
@@ -10,6 +12,12 @@ import java.util.ResourceBundle;
 final class MetricDescriptions implements MeterFilter {
   private final ResourceBundle descriptions =
       ResourceBundle.getBundle("com.rubicell.transport.metrics", Locale.ROOT);
+
+  static PrometheusMeterRegistry createRegistry() {
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    registry.config().meterFilter(new MetricDescriptions());
+    return registry;
+  }
 
   @Override
   public Meter.Id map(Meter.Id id) {

@@ -11,7 +11,6 @@ import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -67,8 +66,7 @@ public final class NodeContext implements AutoCloseable {
   private final FileChannel lockFile;
   private final Optional<TlsProvider> tlsProvider;
   private final Revocations revocations = new Revocations();
-  private final PrometheusMeterRegistry meterRegistry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry meterRegistry = MetricDescriptions.createRegistry();
   private final EventLoopGroup nodeGroup = NettyTransport.createEventLoopGroup("node", 1);
   private final EventLoopGroup keepaliveGroup = NettyTransport.createEventLoopGroup("keepalive", 1);
   private final EventLoopGroup linkGroup =

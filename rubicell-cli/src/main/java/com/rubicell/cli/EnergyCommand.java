@@ -62,6 +62,7 @@ public final class EnergyCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--battery: no selected statement has " + unknownIds);
     }
     var keys = new ArrayList<>(sums.keySet());
+    keys.removeIf(key -> !batteryIds.isEmpty() && !batteryIds.contains(key.batteryId()));
     keys.sort(Comparator.comparing(Key::batteryId).thenComparing(Key::regionId));
     var text = new StringBuilder();
     var writer = new CsvWriter(text, COLUMNS);

@@ -124,6 +124,13 @@ class SpanAuditTest {
   }
 
   @Test
+  void listsEachReadingOfASpanOnce() {
+    VerifierRun run = VerifierRun.runCommand("explain", bundles, "--battery", "battery-0", "--csv");
+    assertEquals(
+        2, run.output().lines().filter(line -> line.contains(",4800,")).count(), run.output());
+  }
+
+  @Test
   void listsInstructionsAndCancellationsWithoutAReceipt() throws IOException {
     Path receipts = writeReceipts("booking", "unused");
     String expectedText =

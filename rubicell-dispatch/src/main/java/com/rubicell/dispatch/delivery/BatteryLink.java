@@ -46,10 +46,13 @@ final class BatteryLink {
   /**
    * Records that the battery's uptime had reached {@code uptimeMillis} before now.
    *
-   * @return whether this is the first message of the boot
+   * @return whether this is the first message of the boot. An uptime that steps back, as when a
+   *     32-bit counter wraps, counts as one: the old reference would extend every deadline and
+   *     lease by the step.
    */
   boolean recordUptime(long reportedBootId, long uptimeMillis, long nowMillis) {
-    boolean isNewBoot = referenceMillis < 0 || reportedBootId != bootId;
+    boolean isNewBoot =
+        referenceMillis < 0 || reportedBootId != bootId || uptimeMillis < referenceUptimeMillis;
     // nowMillis is rounded down, so only the next millisecond is certain to be after the message.
     long receiveMillis = nowMillis + 1;
     if (isNewBoot || uptimeMillis > toUptimeMillis(receiveMillis)) {

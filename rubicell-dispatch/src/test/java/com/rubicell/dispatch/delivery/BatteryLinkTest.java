@@ -53,6 +53,15 @@ final class BatteryLinkTest {
     assertEquals(597, link.toUptimeMillis(2000));
   }
 
+  @Test
+  void uptimeThatWrapsWithoutNewBootIdResetsDeadlines() {
+    BatteryLink link = new BatteryLink();
+    link.recordUptime(1, (1L << 32) - 900, 500);
+
+    assertTrue(link.recordUptime(1, 100, 1500));
+    assertEquals(597, link.toUptimeMillis(2000));
+  }
+
   private static long computeUptimeMillis(long gatewayMicros, long offsetMicros) {
     return (offsetMicros + gatewayMicros - gatewayMicros / DeliveryTiming.DRIFT_DIVISOR) / 1000;
   }

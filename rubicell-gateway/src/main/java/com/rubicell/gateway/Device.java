@@ -56,6 +56,11 @@ final class Device {
     return isHub ? Objects.requireNonNull(batteryIds[slot]) : identity.name();
   }
 
+  /** Returns the battery id of a hub's slot that is attached or being looked up. */
+  @Nullable String findBatteryId(int slot) {
+    return slot < batteryIds.length ? batteryIds[slot] : null;
+  }
+
   /** Returns the slot that the battery has, or last had. */
   int getSlot(int batteryIndex) {
     return slotsByBatteryIndex.getOrDefault(batteryIndex, 0);

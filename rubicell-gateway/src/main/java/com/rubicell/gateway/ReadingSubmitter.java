@@ -101,7 +101,7 @@ final class ReadingSubmitter implements UploadListener {
   void addReading(int slot, long second, int energyJoules, long instructionIndex) {
     BatterySession session = getSource().getDevice().findSession(slot);
     if (session == null) {
-      holdUnattachedReading(slot, second, energyJoules, instructionIndex);
+      holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
       return;
     }
     readings.addReading(
@@ -146,11 +146,14 @@ final class ReadingSubmitter implements UploadListener {
       message.readings = new ReadingColumns();
       message.pendingSubmissionCount++;
       for (int row = 0; row < waiting.getReadingCount(); row++) {
-        addReading(
-            waiting.getBatteryIndex(row),
-            waiting.getSecond(row),
-            waiting.getEnergyJoules(row),
-            waiting.getInstructionIndex(row));
+        int slot = waiting.getBatteryIndex(row);
+        if (message.bindSlot(slot, findBatteryId(slot))) {
+          addReading(
+              slot,
+              waiting.getSecond(row),
+              waiting.getEnergyJoules(row),
+              waiting.getInstructionIndex(row));
+        }
       }
       submitMessage();
     }
@@ -176,7 +179,7 @@ final class ReadingSubmitter implements UploadListener {
       if (isBacklog) {
         gateway.credits.postponeCredit(message.connection, gateway.getTickMillis());
       }
-    } else {
+    } else if (message.bindSlot(slotByRow.getInt(row), findBatteryId(slotByRow.getInt(row)))) {
       message.timeoutRejection = UNDECIDED;
       message.readings.addReading(
           slotByRow.getInt(row),
@@ -223,7 +226,8 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   /** An MQTT library resends its unacknowledged messages before the hub can attach their slots. */
-  void holdUnattachedReading(int slot, long second, int energyJoules, long instructionIndex) {
+  void holdUnattachedReading(
+      int slot, @Nullable String batteryId, long second, int energyJoules, long instructionIndex) {
     Device device = getSource().getDevice();
     HeldMessage message = holdMessage();
     if (message.readings.getReadingCount() == 0) {
@@ -237,7 +241,13 @@ final class ReadingSubmitter implements UploadListener {
       message.rejection = message.timeoutRejection;
       return;
     }
-    message.readings.addReading(slot, second, energyJoules, instructionIndex);
+    if (message.bindSlot(slot, batteryId)) {
+      message.readings.addReading(slot, second, energyJoules, instructionIndex);
+    }
+  }
+
+  private @Nullable String findBatteryId(int slot) {
+    return getSource().getDevice().findBatteryId(slot);
   }
 
   private HeldMessage holdMessage() {

@@ -8,8 +8,9 @@ import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.protocol.FormatException;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ final class ReportProcessor implements ReportHandler {
    */
   private final List<Runnable> deferredSlotChanges = new ArrayList<>();
 
-  private final BitSet changingSlots = new BitSet();
+  /** The battery id that each slot has after those changes, or null if it is detached. */
+  private final Int2ObjectMap<@Nullable String> changingSlots = new Int2ObjectOpenHashMap<>();
 
   ReportProcessor(Gateway gateway) {
     this.gateway = gateway;
@@ -84,8 +86,9 @@ final class ReportProcessor implements ReportHandler {
   @Override
   public void handleReading(int slot, long second, int energyJoules, long instructionIndex) {
     messageReadingCount++;
-    if (changingSlots.get(slot)) {
-      gateway.submitter.holdUnattachedReading(slot, second, energyJoules, instructionIndex);
+    if (changingSlots.containsKey(slot)) {
+      gateway.submitter.holdUnattachedReading(
+          slot, changingSlots.get(slot), second, energyJoules, instructionIndex);
     } else {
       gateway.submitter.addReading(slot, second, energyJoules, instructionIndex);
     }
@@ -117,26 +120,26 @@ final class ReportProcessor implements ReportHandler {
   @Override
   public void handleAttach(int slot, String batteryId) {
     Device hub = requireHub("attach");
-    changeSlot(slot, () -> hub.requestAttachment(slot, batteryId));
+    changeSlot(slot, batteryId, () -> hub.requestAttachment(slot, batteryId));
   }
 
   @Override
   public void handleDetach(int slot) {
     Device hub = requireHub("detach");
-    changeSlot(slot, () -> hub.detachSlot(slot));
+    changeSlot(slot, null, () -> hub.detachSlot(slot));
   }
 
-  private void changeSlot(int slot, Runnable change) {
+  private void changeSlot(int slot, @Nullable String batteryId, Runnable change) {
     if (messageReadingCount == 0) {
       change.run();
     } else {
-      changingSlots.set(slot);
+      changingSlots.put(slot, batteryId);
       deferredSlotChanges.add(change);
     }
   }
 
   private @Nullable BatterySession findSession(int slot) {
-    return changingSlots.get(slot) ? null : getSource().getDevice().findSession(slot);
+    return changingSlots.containsKey(slot) ? null : getSource().getDevice().findSession(slot);
   }
 
   private DeviceConnection getSource() {

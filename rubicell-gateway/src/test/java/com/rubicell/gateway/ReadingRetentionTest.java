@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Situations in which a battery must not be told to delete a reading. */
 class ReadingRetentionTest {
@@ -103,7 +105,7 @@ class ReadingRetentionTest {
     fixture.simulation.runFor(Duration.ofSeconds(2));
     assertEquals(Optional.empty(), hub.findEvent("PUBACK"));
 
-    hub.sendReport("{'type':'attach','slot':5,'battery_id':'b2'}");
+    hub.sendReport(formatAttach(5, "b2"));
 
     hub.expectPacket("PUBACK", 0, "");
     hub.expectPacket("PUBACK", 0, "");
@@ -111,6 +113,35 @@ class ReadingRetentionTest {
     hub.sendReport(formatReading(6, second, 1));
     hub.expectPacket("DISCONNECT", 0x87, "slot 6");
     assertEquals(Optional.empty(), hub.findEvent("PUBACK"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b2", "unknown"})
+  void rejectsAHeldReadingOnceItsSlotHasAnotherBattery(String batteryId) {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
+
+    sendRecords(hub, formatAttach(0, batteryId), formatReading(0, second, 1));
+    sendRecords(hub, formatAttach(0, "b3"));
+
+    hub.expectPacket("PUBACK", 0, "");
+    hub.expectPacket("PUBACK", 0x87, "slot 0 changed from battery_id " + batteryId + " to b3");
+    assertEquals(0, countCommittedReadings());
+  }
+
+  @Test
+  void rejectsAMessageWithHeldReadingsOfTwoBatteriesInOneSlot() {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
+
+    sendRecords(
+        hub,
+        formatAttach(0, "b2"),
+        formatReading(0, second, 1),
+        formatAttach(0, "b3"),
+        formatReading(0, second + 1, 2),
+        formatAttach(0, "b2"));
+
+    hub.expectPacket("PUBACK", 0x87, "slot 0 changed");
+    assertEquals(1, countCommittedReadings());
   }
 
   @Test
@@ -152,10 +183,7 @@ class ReadingRetentionTest {
   /** Slot 0 is in shard 1, and slot 1 in shard 0. */
   private JsonClient connectHub() {
     JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
-    sendRecords(
-        hub,
-        "{'type':'attach','slot':0,'battery_id':'b3'}",
-        "{'type':'attach','slot':1,'battery_id':'b2'}");
+    sendRecords(hub, formatAttach(0, "b3"), formatAttach(1, "b2"));
     hub.expectPacket("PUBACK", 0, "");
     hub.awaitEvent("attached");
     return hub;
@@ -168,6 +196,10 @@ class ReadingRetentionTest {
 
   private long countCommittedReadings() {
     return fixture.gateway.getUploader().getStatistics().committedCount();
+  }
+
+  private static String formatAttach(int slot, String batteryId) {
+    return "{'type':'attach','slot':%d,'battery_id':'%s'}".formatted(slot, batteryId);
   }
 
   private static void sendRecords(JsonClient client, String... records) {

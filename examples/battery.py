@@ -22,9 +22,15 @@ from paho.mqtt.properties import Properties
 Record = dict[str, Any]
 
 SILENCE_TIMEOUT_MS = 6_000
+PING_AFTER_SILENCE_MS = 3_250
+PING_TIMEOUT_MS = 1_000
+STABLE_AGE_MS = 30_000
 MAX_BACKOFF_S = 30.0
+MAX_REFUSAL_BACKOFF_S = 8.0
 MAX_BACKWARD_STEP_MS = 75
-MAX_UNACKNOWLEDGED_COUNT = 16  # Paho queues the QoS 1 messages beyond 20, with any status in them.
+MAX_UNACKNOWLEDGED_COUNT = (
+    16  # Paho queues the QoS 1 messages beyond 20, with any status in them.
+)
 COMMITTED_REASON_CODES = (0x00, 0x83)
 
 
@@ -67,7 +73,11 @@ class Battery:
         self.measured_until_ms = get_uptime_ms()
 
     def get_active_setpoint(self, uptime_ms: int) -> Record | None:
-        return self.setpoint if self.setpoint and uptime_ms < get_stop_ms(self.setpoint) else None
+        return (
+            self.setpoint
+            if self.setpoint and uptime_ms < get_stop_ms(self.setpoint)
+            else None
+        )
 
     def apply_setpoint(self, setpoint: Record) -> str:
         uptime_ms = get_uptime_ms()
@@ -100,7 +110,9 @@ class Battery:
                 if offset_ms < right["offset_ms"]:
                     span_ms = right["offset_ms"] - left["offset_ms"]
                     slope = (right["power_w"] - left["power_w"]) / span_ms
-                    return float(left["power_w"] + slope * (offset_ms - left["offset_ms"]))
+                    return float(
+                        left["power_w"] + slope * (offset_ms - left["offset_ms"])
+                    )
         return 0.0
 
     def measure_energy(self, uptime_ms: int) -> None:
@@ -137,7 +149,11 @@ class Battery:
             "energy_j": round(self.energy_j),
             "instruction_index": self.instruction_index,
         }
-        self.open_second, self.energy_j, self.instruction_index = self.open_second + 1, 0.0, 0
+        self.open_second, self.energy_j, self.instruction_index = (
+            self.open_second + 1,
+            0.0,
+            0,
+        )
         return reading
 
     def create_status(self) -> Record:
@@ -150,10 +166,19 @@ class Battery:
 
 
 class ReasonCodeClient(mqtt.Client):
-    """Exposes the PUBACK reason code, which Paho 1.6 does not pass to on_publish."""
+    """Exposes the PUBACK reason code and PINGREQ, which Paho 1.6 keeps private."""
 
     puback_reason_code = 0
+    is_ping_pending = False
     _in_packet: Record
+
+    def send_ping(self) -> None:
+        self.is_ping_pending = True
+        self._send_pingreq()  # type: ignore[attr-defined]
+
+    def _handle_pingresp(self) -> Any:
+        self.is_ping_pending = False
+        return super()._handle_pingresp()  # type: ignore[misc]
 
     def _handle_pubackcomp(self, command_name: str) -> Any:
         packet = self._in_packet["packet"]
@@ -168,12 +193,17 @@ class Session:
         self.battery = battery
         self.is_ready = False
         self.has_requested_credit = False
-        self.last_input_ms = get_uptime_ms()
+        self.was_refused = False
+        self.started_ms = self.last_input_ms = self.last_ping_ms = get_uptime_ms()
         self.readings_by_message_id: dict[int, list[Record]] = {}
         self.client = ReasonCodeClient(protocol=mqtt.MQTTv5)
         self.client.on_connect = lambda client, *_: client.subscribe("v1/json/#")
-        self.client.on_message = lambda _client, _data, message: self.handle_message(message)
-        self.client.on_publish = lambda _client, _data, message_id: self.handle_puback(message_id)
+        self.client.on_message = lambda _client, _data, message: self.handle_message(
+            message
+        )
+        self.client.on_publish = lambda _client, _data, message_id: self.handle_puback(
+            message_id
+        )
         if credentials_directory:
             self.client.tls_set(
                 ca_certs=str(credentials_directory / "ca.pem"),
@@ -192,12 +222,28 @@ class Session:
             while (
                 self.client.loop(timeout=0.02) == mqtt.MQTT_ERR_SUCCESS
                 and get_uptime_ms() - self.last_input_ms < SILENCE_TIMEOUT_MS
+                and self.check_liveness()
             ):
                 self.send_reports()
         except OSError as error:
+            self.was_refused = isinstance(error, ConnectionRefusedError)
             print(f"the connection to {host}:{port} failed: {error}", flush=True)
         self.client.disconnect()
         self.battery.backlog += itertools.chain(*self.readings_by_message_id.values())
+
+    def check_liveness(self) -> bool:
+        """Pings a silent gateway once, and returns False if its answer is overdue."""
+        uptime_ms = get_uptime_ms()
+        if self.last_ping_ms > self.last_input_ms:
+            return (
+                not self.client.is_ping_pending
+                or uptime_ms - self.last_ping_ms < PING_TIMEOUT_MS
+            )
+        is_stable = uptime_ms - self.started_ms > STABLE_AGE_MS
+        if is_stable and uptime_ms - self.last_input_ms > PING_AFTER_SILENCE_MS:
+            self.last_ping_ms = uptime_ms
+            self.client.send_ping()
+        return True
 
     def send_reports(self) -> None:
         while reading := self.battery.take_reading():
@@ -212,13 +258,17 @@ class Session:
             backlog_size = len(self.battery.backlog)
             if backlog_size and not self.has_requested_credit:
                 self.has_requested_credit = True
-                records.append({"type": "credit_request", "reading_count": backlog_size})
+                records.append(
+                    {"type": "credit_request", "reading_count": backlog_size}
+                )
             self.publish_records("report", records)
 
     def publish_records(self, topic_name: str, records: list[Record]) -> None:
         readings = [record for record in records if record["type"] == "reading"]
         topic = f"v1/json/{topic_name}"
-        message = self.client.publish(topic, json.dumps(records), qos=1 if readings else 0)
+        message = self.client.publish(
+            topic, json.dumps(records), qos=1 if readings else 0
+        )
         if readings:
             self.readings_by_message_id[message.mid] = readings
 
@@ -232,7 +282,9 @@ class Session:
     def handle_message(self, message: Any) -> None:
         self.last_input_ms = get_uptime_ms()
         self.send_reports()  # Closes the seconds that ended before this message changes the power.
-        answers = list(filter(None, map(self.handle_record, json.loads(message.payload))))
+        answers = list(
+            filter(None, map(self.handle_record, json.loads(message.payload)))
+        )
         if answers:
             self.publish_records("report", answers)
 
@@ -245,7 +297,10 @@ class Session:
             return battery.create_status()
         if record_type == "setpoint":
             result = battery.apply_setpoint(record)
-            print(f"setpoint {record['setpoint_index']} {result}: {record['profile']}", flush=True)
+            print(
+                f"setpoint {record['setpoint_index']} {result}: {record['profile']}",
+                flush=True,
+            )
             return create_confirmation(record, "apply_by_ms", result)
         if record_type == "renewal":
             if not battery.renew_lease(record):
@@ -262,9 +317,15 @@ class Session:
 def main() -> None:
     parser = argparse.ArgumentParser(description="Run one simulated battery.")
     parser.add_argument("battery_id")
-    parser.add_argument("gateways", nargs="+", metavar="HOST:PORT")
-    parser.add_argument("--credentials", type=Path, help="omit only for a plaintext cluster")
-    parser.add_argument("--charge-wh", type=int, default=7_000, help="initial state of charge")
+    parser.add_argument(
+        "gateways", nargs="+", metavar="HOST:PORT", help="alternate the sites"
+    )
+    parser.add_argument(
+        "--credentials", type=Path, help="omit only for a plaintext cluster"
+    )
+    parser.add_argument(
+        "--charge-wh", type=int, default=7_000, help="initial state of charge"
+    )
     arguments = parser.parse_args()
 
     battery = Battery(arguments.charge_wh)
@@ -280,7 +341,10 @@ def main() -> None:
                 battery.backlog.append(reading)
         session = Session(battery, arguments.credentials)
         session.run_until_closed(host, int(port), arguments.battery_id)
-        backoff_limit_s = 1.0 if session.is_ready else min(2 * backoff_limit_s, MAX_BACKOFF_S)
+        max_backoff_s = MAX_REFUSAL_BACKOFF_S if session.was_refused else MAX_BACKOFF_S
+        backoff_limit_s = (
+            1.0 if session.is_ready else min(2 * backoff_limit_s, max_backoff_s)
+        )
 
 
 if __name__ == "__main__":

@@ -5,7 +5,9 @@ import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.TimerWheel;
 import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -36,8 +38,14 @@ public final class BatteryClient {
 
   private static final int MOVE_TIMEOUT_SECONDS = 10;
 
+  /** A refused connection costs a gateway nothing, so its backoff stops doubling at 8 s. */
+  private static final int MAX_REFUSAL_FAILURE_COUNT = 3;
+
+  /** Bounds the handshakes that stalling gateways can cause. */
+  private static final int MIN_FAILOVER_INTERVAL_SECONDS = 30;
+
   /** Covers the previous gateway's last PUBACK, and the new one's report of the batteries. */
-  private static final int MOVE_OVERLAP_SECONDS = 4;
+  private static final int MOVE_OVERLAP_SECONDS = 5;
 
   /** A report is due at a random phase of each second. */
   private static final int MIN_PHASE_MILLIS = 300;
@@ -70,6 +78,8 @@ public final class BatteryClient {
   private int standbyTimeoutSeconds;
   private boolean isEnabled;
   private boolean isConnecting;
+  private boolean isFailingOver;
+  private int failoverDelaySeconds;
   private boolean isClosed;
   private int failureCount;
   private boolean hasJournalTime;
@@ -268,7 +278,9 @@ public final class BatteryClient {
       if (standby != null) {
         standby.closeConnection();
       }
-      scheduleReconnection(reason, wasStable);
+      if (!isFailingOver) {
+        scheduleReconnection(reason, wasStable ? 0 : failureCount + 1);
+      }
     }
   }
 
@@ -277,15 +289,14 @@ public final class BatteryClient {
     return other != null && other.isAttached(slot);
   }
 
-  private void scheduleReconnection(String reason, boolean wasStable) {
+  private void scheduleReconnection(String reason, int nextFailureCount) {
     isConnecting = false;
     if (!isEnabled || eventLoop.isShuttingDown()) {
       return;
     }
     reportFailure(reason);
-    failureCount = wasStable ? 0 : failureCount + 1;
-
-    selector.selectOther();
+    failureCount = nextFailureCount;
+    selector.selectOther(options.usesFastFailover());
     long backoffMillis =
         Math.min(
             MAX_BACKOFF_MILLIS, (long) MIN_BACKOFF_MILLIS << Math.min(failureCount, Short.SIZE));
@@ -295,7 +306,7 @@ public final class BatteryClient {
   }
 
   private void openConnection() {
-    if (!isEnabled || isConnecting || connection != null) {
+    if (!isEnabled || isConnecting || isFailingOver || connection != null) {
       return;
     }
     isConnecting = true;
@@ -305,18 +316,69 @@ public final class BatteryClient {
         .addListener(
             result -> {
               if (!result.isSuccess()) {
-                scheduleReconnection(result.cause().toString(), false);
+                boolean isRefused =
+                    options.usesFastFailover()
+                        && (result.cause() instanceof ConnectException
+                            || result.cause() instanceof NoRouteToHostException);
+                scheduleReconnection(
+                    result.cause().toString(),
+                    isRefused
+                        ? Math.min(failureCount + 1, MAX_REFUSAL_FAILURE_COUNT)
+                        : failureCount + 1);
               } else if (connection != null && isEnabled) {
-                connection.startSession();
-                var _ =
-                    eventLoop.schedule(
-                        connection::closeUnlessEstablished,
-                        GatewayConnector.TIMEOUT_MILLIS,
-                        TimeUnit.MILLISECONDS);
+                startSession(connection);
               } else if (connection != null) {
                 connection.closeConnection();
               }
             });
+  }
+
+  private void startSession(GatewayConnection opened) {
+    opened.startSession();
+    var _ =
+        eventLoop.schedule(
+            opened::closeUnlessEstablished, GatewayConnector.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Connects to another gateway while keeping {@code source}, so that a wrong suspicion costs one
+   * handshake and disconnects no battery.
+   */
+  void startFailover(GatewayConnection source) {
+    if (isPrimary(source) && !isFailingOver && failoverDelaySeconds == 0) {
+      selector
+          .findAlternative()
+          .ifPresent(
+              address -> {
+                isFailingOver = true;
+                failoverDelaySeconds = MIN_FAILOVER_INTERVAL_SECONDS;
+                openSecondConnection(address, this::finishFailover);
+              });
+    }
+  }
+
+  private void finishFailover(Optional<GatewayConnection> opened) {
+    isFailingOver = false;
+    String reason = "the gateway did not answer a PINGREQ";
+    GatewayConnection previous = connection;
+    if (isEnabled && opened.isPresent() && (previous == null || previous.isUnresponsive())) {
+      reportFailure(reason);
+      connection = opened.get();
+      selector.selectGateway(opened.get().address);
+      if (standby != null) {
+        standby.closeConnection();
+      }
+      standby = previous;
+      if (previous != null) {
+        previous.closeConnection();
+      }
+      startSession(opened.get());
+    } else {
+      opened.ifPresent(GatewayConnection::closeConnection);
+      if (previous == null) {
+        scheduleReconnection(reason, failureCount + 1);
+      }
+    }
   }
 
   private ByteStream.Receiver createConnection(ByteStream stream) {
@@ -325,8 +387,8 @@ public final class BatteryClient {
     return connection;
   }
 
-  /** A failed move changes nothing, and the selector schedules the next one. */
-  private void startMove(InetSocketAddress address) {
+  private void openSecondConnection(
+      InetSocketAddress address, Consumer<Optional<GatewayConnection>> callback) {
     var opened = new AtomicReference<GatewayConnection>();
     options
         .connector()
@@ -338,11 +400,14 @@ public final class BatteryClient {
               opened.set(created);
               return created;
             })
-        .addListener(_ -> Optional.ofNullable(opened.get()).ifPresent(this::startStandby));
+        .addListener(
+            _ ->
+                callback.accept(
+                    Optional.ofNullable(opened.get()).filter(each -> !each.isClosed())));
   }
 
   private void startStandby(GatewayConnection opened) {
-    if (connection == null || standby != null || opened.isClosed()) {
+    if (connection == null || standby != null) {
       opened.closeConnection();
     } else {
       standby = opened;
@@ -361,9 +426,12 @@ public final class BatteryClient {
   }
 
   private void scheduleTick() {
-    long delayMillis = computeTickDelayMillis(getJournalTimeMillis(), computePhaseMillis());
-    TimerWheel.getWheel(eventLoop)
-        .scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::handleTick);
+    scheduleTask(
+        computeTickDelayMillis(getJournalTimeMillis(), computePhaseMillis()), this::handleTick);
+  }
+
+  void scheduleTask(long delayMillis, Runnable task) {
+    TimerWheel.getWheel(eventLoop).scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
   }
 
   private void handleTick() {
@@ -371,9 +439,14 @@ public final class BatteryClient {
       return;
     }
     if (connection != null) {
+      if (options.usesFastFailover()) {
+        connection.checkSilence();
+      }
       connection.advanceTimers();
       if (selector.advanceReturnTimer()) {
-        startMove(selector.getPreferred());
+        // A failed move changes nothing, and the selector schedules the next one.
+        openSecondConnection(
+            selector.getPreferred(), opened -> opened.ifPresent(this::startStandby));
       }
     }
     if (standby != null && --standbyTimeoutSeconds == 0) {

@@ -74,6 +74,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private final ReportWriter reports;
   private final BitSet attachedSlots = new BitSet();
   private final BitSet refusedSlots = new BitSet(0);
+  private final SilenceDetector silence = new SilenceDetector();
   private String closeReason = "the gateway closed the connection";
   private boolean isEstablished;
   private boolean hasAttachedSlot;
@@ -169,10 +170,46 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
         && Integer.bitCount(ageSeconds) == 1) {
       // A busy gateway may have caused the long round trip, so it is measured at doubling
       // intervals.
-      requestNanos = client.getTimerNanos();
-      writeControlPacket(MqttMessage.PINGREQ);
-      flushPackets();
+      sendPing();
     }
+  }
+
+  /** Asks the client to fail over if the gateway is unresponsive. Call it once a second. */
+  void checkSilence() {
+    if (isClosed() || unacknowledgedCount == 0) {
+      return;
+    }
+    long remainingMillis =
+        silence.computeDeadlineMillis(getExcessRoundTripMillis())
+            + ByteStream.getInputLagMillis()
+            - getTimerMillis();
+    if (remainingMillis > 1000) {
+      return;
+    }
+    if (remainingMillis > 0) {
+      client.scheduleTask(remainingMillis, this::checkSilence);
+    } else if (silence.hasPinged()) {
+      client.startFailover(this);
+    } else {
+      silence.recordPing(getTimerMillis());
+      sendPing();
+      checkSilence();
+    }
+  }
+
+  /** Returns whether nothing has arrived since the PINGREQ of {@link #checkSilence}. */
+  boolean isUnresponsive() {
+    return silence.hasPinged();
+  }
+
+  private void sendPing() {
+    requestNanos = client.getTimerNanos();
+    writeControlPacket(MqttMessage.PINGREQ);
+    flushPackets();
+  }
+
+  private long getTimerMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(client.getTimerNanos());
   }
 
   /** Sends each attached battery's status, and the live readings. */
@@ -303,6 +340,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   @Override
   public void receiveBytes(byte[] bytes, int length) {
+    silence.recordInput(getTimerMillis());
     super.receiveBytes(bytes, length);
     requestCredit();
     if (reports.getLength() > 0) {

@@ -2,7 +2,11 @@ package com.rubicell.client.battery;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Chooses a client's gateway so that a fleet spreads evenly again after a failure or a change. */
 final class GatewaySelector {
@@ -55,13 +59,35 @@ final class GatewaySelector {
   /**
    * Selects the preferred gateway or else a random one, among those that have not failed since the
    * last connection. During a rolling restart, only one may have room.
+   *
+   * @param prefersOtherSite whether to select, if possible, a gateway with a host name that has not
+   *     failed
    */
-  void selectOther() {
+  void selectOther(boolean prefersOtherSite) {
     List<InetSocketAddress> others = removeCurrent(untriedGateways);
     untriedGateways = others.isEmpty() ? removeCurrent(gateways) : others;
-    if (!untriedGateways.isEmpty()) {
-      current = untriedGateways.contains(preferred) ? preferred : drawAddress(untriedGateways);
-    }
+    current = findCandidate(untriedGateways, prefersOtherSite).orElse(current);
+  }
+
+  /** Returns a gateway that could replace the current one, without selecting it. */
+  Optional<InetSocketAddress> findAlternative() {
+    return findCandidate(removeCurrent(gateways), true);
+  }
+
+  private Optional<InetSocketAddress> findCandidate(
+      List<InetSocketAddress> untried, boolean prefersOtherSite) {
+    Set<String> failedSites =
+        gateways.stream()
+            .filter(Predicate.not(Set.copyOf(untried)::contains))
+            .map(InetSocketAddress::getHostString)
+            .collect(Collectors.toSet());
+    List<InetSocketAddress> elsewhere =
+        untried.stream().filter(each -> !failedSites.contains(each.getHostString())).toList();
+    List<InetSocketAddress> candidates =
+        prefersOtherSite && !elsewhere.isEmpty() ? elsewhere : untried;
+    return candidates.isEmpty()
+        ? Optional.empty()
+        : Optional.of(candidates.contains(preferred) ? preferred : drawAddress(candidates));
   }
 
   private List<InetSocketAddress> removeCurrent(List<InetSocketAddress> addresses) {

@@ -16,6 +16,8 @@ import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +38,8 @@ class BatteryClientTest {
   private static final String PROBE =
       "{'type':'renewal','boot_id':7,'epoch':1,'setpoint_index':0,'hold_until_ms':0}";
 
+  private static final String PING_REQUEST = (char) 0xC0 + "\0";
+
   private final EmbeddedChannel loop = new EmbeddedChannel();
   private final List<String> events = new ArrayList<>();
   private final List<Boolean> attachmentChanges = new ArrayList<>();
@@ -53,6 +57,11 @@ class BatteryClientTest {
           _ -> {});
   private RecordingStream stream;
   private boolean closesNewStreams;
+  private boolean refusesConnections;
+
+  /** Completes each handshake. */
+  private Future<?> handshake = loop.eventLoop().newSucceededFuture(true);
+
   private long unixMillis = 1_800_000_000_000L;
 
   @BeforeEach
@@ -129,7 +138,7 @@ class BatteryClientTest {
     sendPacket(0x20, "\0\0\0");
     assertEquals(20, client.computePhaseMillis());
 
-    for (int second = 0; second < 10 && !stream.hasSent((char) 0xC0 + "\0"); second++) {
+    for (int second = 0; second < 10 && !stream.hasSent(PING_REQUEST); second++) {
       runSeconds(1);
     }
     sendPacket(0xD0, "");
@@ -154,6 +163,74 @@ class BatteryClientTest {
   }
 
   @Test
+  void failsOverWhenAPingIsUnanswered() {
+    reportReadings(11);
+    RecordingStream previous = stream;
+    runMillis(3200);
+    assertFalse(previous.hasSent(PING_REQUEST));
+    runMillis(1000);
+    assertTrue(previous.hasSent(PING_REQUEST));
+    assertEquals(1, attempts.size());
+    runMillis(100);
+    assertEquals(GATEWAYS, attempts);
+    assertTrue(previous.isClosed);
+    sendTime();
+    assertTrue(stream.hasSent("'credit_request','reading_count':1"));
+    assertEquals(List.of(true, false, true), attachmentChanges);
+  }
+
+  @Test
+  void waitsForTheResponseTimeoutIfThePingIsAnswered() {
+    reportReadings(11);
+    runMillis(4000);
+    sendPacket(0xD0, "");
+    runMillis(1000);
+    assertEquals(1, attempts.size());
+  }
+
+  @Test
+  void staysOnAGatewayThatAnswersDuringTheFailoverAndDoesNotRepeatIt() {
+    reportReadings(11);
+    RecordingStream current = stream;
+    Promise<Boolean> pending = loop.eventLoop().newPromise();
+    handshake = pending;
+    runMillis(4300);
+    RecordingStream abandoned = stream;
+    stream = current;
+    sendAcknowledgement(1, 0);
+    pending.setSuccess(true);
+    reportReadings(12);
+    runMillis(5000);
+    assertTrue(abandoned.isClosed);
+    assertFalse(current.isClosed);
+    assertEquals(GATEWAYS, attempts);
+    assertEquals(List.of(true), attachmentChanges);
+  }
+
+  @Test
+  void keepsAFailoverWhoseHandshakeOutlastsTheResponseTimeout() {
+    reportReadings(11);
+    Promise<Boolean> pending = loop.eventLoop().newPromise();
+    handshake = pending;
+    runMillis(15_000);
+    pending.setSuccess(true);
+    sendTime();
+    assertEquals(GATEWAYS, attempts);
+    assertEquals(List.of(true, false, true), attachmentChanges);
+  }
+
+  @Test
+  void retriesARefusedConnectionAtLeastEveryEightSeconds() {
+    refusesConnections = true;
+    stream.close();
+    for (int round = 0; round < 30; round++) {
+      int attemptCount = attempts.size();
+      runMillis(8020);
+      assertTrue(attempts.size() > attemptCount);
+    }
+  }
+
+  @Test
   void returnsToItsPreferredGatewayWithoutDetachingOrResending() {
     stream.close();
     runUntilReconnected();
@@ -169,8 +246,10 @@ class BatteryClientTest {
     stream = previous;
     sendAcknowledgement(1, 0);
     assertFalse(previous.isClosed);
-    runSeconds(4);
     stream = next;
+    runSeconds(3);
+    sendCommand(PROBE);
+    runSeconds(2);
     sendAcknowledgement(2, 0);
 
     assertEquals(GATEWAYS.getFirst(), attempts.getLast());
@@ -241,6 +320,13 @@ class BatteryClientTest {
     assertEquals(expectedCount, attempts.size());
   }
 
+  private void runMillis(int durationMillis) {
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      loop.advanceTimeBy(10, TimeUnit.MILLISECONDS);
+      loop.runPendingTasks();
+    }
+  }
+
   private void runSeconds(int secondCount) {
     for (int second = 0; second < secondCount; second++) {
       loop.advanceTimeBy(1010, TimeUnit.MILLISECONDS);
@@ -290,13 +376,16 @@ class BatteryClientTest {
       EventLoop eventLoop,
       Function<ByteStream, ByteStream.Receiver> receiverFactory) {
     attempts.add(gateway);
+    if (refusesConnections) {
+      return eventLoop.newFailedFuture(new ConnectException("refused"));
+    }
     stream = new RecordingStream();
     stream.startReceiving(receiverFactory.apply(stream));
     if (closesNewStreams) {
       stream.isClosed = true;
       stream.receiver.handleStreamClosed();
     }
-    return eventLoop.newSucceededFuture(true);
+    return handshake;
   }
 
   private final class RecordingStream implements ByteStream {

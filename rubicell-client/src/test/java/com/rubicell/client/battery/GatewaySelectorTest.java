@@ -12,6 +12,28 @@ import org.junit.jupiter.api.Test;
 
 class GatewaySelectorTest {
   @Test
+  void triesEachSiteBeforeASecondGatewayOfOne() {
+    List<InetSocketAddress> gateways =
+        IntStream.range(0, 15)
+            .mapToObj(port -> InetSocketAddress.createUnresolved("site-" + port % 3, port))
+            .toList();
+    Set<InetSocketAddress> alternatives = new HashSet<>();
+    for (int seed = 0; seed < 200; seed++) {
+      var selector = new GatewaySelector(gateways, 0, new SplittableRandom(seed));
+      alternatives.add(selector.findAlternative().orElseThrow());
+      Set<String> sites = new HashSet<>();
+      for (int attempt = 0; attempt < 3; attempt++) {
+        sites.add(selector.getCurrent().getHostString());
+        selector.selectOther(true);
+      }
+      assertEquals(3, sites.size());
+    }
+    assertEquals(
+        Set.copyOf(gateways.stream().filter(each -> each.getPort() % 3 != 0).toList()),
+        alternatives);
+  }
+
+  @Test
   void triesThePreferredGatewayFirstAndThenEachOtherOnce() {
     List<InetSocketAddress> gateways =
         IntStream.rangeClosed(1, 20)
@@ -19,11 +41,11 @@ class GatewaySelectorTest {
             .toList();
     var selector = new GatewaySelector(gateways, 1, new SplittableRandom(1));
     selector.selectGateway(gateways.getFirst());
-    selector.selectOther();
+    selector.selectOther(true);
     assertEquals(gateways.get(1), selector.getCurrent());
     Set<InetSocketAddress> triedGateways = new HashSet<>();
     for (int i = 2; i < gateways.size(); i++) {
-      selector.selectOther();
+      selector.selectOther(true);
       triedGateways.add(selector.getCurrent());
     }
     assertEquals(Set.copyOf(gateways.subList(2, gateways.size())), triedGateways);

@@ -30,6 +30,7 @@ public final class ConformanceSuite {
   private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration ACKNOWLEDGEMENT_HOLD = Duration.ofSeconds(4);
   private static final int SHORT_LEASE_MILLIS = 2_000;
   private static final int LONG_LEASE_MILLIS = 60_000;
   private static final int MAX_CLOCK_ERROR_MILLIS = 500;
@@ -83,6 +84,8 @@ public final class ConformanceSuite {
             }),
         new Check("reports export as positive joules", () -> expectReading(10, watts)),
         new Check("counts uptime in milliseconds", this::checkUptime),
+        new Check(
+            "stays on a gateway that answers PINGREQ but holds PUBACKs", this::checkSlowGateway),
         new Check(
             "discards a lower index",
             () -> sendSetpoint(createSetpoint(1, 9, 0, LONG_LEASE_MILLIS), STALE)),
@@ -225,6 +228,16 @@ public final class ConformanceSuite {
     gateway.getSubscriber().setBehavior(Behavior.ACKNOWLEDGE);
     gateway.waitForEvent(
         "a resend of " + rejected, RECONNECT_TIMEOUT, Reading.class, rejected::equals);
+  }
+
+  private void checkSlowGateway() throws CheckFailure, InterruptedException {
+    ScriptedConnection connection = gateway.getSubscriber();
+    connection.setBehavior(Behavior.HOLD);
+    Thread.sleep(ACKNOWLEDGEMENT_HOLD);
+    connection.setBehavior(Behavior.ACKNOWLEDGE);
+    if (!connection.isOpen()) {
+      throw new CheckFailure("it disconnected within " + ACKNOWLEDGEMENT_HOLD.toSeconds() + " s");
+    }
   }
 
   private void checkSilentGateway() throws CheckFailure, InterruptedException {

@@ -21,6 +21,9 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -38,6 +41,8 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   enum Behavior {
     ACKNOWLEDGE,
     REJECT,
+    /** PUBACKs wait for the next change of behavior. PINGREQ is answered. */
+    HOLD,
     IGNORE
   }
 
@@ -45,6 +50,7 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   private final ScriptedGateway gateway;
   private Behavior behavior = Behavior.ACKNOWLEDGE;
   private PayloadFormat format = PayloadFormat.JSON;
+  private final List<Integer> heldPacketIds = new ArrayList<>();
   private int testedSlot;
   private boolean isHub;
   private int remainingCredit;
@@ -61,7 +67,17 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   }
 
   void setBehavior(Behavior newBehavior) {
-    eventLoop.execute(() -> behavior = newBehavior);
+    eventLoop.execute(
+        () -> {
+          behavior = newBehavior;
+          heldPacketIds.forEach(packetId -> sendAcknowledgement(packetId, PubAck.SUCCESS));
+          heldPacketIds.clear();
+        });
+  }
+
+  /** May be called from any thread. */
+  boolean isOpen() {
+    return !CompletableFuture.supplyAsync(this::isClosed, eventLoop).join();
   }
 
   /** Sends the records that {@code content} writes. May be called from any thread. */
@@ -139,12 +155,18 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
       if (messageReadingCount > 0) {
         reportError("sent readings at QoS 0");
       }
+    } else if (behavior == Behavior.HOLD) {
+      heldPacketIds.add(packetId);
     } else if (behavior != Behavior.IGNORE) {
-      PubAck reason = behavior == Behavior.REJECT ? PubAck.QUOTA_EXCEEDED : PubAck.SUCCESS;
-      writeControlPacket(
-          MqttMessageBuilders.pubAck().packetId(packetId).reasonCode(reason.byteValue()).build());
-      flushPackets();
+      sendAcknowledgement(
+          packetId, behavior == Behavior.REJECT ? PubAck.QUOTA_EXCEEDED : PubAck.SUCCESS);
     }
+  }
+
+  private void sendAcknowledgement(int packetId, PubAck reason) {
+    writeControlPacket(
+        MqttMessageBuilders.pubAck().packetId(packetId).reasonCode(reason.byteValue()).build());
+    flushPackets();
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.rubicell.client.battery.GatewayConnector;
 import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.simulator.field.Firmware;
 import com.rubicell.simulator.history.BatteryRecorder;
 import com.rubicell.transport.AccessRole;
 import com.rubicell.transport.Identity;
@@ -176,7 +177,8 @@ public final class FleetSimulator implements AutoCloseable {
             options.gateways(),
             connections.size() % gatewayCount,
             PayloadFormat.BINARY,
-            delayed);
+            delayed,
+            options.conditions().firmware() == Firmware.CURRENT);
     return new SimulatedConnection(thread, clientOptions, rows, firstRow, this::logFailure);
   }
 

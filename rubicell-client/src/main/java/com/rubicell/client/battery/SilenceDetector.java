@@ -1,0 +1,37 @@
+package com.rubicell.client.battery;
+
+/**
+ * Finds a gateway that has stopped, before the response timeout does. A gateway that answers a
+ * PINGREQ is running, and whatever delays its PUBACKs may affect all gateways. A healthy connection
+ * needs no extra packet. See journal/site-loss.md.
+ */
+final class SilenceDetector {
+  /** A gateway may batch PUBACKs for 3 s, and the rest covers jitter. */
+  private static final int MAX_SILENCE_MILLIS = 3250;
+
+  /** Covers a round trip of 200 ms with two retransmissions. */
+  private static final int PING_TIMEOUT_MILLIS = 1000;
+
+  private long sinceMillis;
+  private boolean hasPinged;
+
+  void recordInput(long nowMillis) {
+    sinceMillis = nowMillis;
+    hasPinged = false;
+  }
+
+  void recordPing(long nowMillis) {
+    sinceMillis = nowMillis;
+    hasPinged = true;
+  }
+
+  boolean hasPinged() {
+    return hasPinged;
+  }
+
+  /** Returns when a PINGREQ is due or, after one, when its answer is overdue. */
+  long computeDeadlineMillis(long excessRoundTripMillis) {
+    return sinceMillis
+        + (hasPinged ? PING_TIMEOUT_MILLIS + 3 * excessRoundTripMillis : MAX_SILENCE_MILLIS);
+  }
+}

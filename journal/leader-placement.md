@@ -12,7 +12,7 @@ Relaying through a follower cannot help a leader whose own output is slow, and g
 in any case. The question was whether it can be fast enough to make relaying unnecessary. An acknowledgement has 500 ms, of which
 the barrier may take 252.
 
-The prototype is the commit "Try relaying requests through a follower". It relays after one unanswered probe, and hands over after
+The prototype is commit `2da3788`. It relays after one unanswered probe, and hands over after
 about 750 ms. The runs alternated, at 180,000 batteries on one 32-core virtual machine. Each had three cuts of the leader from
 `api|gateway`, in the middle of a burst.
 
@@ -86,3 +86,6 @@ A request for entries was repeated after 120 ms, so a link that needs longer for
 would still send some, and would slow the recovery from a real loss. An overdue request is now followed by a probe, which the source answers
 behind its response. With batches of 17 timeouts each, every entry and snapshot byte crosses once. Subscribers change replica on a timeout,
 so they lengthen it instead. A gateway still repeats an unanswered upload of readings each second.
+
+On a local cluster of 150,000 batteries, `tc` limited an empty replica's connections to 10 Mbit/s. At `e105f15` it was not ready after
+100 s and 123 MB. It is now ready after 20 s and 23 MB.

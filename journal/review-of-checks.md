@@ -46,6 +46,8 @@ detached for 3 s). Both pass after `61ca169`, which addresses such cases. That i
 | `StatementChecker` compares periods over a day old at the last seal only; `JOURNAL_TIME` allows 5% of a clock step; `outcome_unknown` across a restore | Accepted: no earlier scenario reaches them |
 | The production gateway and client replace `GatewayProcess` | Stricter; leases are still checked while disconnected |
 | `RestoreTest`, `ArchiverTest`, `ArchiveFaultTest`, the revocation tests, the provisional price, receipts reported at the last bundle | Accepted, from their descriptions and the removed assertions |
+| `recovery.pml` lets an asserted disk count toward its own recovery | Accepted: the invariant is unchanged, and the code matches. P5 then rests on the administrator being right |
+| `BatteryClientTest` keeps the previous connection for 5 s, was 4 | Accepted: its assertions are unchanged |
 | Tests of the pacer, the session queue, receive delay and pro rata deleted | Accepted: their mechanisms are gone |
 | `BarrierTest`: 80 ms, was 50. A resend: two expiries, was one. Non-delivery: 5% for 50 s, was 20% for 15 s | **Looser.** Accepted as the stated costs of the burst hold, order statistics and the control loop; none checks a promise |
 | A reading may be 15 hours early, was 5 s; the carried-state and interval limits | Looser, as the fixed faults require |

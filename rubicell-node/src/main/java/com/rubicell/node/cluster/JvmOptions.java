@@ -61,26 +61,28 @@ public final class JvmOptions {
               "-Xms64m",
               "-Xmx2g"));
     } else if (role == NodeRole.SETTLER) {
-      options.addAll(List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=4", "-Xms256m", "-Xmx12g"));
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=4", "-Xms64m", "-Xmx12g"));
     } else {
       options.addAll(
           List.of(
               "-XX:+UseZGC",
               "-XX:ConcGCThreads=2",
               "-XX:CICompilerCount=3",
-              "-Xms256m",
-              role == NodeRole.DISPATCH ? "-XX:SoftMaxHeapSize=512m" : "-XX:SoftMaxHeapSize=256m",
+              "-Xms64m",
+              "-XX:SoftMaxHeapSize=" + selectMinHeapMegabytes(role) + "m",
+              // A dispatch replica that took memory back after an idle time would stall a burst.
+              role == NodeRole.DISPATCH ? "-XX:-ZUncommit" : "-XX:ZUncommitDelay=10",
               "-Xmx6g"));
     }
-    if (role == NodeRole.GATEWAY && !sharesFewCores) {
+    if (!sharesFewCores) {
       // Returns the native memory of finished handshakes and compilations; see
       // journal/gateway-io.md.
       options.add("-XX:TrimNativeHeapInterval=10000");
+    }
+    if (role == NodeRole.GATEWAY && !sharesFewCores) {
       options.addAll(NO_SPECULATION_OPTIONS);
     }
     if (role == NodeRole.DISPATCH && !sharesFewCores) {
-      // Taking memory back after an idle time would stall the next burst.
-      options.add("-XX:-ZUncommit");
 
       // One arena of 16 MiB, which is resident from the start. The default allocator would get new
       // memory for the first large messages of a failover; see journal/failover.md.
@@ -97,5 +99,13 @@ public final class JvmOptions {
       options.add("-XX:CompileThresholdScaling=0.05");
     }
     return options;
+  }
+
+  /**
+   * Returns the least soft heap limit. Replicas allocate faster, and would collect continuously
+   * under the lower one; see journal/server-cost.md.
+   */
+  private static int selectMinHeapMegabytes(NodeRole role) {
+    return role == NodeRole.DISPATCH || role == NodeRole.METERING ? 256 : 128;
   }
 }

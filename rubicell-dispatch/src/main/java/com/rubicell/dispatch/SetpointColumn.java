@@ -79,7 +79,14 @@ final class SetpointColumn {
       missingWatts -= room[lastLinkClass--];
     }
     long lastWatts = Math.min(missingWatts, room[lastLinkClass]);
-    moveSetpoints(targetByClass, sign, lastLinkClass, lastWatts, room[lastLinkClass]);
+    if (missingWatts < Math.abs(levelWatts - totalWatts)) {
+      moveAllSetpoints(selectTargets(targetByClass, sign, lastLinkClass + 1, room.length), sign);
+    }
+    moveSomeSetpoints(
+        selectTargets(targetByClass, sign, lastLinkClass, lastLinkClass),
+        sign,
+        lastWatts,
+        room[lastLinkClass]);
     totalWatts = levelWatts - sign * (missingWatts - lastWatts);
   }
 
@@ -131,33 +138,49 @@ final class SetpointColumn {
     return setpoints;
   }
 
-  /**
-   * Moves every setpoint above {@code lastLinkClass}, and that class by {@code lastWatts}. Those
-   * that move in it are spread evenly over the offsets, and so over gateways and hubs.
-   */
-  private void moveSetpoints(
-      int[] targetByClass, int sign, int lastLinkClass, long lastWatts, long lastRoomWatts) {
+  /** Returns targets that leave no room outside the inclusive range of link classes. */
+  private int[] selectTargets(int[] targetByClass, int sign, int minLinkClass, int maxLinkClass) {
+    int[] targets = targetByClass.clone();
+    for (int i = 0; i < targets.length; i++) {
+      int linkClass = capacity.linkClassByClass()[i];
+      if (linkClass < minLinkClass || linkClass > maxLinkClass) {
+        targets[i] = sign > 0 ? 0 : Integer.MAX_VALUE;
+      }
+    }
+    return targets;
+  }
+
+  private void moveAllSetpoints(int[] targetByClass, int sign) {
     int[] classes = capacity.classByOffset();
-    int[] linkClasses = capacity.linkClassByClass();
-    long share = lastWatts * SHARE_SCALE / Math.max(1, lastRoomWatts);
-    long missingWatts = lastWatts;
-    long laterRoomWatts = lastRoomWatts;
-    int lastOffset = lastChangedOffset;
-    // Link classes are in random order, so masks replace branches that would be mispredicted.
     for (int offset = 0; offset < watts.length; offset++) {
-      int classIndex = classes[offset];
-      int roomWatts = Math.max(0, sign * (targetByClass[classIndex] - watts[offset]));
-      int aboveMask = (lastLinkClass - linkClasses[classIndex]) >> 31;
-      int lastClassRoomWatts = roomWatts & (((lastLinkClass ^ linkClasses[classIndex]) - 1) >> 31);
-      laterRoomWatts -= lastClassRoomWatts;
-      int behindMask = (int) ((laterRoomWatts * share - missingWatts * SHARE_SCALE) >> 63);
-      int movedWatts = lastClassRoomWatts & behindMask;
+      watts[offset] += sign * Math.max(0, sign * (targetByClass[classes[offset]] - watts[offset]));
+    }
+  }
+
+  /**
+   * Moves setpoints by {@code changeWatts} in all. Those that move are spread evenly over the
+   * offsets, and so over gateways and hubs.
+   */
+  private void moveSomeSetpoints(
+      int[] targetByClass, int sign, long changeWatts, long totalRoomWatts) {
+    int[] classes = capacity.classByOffset();
+    long share = changeWatts * SHARE_SCALE / Math.max(1, totalRoomWatts);
+    long missingWatts = changeWatts;
+    // By how much the share of the later batteries' room exceeds missingWatts, times SHARE_SCALE.
+    long surplus = totalRoomWatts * share - changeWatts * SHARE_SCALE;
+    int lastOffset = lastChangedOffset;
+    for (int offset = 0; offset < watts.length; offset++) {
+      int roomWatts = Math.max(0, sign * (targetByClass[classes[offset]] - watts[offset]));
+      surplus -= roomWatts * share;
+      // A mask replaces a branch that would be mispredicted.
+      long movedWatts = roomWatts & (surplus >> 63);
       if (movedWatts > missingWatts) {
-        movedWatts = (int) missingWatts;
+        movedWatts = missingWatts;
         lastOffset = offset;
       }
       missingWatts -= movedWatts;
-      watts[offset] += sign * (movedWatts | (roomWatts & aboveMask));
+      surplus += movedWatts * SHARE_SCALE;
+      watts[offset] += sign * (int) movedWatts;
     }
     lastChangedOffset = lastOffset;
   }

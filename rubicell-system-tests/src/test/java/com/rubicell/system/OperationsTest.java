@@ -251,7 +251,13 @@ class OperationsTest {
     CommandResult.runRubicell(arguments).requireSuccess();
     try (Stream<Path> files = Files.list(root.resolve("hosts/core-4.example"))) {
       assertEquals(
-          List.of("cluster.toml", "dispatch-3", "metering-1-1", "rubicell@.service"),
+          List.of(
+              "cluster.toml",
+              "dispatch-3",
+              "metering-1-1",
+              "rubicell@.service",
+              "rubicell@dispatch-3.service.d",
+              "rubicell@metering-1-1.service.d"),
           files.map(file -> file.getFileName().toString()).sorted().toList());
     }
     assertTrue(

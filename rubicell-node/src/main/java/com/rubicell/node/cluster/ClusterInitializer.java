@@ -109,6 +109,7 @@ public final class ClusterInitializer {
         new TrustFile(settings.clusterId(), settings.settlerCount() / 2 + 1, trustedKeys).format();
     Files.writeString(directory.getTrustFile(), trustFile);
     for (NodeId node : nodes) {
+      writeCpuWeight(directory.getHostDirectory(node), node);
       if (hasSigningKey(node)) {
         PrivateFiles.write(
             directory.getNodeDirectory(node).resolve(TrustFile.FILE_NAME), trustFile);
@@ -135,6 +136,20 @@ public final class ClusterInitializer {
       hosts.addAll(directory.configuration().getServiceNames());
     }
     return List.copyOf(hosts);
+  }
+
+  /** Nice values have no effect between systemd services, so each node gets a drop-in file. */
+  private static void writeCpuWeight(Path hostDirectory, NodeId node) throws IOException {
+    int weight =
+        switch (node.role()) {
+          case API, DISPATCH -> 800;
+          case GATEWAY, METERING -> 100;
+          case SETTLER -> 20;
+        };
+    Path dropInDirectory = hostDirectory.resolve("rubicell@" + node + ".service.d");
+    Files.writeString(
+        Files.createDirectories(dropInDirectory).resolve("cpu-weight.conf"),
+        "[Service]\nCPUWeight=" + weight + "\n");
   }
 
   private static boolean hasSigningKey(NodeId node) {

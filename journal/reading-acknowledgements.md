@@ -29,7 +29,7 @@ was overloaded in three.
 |---|---|---|---|
 | 1,250 to 1,550 ms | 5.8%, 2.5%, 6.9% | 1,774, 1,768, 1,751 | |
 | 250 ms earlier | 4.7%, 1.0%, 4.4% | 1,564, 1,593, 1,531 | +11%, +3%, +13% |
-| **Earlier only while the write queue is slow** (`FlushAdvance`) | 4.4%, 1.2%, 2.2% | 1,811, 1,733, 1,747 | 0%, +1%, -2% |
+| **Earlier only while the write queue is slow** (`FlushAdvance`, [since deleted](server-cost.md)) | 4.4%, 1.2%, 2.2% | 1,811, 1,733, 1,747 | 0%, +1%, -2% |
 | That, and 100 ms earlier | 3.2%, 2.0%, 3.9% | 1,667, 1,665, 1,636 | +5%, +4%, +5% |
 
 The third row halves the late share under overload, and costs nothing otherwise. **Wrong guess:** that an earlier

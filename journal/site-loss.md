@@ -65,9 +65,17 @@ batched PUBACKs. The two changes were not measured separately.
 
 The p99 misses the target of 5 s. Detection takes at most 4.25 s on a fast link, and 1.5% of the links take up to 1.5 s a round trip, so those probably set it.
 
-Two more misses, from the battery histories of a run that was stopped before its check:
+One more run for each firmware had three faults, and no violation:
 
-- With `partition,site`, the gateways answer pings, and the batteries returned after 6 to 13 s. Treating a PINGRESP without a PUBACK as silence
-  would shorten that, but must first be shown harmless in a shard's outage.
-- After `kill,all`, 25 s passed from the first battery's return to the last, although refused connections are retried every 8 s. The first connection of
-  that fleet took 22 s too, with 23 cold processes on those CPUs.
+| Fault | Measure | Current | Released |
+|---|---|---|---|
+| `pause,gateway,1000` | Disconnections, of 1,500 batteries | 2 | 0 |
+| `partition,site,15000` | Reconnection p50, p99, maximum | 9.2 s, 10.5 s, 12.5 s | 9.3 s, 11.7 s, 12.7 s |
+| `kill,all,25000` | From the first battery's return to 99%; to all | 31 s; 52 s | 32 s; 35 s |
+
+The last two miss their targets. In a partition the gateways answer pings. Treating a PINGRESP without a PUBACK as silence would
+shorten that, but must first be shown harmless in a shard's outage.
+
+**Wrong guess:** that the 30 s backoff dominates a restart, so that retrying refused connections every 8 s would fix it. That gained nothing here, and the last
+battery was later. Another run of current firmware, stopped before its check, took 25 s for all. The fleet's first connection
+also takes about 20 s, with 23 cold processes on 8 CPUs, so CPU is the likely limit. It needs a run on separate machines.

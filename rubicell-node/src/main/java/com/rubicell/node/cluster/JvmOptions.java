@@ -31,7 +31,7 @@ public final class JvmOptions {
 
   /**
    * Returns the options of every child process: what Netty's native code needs, and this process's
-   * class archive.
+   * class archive and temporary directory.
    */
   static List<String> listCommonOptions() {
     List<String> options =
@@ -39,7 +39,9 @@ public final class JvmOptions {
             List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(
-            option -> option.matches("-XX:(SharedArchiveFile=.*|-UseCompressedOops)|-Xlog:cds.*"))
+            option ->
+                option.matches(
+                    "-XX:(SharedArchiveFile=.*|-UseCompressedOops)|-Xlog:cds.*|-Djava.io.tmpdir=.*"))
         .forEach(options::add);
     return options;
   }

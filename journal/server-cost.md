@@ -84,3 +84,25 @@ to each connection's objects, as in [gateway-io.md](gateway-io.md). With one rep
 
 **The 15 s are missed, and dispatch notices.** The gate costs only 3 s, so it stays. Servers and simulators used 21 of the 32 cores over the whole run, and
 [handshakes](reconnect-storm.md#profile-and-roofline) still set the pace.
+
+## Behind hubs: an open regression
+
+`stress --scale 11.111 --batteries-per-connection 1000 --instructions-per-minute 6000 --no-link-delay --duration-s 20`, one run each.
+Only the first two rows share a machine. None had a violation.
+
+| Version | Cores that the host withheld | Acknowledgement p50 / p99 | Commit p50 | Delivery p99 |
+|---|---|---|---|---|
+| Pro rata, `1e9692a` | 0 | 7.8 / 21 | 4.9 | 228 |
+| The sparse split | 0 | 24 / 71 | 18 | 178 |
+| That, with `PackedBitmap` for results and the lower heap floors | 3.5 | 61 / 135 | 48 | 358 |
+| `1e9692a` again | 3.0 | 14 / 84 | 10 | 514 |
+
+**Acknowledgements are three times slower, and no run has shown a cure.** Two more runs of the new code were stopped by limits
+of 220 and 240 s, without a report; complete runs took 171 to 203 s. One was the only run of `f6196ac`, whose simpler passes in `SetpointColumn` are therefore untimed.
+
+The time is in the commit. In the third row's profile, the leader's thread had about 5,000 samples in the split, or 1.3 ms for an instruction,
+and a burst brings one every 2.5 ms. Moving setpoints took 1,950, encoding them 1,650, and the two earlier passes 1,400. ZGC's
+entry barriers took 1,600, clearing new arrays 450, and merging results 440.
+
+Not tried: choosing batteries in strides, so that a pass visits only those that change; keeping the sums by class between splits; reusing the
+three arrays that each split allocates; and splitting a burst's regions in parallel.

@@ -85,6 +85,7 @@ public final class BatterySession {
   private long previousBootId;
   private boolean hasRebooted;
   private byte declaredLimits;
+  private long expectedStatusMillis;
   private long firstStatusMillis = NO_TIME;
   private long readingMillis = NO_TIME;
 
@@ -144,7 +145,17 @@ public final class BatterySession {
                 statusIntervalMillis * 7 / 8),
             STATUS_INTERVAL_MILLIS,
             SILENCE_TIMEOUT_MILLIS);
-    region.setStatusDeadline(offset, nowMillis + statusIntervalMillis + STATUS_DELAY_MILLIS);
+    // A status that shares a confirmation's packet comes early, and the next one at the usual time.
+    long usualMillis =
+        statusMillis == firstStatusMillis
+            ? 0
+            : Math.min(
+                expectedStatusMillis + STATUS_INTERVAL_MILLIS * 31 / 32,
+                nowMillis + 2 * STATUS_INTERVAL_MILLIS);
+    expectedStatusMillis = Math.max(usualMillis, nowMillis + STATUS_INTERVAL_MILLIS);
+    region.setStatusDeadline(
+        offset,
+        Math.max(expectedStatusMillis, nowMillis + statusIntervalMillis) + STATUS_DELAY_MILLIS);
     statusMillis = nowMillis;
     stateOfChargeWattHours = chargeWattHours - reserveWattHours;
     acceptsContinuations = extension.acceptsContinuations();

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** The batteries' round trip is 80 ms. The first battery gets 0 W of a base power of 0. */
@@ -76,6 +78,24 @@ final class SparseDeliveryTest {
 
     assertEquals(3, battery.receivedSetpointCount);
     assertEquals(2, cluster.batteries.get(1).receivedSetpointCount);
+  }
+
+  @Test
+  void batteryThatReportsEarlyOnceKeepsItsLinkClass() {
+    cluster.runForMillis(10_000);
+    long statusMillis = battery.session.statusMillis;
+    cluster.simulation.runUntil(
+        () -> battery.session.statusMillis != statusMillis, Duration.ofSeconds(2));
+    cluster.runForMillis(100);
+    battery.sendStatus();
+    for (int millis = 0; millis < 3000; millis += 50) {
+      battery.isReachable = millis >= 1000;
+      cluster.runForMillis(50);
+      assertTrue(
+          RegionAvailability.getLinkClass(cluster.awaitLeader().getAvailability(0)[0])
+              > RegionAvailability.AVOIDED_LINK_CLASS,
+          "millis=" + millis);
+    }
   }
 
   @Test

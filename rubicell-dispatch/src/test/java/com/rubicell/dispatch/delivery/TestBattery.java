@@ -147,7 +147,7 @@ final class TestBattery {
     }
   }
 
-  private void sendStatus() {
+  void sendStatus() {
     TestGateway target = gateway;
     BatterySession targetSession = session;
     long bootId = state.getBootId();

@@ -13,3 +13,4 @@
 | After a split vote, an api node that had resent its instructions to the loser waited 100 ms before it sent them to the winner. | Reading `DispatchClient` for causes of slow failovers | A call records its destination as well as its term. Test: `resendsAtOnceToTheWinnerOfASplitVote`. |
 | The limit on outcomes ignored their 64 bytes of columns, so a day of over 10,000 refusals a minute would have brought a snapshot near the 2 GiB limit of an array. | Computing the bound on disk use; not reproduced | The limit counts all bytes. |
 | After a leader had been busy for 20 ms, its next heartbeat overtook its entries and made followers pull them again at once. | A trace of a failover between hosts | A follower waits one more heartbeat interval. Test: `followerPullsNoEntryAtTheFirstHeartbeatAfterAGap`. |
+| Followers pulled entries that were only queued behind a leader's link of 10 kB/s. The second copies delayed the next entries, which were then pulled too, and an instruction took over 500 ms. The delays came in bursts too short for a handover. | The simulation's `LIVENESS` check, seeds 5617 and 10677 at bb55934 | A follower first sends a probe, whose answer follows the pushed entries, and pulls only if that answer arrives without them. A real loss costs one more round trip. Test: `followerPullsNoEntryThatIsQueuedOnASlowLink`, in which 5 entries had been sent 10 times. |

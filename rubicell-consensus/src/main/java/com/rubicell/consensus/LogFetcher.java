@@ -2,6 +2,7 @@ package com.rubicell.consensus;
 
 import com.rubicell.consensus.ReplicaMessage.EntryBatch;
 import com.rubicell.consensus.ReplicaMessage.EntryBatchRequest;
+import com.rubicell.consensus.ReplicaMessage.TransferProbe;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
@@ -23,6 +24,12 @@ final class LogFetcher {
 
   private long progressNanos;
   private boolean hasSeenMissingEntries;
+
+  /** The nonce of the probes for pushed entries since the last progress or request, or 0. */
+  private long probeNonce;
+
+  private long probeNanos;
+  private int probedLeader;
 
   LogFetcher(ReplicaState state, TransferRequest request) {
     this.state = state;
@@ -49,11 +56,15 @@ final class LogFetcher {
 
   void handleTransferEnd(long nonce) {
     request.handleProbeAnswer(nonce);
+    if (probeNonce != 0 && nonce == probeNonce) {
+      requestEntries(probedLeader);
+    }
   }
 
   private void sendRequest(int peer, long firstIndex) {
     if (canAppend()) {
       retryIndex = firstIndex;
+      probeNonce = 0;
       state.sendMessage(
           peer, new EntryBatchRequest(state.createSenderState(), request.start(peer), firstIndex));
     }
@@ -83,11 +94,33 @@ final class LogFetcher {
       hasSeenMissingEntries = true;
       progressNanos = Math.max(progressNanos, nowNanos - state.options.getHeartbeatIntervalNanos());
     } else if (nowNanos - progressNanos > 2 * state.options.getHeartbeatIntervalNanos()) {
-      requestEntries(leader);
+      if (state.isLogInCurrentTerm() && retryIndex == 0) {
+        probePushedEntries(leader, nowNanos);
+      } else {
+        requestEntries(leader);
+      }
     }
   }
 
+  /**
+   * Tells lost entries from those that are queued on a slow link, where a pull would send them
+   * twice. The leader's answer follows them, so only an answer without progress shows a loss. The
+   * interval doubles up to the request timeout, because the answers use that link too.
+   */
+  private void probePushedEntries(int leader, long nowNanos) {
+    if (probeNonce == 0) {
+      probeNonce = state.createNonce();
+    } else if (nowNanos - probeNanos
+        < Math.min(probeNanos - progressNanos, state.options.getRequestTimeoutNanos())) {
+      return;
+    }
+    probeNanos = nowNanos;
+    probedLeader = leader;
+    state.sendMessage(leader, new TransferProbe(state.createSenderState(), probeNonce));
+  }
+
   private void recordProgress() {
+    probeNonce = 0;
     progressNanos = state.getRunningNanos();
     hasSeenMissingEntries = false;
   }

@@ -31,3 +31,13 @@ neither connected. `RestoreTest` now keeps its directory when it fails.
 `OperationsTest` then failed earlier: `cluster status --safe-to-stop` found no peer ready while the cluster
 was accepting instructions. The probable cause is that a new JVM could not finish 14 TLS handshakes within the
 2 s timeout. The command now asks silent nodes twice more, with 5 s. The test is unchanged.
+
+## The simulated administrator ignored a refused price import
+
+Seeds 4002 and 6810 failed `PROGRESS` at bb55934: the final instruction was refused for two minutes. The first guess, a battery
+that stays `not_delivering`, was wrong; the reason was `missing_prices`. Dispatch had been down from the first second to the 13th, so both
+price imports named periods that had begun, and were answered with `period_has_begun`. The administrator ignored that and published
+`gb-balancing`, under which the refusals are required. It now repeats such an import for a later period. The repeat is queued behind
+the ruleset, so the refusal can still occur. The check is unchanged. Test: `repeatsAPriceImportWhosePeriodBeganDuringAnOutage`.
+
+Seeds 11422, 13244, 17524 and 17589 had the same cause. A real administrator can make the same mistake: the leader accepts `gb-balancing` although a region has no prices.

@@ -5,6 +5,7 @@ import com.rubicell.dispatch.request.DispatchRequest.Append;
 import com.rubicell.dispatch.request.DispatchRequest.BatteryAction;
 import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
 import com.rubicell.dispatch.request.DispatchRequest.Command;
+import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -186,6 +187,14 @@ final class SimulatedAdministrator {
       }
       if (!unansweredCommands.isEmpty()) {
         sendUntilAnswered(unansweredCommands.element());
+      }
+      if (command instanceof Append(BidOfferPrices _)
+          && answer instanceof MarketImport report
+          && report.values().stream()
+              .anyMatch(value -> value.result() == MarketImport.Result.PERIOD_HAS_BEGUN)) {
+        // An outage delayed the import, and without prices gb-balancing accepts no instruction.
+        context.statistics().incrementCount("price imports repeated");
+        importPrices();
       }
     }
   }

@@ -317,3 +317,46 @@ leaders stalling for 122 to 220 ms while the killed node restarted, and one more
 
 That directory then ran twice on each version, side by side: 515 and 530 ms at `15d528d`, and 393 and 360 at `4e6597f`. The longest wait for a
 setpoint was 11 to 15 s on both. So the miss is not new. On 16 cores, the two worst directories had 279 and 302 ms, and waits of 3.6 and 2.1 s.
+
+## Violations that quoted displaced spans
+
+One overloaded run on 8 shared CPUs reported 8 violations and 3 elections. Its history was deleted, and the one example that was
+seen quoted an accepted instruction's record with its displaced spans. The first guess was that an answer had differed from its
+lookup across a failover. **Only `P1_UNSENT` reproduces, and it needs CPU starvation, not an injected fault.** That the original
+8 were of this kind remains an inference.
+
+```
+bin/rubicell bench --workload stress --scale 3 --batteries-per-connection 1000 --instructions-per-minute 6000 \
+  --no-link-delay --seed 1 --duration-s 20 --period-s 10 --keep DIR
+```
+
+Each row is one run at `e91dbd6` on a contended host. Runs with fewer than 8 CPUs were confined to them with `taskset` for 22 s
+from offset 0. A pause is `--event OFFSET,pause,dispatch_leader,2000`.
+
+| CPUs | Leader pauses | Elections | Accepted, of 2,000 | `ack_ms.max` | `max_setpoint_wait_ms` | Violations |
+|---:|---|---:|---:|---:|---:|---|
+| 8 | None | 0 | 2,000 | 292 | 3,556 | 0 |
+| 8 | At 5, 10 and 15 s | 3 | 2,000 | 242 | 609 | 0 |
+| 3 | None | 15 | 2,000 | 6,433 | 14,783 | 14 `P1_UNSENT` |
+| 2 | At 5 and 12 s | 17 | 504 | 17,475 | 20,434 | 16 `P1_UNSENT` |
+
+The last run refused 1,461 instructions as `expired` and 35 as `no_quorum`. In all four, every acknowledged reading was counted,
+every statement was verified, and no answer or span differed from its lookup or from the journal.
+
+- **The example's form narrows its kind.** Only `P1_UNSENT` and `P1_REORDERED` print an `InstructionRecord`. `P5_ANSWER_CHANGED`
+  and `P1_LOST` print its answer alone, and `P1_WRONG_SPAN` prints neither. Displaced spans indicate nothing, because nearly every
+  instruction of this workload displaces one.
+- **Reading found nothing that a failover changes in an answer.** The index, hash, span and displaced parts come from the event
+  that every replica derives when it applies the entry. A first answer, a retry and a lookup all read that event. The barrier
+  wait and the unsent flag depend on when the answer is sent, and no check compares them.
+- **The setpoints really did not arrive.** A separate pass over the operator's and the batteries' histories, without the checker,
+  also found 14 and 16 pairs of an instruction and a region. In none had a battery received a setpoint, even an expired one.
+- **Delivery stopped for the whole fleet, not for one region.** On 3 CPUs, no battery received a setpoint from 4 to 13 s or from 14
+  to 20 s. On 2, none did from 2 to 14 s or from 16 to 24 s. A gateway sends only under a recent grant, which P2 requires, and
+  commits took seconds, so stale grants are the probable cause. Grant ages were not recorded. Delivery resumed when the CPUs
+  returned, but batteries still declined a third or more of the setpoints 9 to 12 s later, where the histories end. That was not traced.
+
+`P1_UNSENT` counts its 3 s from an instruction's acknowledgement to its successor's, which is what the operator observes. When
+acknowledgements take seconds, that differs from the span in the journal: 22 of the 30 had spans under 3 s there, the shortest
+451 ms. The other 8 fail by either measure. The check is unchanged. The feed's report of unsent instructions uses the journal's
+spans, and whole instructions rather than regions, so it need not name every instruction that this check does.

@@ -544,7 +544,10 @@ components:
         instruction_id: {$ref: "#/components/schemas/Id"}
         issued_at: {type: string, format: date-time, description: At most 5 s in the past and 1 s in the future.}
         regions: {type: array, minItems: 1, maxItems: 1024, uniqueItems: true, items: {type: string}, description: "Region ids, or only * for the whole fleet."}
-        price_per_mwh: {type: number, description: "GBP, with at most five decimals and a magnitude of at most 1000000. A decimal string is accepted too."}
+        price_per_mwh:
+          description: GBP as a number or a string, with at most five decimals and a magnitude of at most 1000000.
+          if: {not: {type: number}}
+          then: {type: string}
         power_w: {$ref: "#/components/schemas/Power"}
         duration_s: {type: integer, minimum: 1, maximum: 86400}
         profile:

@@ -96,9 +96,10 @@ Only the first two rows share a machine. None had a violation.
 | The sparse split | 0 | 24 / 71 | 18 | 178 |
 | That, with `PackedBitmap` for results and the lower heap floors | 3.5 | 61 / 135 | 48 | 358 |
 | `1e9692a` again | 3.0 | 14 / 84 | 10 | 514 |
+| `b42afbf`, with simpler passes in `SetpointColumn`, and seed 31 | 0.1 | 16 / 92 | 11 | 162 |
 
-**Acknowledgements are three times slower, and no run has shown a cure.** Two more runs of the new code were stopped by limits
-of 220 and 240 s, without a report; complete runs took 171 to 203 s. One was the only run of `f6196ac`, whose simpler passes in `SetpointColumn` are therefore untimed.
+**Acknowledgements are two to four times slower, and no run has shown a cure.** Two more runs of the new code were stopped by limits
+of 220 and 240 s, without a report; complete runs took 171 to 203 s. The last row's run, of later code, completed normally.
 
 The time is in the commit. In the third row's profile, the leader's thread had about 5,000 samples in the split, or 1.3 ms for an instruction,
 and a burst brings one every 2.5 ms. Moving setpoints took 1,950, encoding them 1,650, and the two earlier passes 1,400. ZGC's

@@ -15,12 +15,13 @@
 | A resent message with a `credit_request` was rejected as malformed if it preceded the subscription. Paho takes that PUBACK for success, so its readings were deleted. | Going through each refusal reason. | The request is ignored and the readings are taken. |
 | A pause of all nodes used up a seal's 5 s wait, so punctual readings missed revision 0. | An independent test. | The wait counts polls. A deadline in journal time would have expired during the same pause, and a counter in memory would restart with each leader, so each second is journaled. |
 
-## Open: a search waits for the writes of interval files
+## A search waited for the writes of interval files
 
-Seed 9418 fails `PROGRESS` at bb55934. After an outage of 71 hours, seven batteries send their readings shuffled, and four have not
+Seed 9418 failed `PROGRESS` at bb55934. After an outage of 71 hours, seven batteries send their readings shuffled, and four have not
 finished in two minutes. Backlog commits come in bursts about 3.3 s apart. Each batch has an entry for each of 142 periods, and the
 simulation pages intervals out at 2 gaps, so nearly every entry queues a file write. The next upload's search waits behind all of them.
 
 With the production threshold of 524,288 gaps from entry 200 on, the same outage's last backlog upload is sent after 14 s, and the
-seed passes. The simulation's threshold and timeout are unchanged, and the wait is not fixed. A fix would search unwritten files in
-memory, on another disk queue.
+seed passes. Raising the simulation's threshold would have hidden a real wait, since searches also queued behind snapshots.
+They now have their own disk queue, and read a file from memory until it is written. The seed passes with its threshold and timeout unchanged, but takes minutes
+of CPU time. Test: `findsDuplicatesInFilesThatAwaitTheirWrite`.

@@ -38,7 +38,20 @@ public record IntervalFile(
   /** Each array has one element for each block. */
   public record Directory(long[] firstKeys, long[] minSeconds, int[] endOffsets, int[] checksums) {}
 
-  record Encoded(IntervalFile file, byte[] content) {}
+  record Encoded(IntervalFile file, byte[] content) {
+    byte[] readBytes(int offset, int length) {
+      return Arrays.copyOfRange(content, offset, offset + length);
+    }
+  }
+
+  /** The file's bytes, on disk or in memory. A read of absent bytes is short. */
+  interface Source {
+    byte[] readBytes(int offset, int length);
+  }
+
+  Source createDiskSource(Disk disk) {
+    return (offset, length) -> disk.read(getName(), offset, length);
+  }
 
   /** Encodes {@code start, end, start, end, ...}, which must not be empty. */
   static Encoded encodeIntervals(LongList bounds, long entryIndex) {
@@ -107,7 +120,7 @@ public record IntervalFile(
    *
    * @return false if a part that the search needs is absent or corrupt
    */
-  boolean searchKeys(Disk disk, long[] keys, BitSet foundPositions) {
+  boolean searchKeys(Source source, long[] keys, BitSet foundPositions) {
     Directory directory = null;
     int decodedBlock = -1;
     long[] bounds = {};
@@ -120,7 +133,7 @@ public record IntervalFile(
         continue;
       }
       if (directory == null) {
-        Optional<byte[]> bytes = readRange(disk, directoryOffset, byteCount, directoryChecksum);
+        Optional<byte[]> bytes = readRange(source, directoryOffset, byteCount, directoryChecksum);
         if (bytes.isEmpty()) {
           return false;
         }
@@ -131,7 +144,7 @@ public record IntervalFile(
         continue;
       }
       if (block != decodedBlock) {
-        Optional<long[]> blockBounds = readBlock(disk, directory, block);
+        Optional<long[]> blockBounds = readBlock(source, directory, block);
         if (blockBounds.isEmpty()) {
           return false;
         }
@@ -143,9 +156,10 @@ public record IntervalFile(
     return true;
   }
 
-  private Optional<long[]> readBlock(Disk disk, Directory directory, int block) {
+  private static Optional<long[]> readBlock(Source source, Directory directory, int block) {
     int startOffset = block == 0 ? 0 : directory.endOffsets()[block - 1];
-    return readRange(disk, startOffset, directory.endOffsets()[block], directory.checksums()[block])
+    return readRange(
+            source, startOffset, directory.endOffsets()[block], directory.checksums()[block])
         .map(bytes -> decodeBounds(ByteBuffer.wrap(bytes), directory.firstKeys()[block]));
   }
 
@@ -160,9 +174,10 @@ public record IntervalFile(
     return Arrays.copyOf(bounds, boundCount);
   }
 
-  private Optional<byte[]> readRange(Disk disk, int startOffset, int endOffset, int checksum) {
+  private static Optional<byte[]> readRange(
+      Source source, int startOffset, int endOffset, int checksum) {
     int length = endOffset - startOffset;
-    return Optional.of(disk.read(getName(), startOffset, length))
+    return Optional.of(source.readBytes(startOffset, length))
         .filter(bytes -> bytes.length == length && computeChecksum(bytes, 0, length) == checksum);
   }
 

@@ -5,8 +5,10 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -17,8 +19,8 @@ import java.util.stream.Stream;
  * The {@link IntervalFile}s of one replica. Their list is replicated state, and their content is
  * repaired from peers.
  *
- * <p>Every operation uses the disk queue that writes snapshots. So a file is durable before any
- * snapshot that lists it, and a search sees every file that was added before it.
+ * <p>Writes use the disk queue of snapshots, so a file is durable before any snapshot that lists
+ * it. Searches do not wait for that queue, and read a file from memory until it is written.
  */
 final class IntervalStore {
   /**
@@ -36,6 +38,11 @@ final class IntervalStore {
 
   /** Immutable, and ascending by entry index. */
   private List<IntervalFile> files = List.of();
+
+  private final Map<IntervalFile, IntervalFile.Source> unwrittenFiles = new ConcurrentHashMap<>();
+
+  /** Whether the directory may hold files of an earlier process or snapshot. */
+  private boolean mayHaveUnlistedFiles = true;
 
   private int pendingCheckCount;
   private int scrubPosition;
@@ -63,6 +70,7 @@ final class IntervalStore {
   /** Adopts the list of a snapshot, and fetches the files that this disk lacks, newest first. */
   void restoreFiles(List<IntervalFile> snapshotFiles) {
     setFiles(List.copyOf(snapshotFiles));
+    mayHaveUnlistedFiles = true;
     pendingCheckCount++;
     disk.submit(
         Disk.Queue.BACKGROUND,
@@ -78,6 +86,7 @@ final class IntervalStore {
 
   /** Writes {@code newFiles}, and deletes those that hold only seconds below {@code minSecond}. */
   void addFiles(List<IntervalFile.Encoded> newFiles, long minSecond) {
+    List<IntervalFile> previousFiles = files;
     List<IntervalFile> unexpired =
         Stream.concat(
                 files.stream().filter(file -> file.endSecond() > minSecond),
@@ -86,11 +95,20 @@ final class IntervalStore {
     List<IntervalFile> retained =
         unexpired.subList(Math.max(0, unexpired.size() - MAX_FILE_COUNT), unexpired.size());
     setFiles(retained);
+    boolean needsDeletion =
+        mayHaveUnlistedFiles || retained.size() < previousFiles.size() + newFiles.size();
+    mayHaveUnlistedFiles = false;
+    newFiles.forEach(encoded -> unwrittenFiles.put(encoded.file(), encoded::readBytes));
     disk.execute(
         Disk.Queue.BACKGROUND,
         () -> {
-          deleteOtherFiles(retained);
-          newFiles.forEach(encoded -> encoded.file().writeContent(disk, encoded.content()));
+          if (needsDeletion) {
+            deleteOtherFiles(retained);
+          }
+          for (IntervalFile.Encoded encoded : newFiles) {
+            encoded.file().writeContent(disk, encoded.content());
+            unwrittenFiles.remove(encoded.file());
+          }
         },
         () -> {});
   }
@@ -111,10 +129,10 @@ final class IntervalStore {
             .toList();
     var foundPositions = new BitSet();
     disk.submit(
-        Disk.Queue.BACKGROUND,
+        Disk.Queue.SEARCH,
         () ->
             candidates.stream()
-                .filter(file -> !file.searchKeys(disk, keys, foundPositions))
+                .filter(file -> !file.searchKeys(getSource(file), keys, foundPositions))
                 .toList(),
         damagedFiles -> {
           damagedFiles.forEach(fetcher::fetchFile);
@@ -134,6 +152,10 @@ final class IntervalStore {
                 .flatMap(file -> file.readContent(disk))
                 .orElse(new byte[0]),
         callback);
+  }
+
+  private IntervalFile.Source getSource(IntervalFile file) {
+    return unwrittenFiles.getOrDefault(file, file.createDiskSource(disk));
   }
 
   private void setFiles(List<IntervalFile> newFiles) {

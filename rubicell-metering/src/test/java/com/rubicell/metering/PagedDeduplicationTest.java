@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.journal.disk.Disk;
 import com.rubicell.metering.MeteringFixture.Reading;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
@@ -59,6 +60,23 @@ class PagedDeduplicationTest {
     fixture.simulation.runUntil(() -> fixture.committedTokens.size() == 21, TIMEOUT);
 
     assertEquals(expected, readSortedJournal());
+  }
+
+  @Test
+  void findsDuplicatesInFilesThatAwaitTheirWrite() {
+    NodeId leader = fixture.waitForLeader(0);
+    for (int i = 0; i < 100_000; i++) {
+      fixture.getDisk(leader).execute(Disk.Queue.BACKGROUND, () -> {}, () -> {});
+    }
+    List<Reading> readings = createReadings(8000, 2);
+    fixture.commitReadings(readings);
+
+    fixture.commitReadings(readings);
+
+    assertEquals(readings, readSortedJournal());
+    assertEquals(List.of(), listIntactFiles(leader));
+    fixture.simulation.runFor(Duration.ofMinutes(5));
+    assertFalse(listIntactFiles(leader).isEmpty());
   }
 
   @Test

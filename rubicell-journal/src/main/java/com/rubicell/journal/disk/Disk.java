@@ -18,6 +18,8 @@ public interface Disk {
     WRITE,
     /** Reads for followers and subscribers. */
     READ,
+    /** Searches for duplicates, which uploads of old readings wait for. */
+    SEARCH,
     /** Snapshot writes and other work that nothing waits for. */
     BACKGROUND
   }

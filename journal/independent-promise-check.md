@@ -34,6 +34,11 @@ Six defects were seeded into a record, such as one wrong joule and a missing `di
 | 21, on one node at a time: kill, pause, stutter, partition, delay, empty disk, old disk, wrong clock | 67f27cf | 1,920 | 41,032 | 31 | 381 ms | None |
 | 13 on majorities, whole roles or all nodes | 6c59c9d | 2,409 | 52,486 | 46 | 22 s, in an outage | Finding 4 |
 | 96, on one node of each role at once | 9150b16 | 2,281 | 47,288 | 37 | 313 ms | None |
+| 59 of the last two kinds | bb55934 | 2,720 | 58,836 | 48 | 696 ms with a quorum | Finding 4, once |
+| 67 of the last two kinds, after the last fixes | 1c86c27 | 2,946 | 62,008 | 51 | 783 ms with a quorum and an api node | Finding 4, twice |
+
+In the last two runs, 15 answers took over 500 ms although a quorum and an api node were running. Several nodes were faulty at each of those times, and the
+machine was shared, so the cause is not established. A fleet this small says nothing about peak load.
 
 ## Findings
 

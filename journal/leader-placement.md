@@ -78,7 +78,11 @@ instructions were accepted within 279 ms.
 
 The check reported 182 `P1_WRONG_DELIVERY_RECORD` and nothing else. A battery that changes gateway gets its setpoint again, and the
 simulator did not record that as applied if a continuation had already given it the index. That was fixed afterwards, and the runs at
-180,000, in which batteries move in the same way, have none. This run was not repeated.
+180,000, in which batteries move in the same way, have none.
+
+A second run, of 170 s at `ddf6e93`, repeated G1 to G3 and had no violation. All 5,680 instructions were accepted within 225 ms, and all
+1,401,995 acknowledged readings were counted. Setpoints kept flowing through both faults of the leader, and `cluster status` named each delayed host. The
+longest wait for a setpoint was 4.7 s. The delayed gateway applied none, and its batteries needed up to 15 s to move.
 
 ## Transfers on a slow link
 

@@ -92,3 +92,17 @@ throughput less a weight times the charge. Sorting by score was not tried: it wo
 The wear target of 1.15 is met. **The capacity target of 0.9 is missed** in five regions, with 4 to 14 cycles a week. Rotating faster
 changes nothing, so the rate is not the limit. The likely one, not proved, is that charge is journaled in sixteenths: pro rata keeps all
 batteries within one level, and rotation acts only on a difference of more than one.
+
+## Real TCP
+
+One run of `stress --scale 0.04` for 60 s at `00b8a63` replaced the link model by a network. It delayed what the fleet's host sent by 40 to 70 ms and
+lost 0.6% of it. The servers had nine hosts, and the operator its own. There was no violation or refusal, and no battery became `slow_link`.
+
+| | p50 | p99 | Maximum, ms |
+|---|---|---|---|
+| Acknowledgement | 14 | 129 | 185 |
+| Commit | 12 | 109 | 141 |
+| Delivery | 85 | 173 | 502 |
+
+The barrier adds little, as in the model. **The p99 of 50 ms is not confirmed,** because the commit itself was slow in about six bursts. The replicas
+had two cores each, and their hosts withheld 3% to 19% of the CPU time. That is the likely cause, and is not proved.

@@ -25,3 +25,8 @@ With the production threshold of 524,288 gaps from entry 200 on, the same outage
 seed passes. Raising the simulation's threshold would have hidden a real wait, since searches also queued behind snapshots.
 They now have their own disk queue, and read a file from memory until it is written. The seed passes with its threshold and timeout unchanged, but takes minutes
 of CPU time. Test: `findsDuplicatesInFilesThatAwaitTheirWrite`.
+
+## Open: seed 5678 journals a reading twice
+
+With `00b8a63`, 19,999 of the first 20,000 seeds pass. Seed 5678 fails `P3_READING` after 10 to 25 minutes of CPU time, during the
+shuffled backlog of an outage of 72 hours.

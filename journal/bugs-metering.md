@@ -31,6 +31,6 @@ of CPU time. Test: `findsDuplicatesInFilesThatAwaitTheirWrite`.
 With `00b8a63`, 19,999 of the first 20,000 seeds pass. Seed 5678 fails `P3_READING` after 10 to 25 minutes of CPU time, during the
 shuffled backlog of an outage of 72 hours.
 
-The probable cause is the limit of 16,384 interval files, beyond which a shard forgets the oldest. At the simulation's 2 gaps for each file, the
+The cause is the limit of 16,384 interval files, beyond which a shard forgets the oldest. At the simulation's 2 gaps for each file, the
 run reaches it 3.5 simulated seconds before the failure. Production reaches it at about 4 billion gaps, and settlement then counts only the first copy.
-Neither the limit nor the check was changed. Merging small files would remove both the failure and the run's quadratic time.
+The seed passes in a trial with a limit of 1,048,576. Neither the limit nor the check was changed. Merging small files would remove both the failure and the run's quadratic time.

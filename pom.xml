@@ -18,7 +18,6 @@
     <module>rubicell-metering</module>
     <module>rubicell-dispatch</module>
     <module>rubicell-transport</module>
-    <module>rubicell-replica</module>
     <module>rubicell-verifier</module>
     <module>rubicell-vectors</module>
     <module>rubicell-settler</module>
@@ -26,7 +25,7 @@
     <module>rubicell-audit</module>
     <module>rubicell-gateway</module>
     <module>rubicell-api</module>
-    <module>rubicell-simulator</module>
+    <module>rubicell-loadtest</module>
     <module>rubicell-node</module>
     <module>rubicell-cli</module>
     <module>rubicell-simulation</module>
@@ -117,11 +116,6 @@
       </dependency>
       <dependency>
         <groupId>com.rubicell</groupId>
-        <artifactId>rubicell-replica</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>com.rubicell</groupId>
         <artifactId>rubicell-verifier</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -157,7 +151,7 @@
       </dependency>
       <dependency>
         <groupId>com.rubicell</groupId>
-        <artifactId>rubicell-simulator</artifactId>
+        <artifactId>rubicell-loadtest</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

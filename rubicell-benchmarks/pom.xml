@@ -15,7 +15,7 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-simulator</artifactId>
+      <artifactId>rubicell-loadtest</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

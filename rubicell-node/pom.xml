@@ -23,10 +23,6 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-replica</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.rubicell</groupId>
       <artifactId>rubicell-settler</artifactId>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-simulator</artifactId>
+      <artifactId>rubicell-loadtest</artifactId>
       <exclusions>
         <exclusion>
           <groupId>ch.qos.logback</groupId>

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.rubicell.transport.Identity;
+import com.rubicell.security.Identity;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
@@ -134,7 +134,7 @@ public final class ApiRequest {
     sendJson(problem.getStatus(), problem.toProblem());
   }
 
-  static boolean isHead(RoutingContext routing) {
+  public static boolean isHead(RoutingContext routing) {
     return routing.request().method().equals(HttpMethod.HEAD);
   }
 
@@ -146,7 +146,8 @@ public final class ApiRequest {
         (body + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
-  static void writeBytes(RoutingContext routing, int status, String contentType, byte[] body) {
+  public static void writeBytes(
+      RoutingContext routing, int status, String contentType, byte[] body) {
     if (!routing.response().ended() && !routing.response().closed()) {
       routing
           .response()

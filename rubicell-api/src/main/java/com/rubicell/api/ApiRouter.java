@@ -1,8 +1,8 @@
 package com.rubicell.api;
 
 import com.rubicell.model.dispatch.Fields;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Identity;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Route;
@@ -57,7 +57,7 @@ public final class ApiRouter {
 
   /** Identifies the sender of a request, or throws {@link ApiException}. */
   @FunctionalInterface
-  interface Authenticator {
+  public interface Authenticator {
     Identity authenticateCaller(RoutingContext routing, Endpoint endpoint);
   }
 
@@ -65,7 +65,7 @@ public final class ApiRouter {
   private final Authenticator authenticator;
   private final List<Endpoint> endpoints = new ArrayList<>();
 
-  ApiRouter(Vertx vertx, Authenticator authenticator) {
+  public ApiRouter(Vertx vertx, Authenticator authenticator) {
     this.router = Router.router(vertx);
     this.authenticator = authenticator;
     router.errorHandler(
@@ -91,7 +91,7 @@ public final class ApiRouter {
   }
 
   /** Adds a route that needs no identity. Its body is never read. */
-  void addAnonymous(HttpMethod method, String path, Consumer<RoutingContext> handler) {
+  public void addAnonymous(HttpMethod method, String path, Consumer<RoutingContext> handler) {
     createRoute(method, path)
         .handler(handler::accept)
         .failureHandler(routing -> sendProblem(routing, describeFailure(routing, 0)));
@@ -101,7 +101,7 @@ public final class ApiRouter {
     return List.copyOf(endpoints);
   }
 
-  Router getRouter() {
+  public Router getRouter() {
     return router;
   }
 

@@ -1,7 +1,8 @@
 package com.rubicell.api;
 
-import com.rubicell.transport.CertificateSummary;
-import com.rubicell.transport.Identity;
+import com.rubicell.api.console.ConsoleLogin;
+import com.rubicell.security.CertificateSummary;
+import com.rubicell.security.Identity;
 import com.rubicell.transport.NodeContext;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;

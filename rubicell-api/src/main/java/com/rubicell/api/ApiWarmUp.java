@@ -1,5 +1,7 @@
 package com.rubicell.api;
 
+import com.rubicell.api.route.InstructionRoutes;
+import com.rubicell.api.route.OutcomeFormatter;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
@@ -10,10 +12,10 @@ import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.CertificateAuthority;
-import com.rubicell.transport.Credentials;
-import com.rubicell.transport.Identity;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.Credentials;
+import com.rubicell.security.Identity;
 import com.rubicell.transport.NodeContext;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * A response body for a thread that may block. Each write waits until the socket has taken it, so a
  * slow client holds one buffer. For a HEAD request the first write fails, which stops the producer.
  */
-final class BlockingResponseStream extends OutputStream {
+public final class BlockingResponseStream extends OutputStream {
   private static final long WRITE_TIMEOUT_SECONDS = 60;
 
   private final HttpServerResponse response;
@@ -27,14 +27,14 @@ final class BlockingResponseStream extends OutputStream {
   private boolean isStarted;
 
   /** Must be called on the HTTP thread. */
-  BlockingResponseStream(ApiRequest request) {
+  public BlockingResponseStream(ApiRequest request) {
     this.response = request.getRouting().response();
     this.isHead = ApiRequest.isHead(request.getRouting());
     this.context = request.getRouting().vertx().getOrCreateContext();
   }
 
   /** {@code headerWriter} must set the content length or enable chunked encoding. */
-  void startResponse(String contentType, Consumer<HttpServerResponse> headerWriter) {
+  public void startResponse(String contentType, Consumer<HttpServerResponse> headerWriter) {
     isStarted = true;
     context.runOnContext(
         _ ->
@@ -44,7 +44,7 @@ final class BlockingResponseStream extends OutputStream {
                     .putHeader("x-content-type-options", "nosniff")));
   }
 
-  boolean isStarted() {
+  public boolean isStarted() {
     return isStarted;
   }
 
@@ -62,12 +62,12 @@ final class BlockingResponseStream extends OutputStream {
     awaitOperation(() -> response.write(buffer));
   }
 
-  void endResponse() throws IOException {
+  public void endResponse() throws IOException {
     awaitOperation(response::end);
   }
 
   /** Resets a response with a body, so that the client cannot take it for a complete one. */
-  void abortResponse() {
+  public void abortResponse() {
     context.runOnContext(
         _ -> {
           if (isHead) {

@@ -1,7 +1,7 @@
 package com.rubicell.api;
 
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Identity;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
 import io.vertx.core.Vertx;
 import java.util.HashMap;
 import java.util.List;
@@ -12,14 +12,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * Limits each identity's connections and request rate, so that one client cannot slow the others.
  * Modified only on the HTTP thread.
  */
-final class CallerLimits {
+public final class CallerLimits {
   static final int MAX_CONNECTIONS = 256;
   static final int MAX_REQUESTS_PER_SECOND = 2000;
 
   private final Map<Identity, Integer> connectionCounts = new ConcurrentHashMap<>();
   private final Map<Identity, Integer> requestCounts = new HashMap<>();
 
-  CallerLimits(Vertx vertx) {
+  public CallerLimits(Vertx vertx) {
     vertx.setPeriodic(1000, _ -> requestCounts.clear());
   }
 
@@ -40,7 +40,7 @@ final class CallerLimits {
         .toList();
   }
 
-  void checkRequestRate(Identity caller) {
+  public void checkRequestRate(Identity caller) {
     if (requestCounts.merge(caller, 1, Integer::sum) > MAX_REQUESTS_PER_SECOND) {
       throw new ApiException(
           429,

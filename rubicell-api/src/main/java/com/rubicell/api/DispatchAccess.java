@@ -46,7 +46,7 @@ public final class DispatchAccess {
    * Answers {@code request} with what {@code formatter} makes of the reply. The formatter runs on
    * the HTTP thread and may throw.
    */
-  <R extends DispatchReply> void sendQuery(
+  public <R extends DispatchReply> void sendQuery(
       ApiRequest request,
       DispatchRequest.Query query,
       Class<R> replyType,
@@ -58,7 +58,7 @@ public final class DispatchAccess {
    * Passes the reply to {@code consumer}, which runs on the HTTP thread, must answer {@code
    * request} and may throw.
    */
-  <R extends DispatchReply> void fetchReply(
+  public <R extends DispatchReply> void fetchReply(
       ApiRequest request, DispatchRequest.Query query, Class<R> replyType, Consumer<R> consumer) {
     environment.execute(() -> forwardQuery(request, query, replyType, consumer));
   }
@@ -99,7 +99,7 @@ public final class DispatchAccess {
   }
 
   /** Answers {@code request} with the result of {@code command}. */
-  void sendCommand(ApiRequest request, DispatchRequest.Command command) {
+  public void sendCommand(ApiRequest request, DispatchRequest.Command command) {
     sendCommands(request, List.of(command).iterator());
   }
 
@@ -128,7 +128,7 @@ public final class DispatchAccess {
    * As {@link #sendCommands(ApiRequest, Iterator)}, but adds the result to {@code json}, and leaves
    * the answer to a rejection to {@code rejectionHandler}.
    */
-  void sendCommands(
+  public void sendCommands(
       ApiRequest request,
       Iterator<? extends DispatchRequest.Command> commands,
       ObjectNode json,
@@ -161,7 +161,7 @@ public final class DispatchAccess {
   }
 
   /** Passes the result of {@code command} to {@code resultHandler}, as {@link #fetchReply} does. */
-  void fetchResult(
+  public void fetchResult(
       ApiRequest request,
       DispatchRequest.Command command,
       Consumer<DispatchReply.CommandResult> resultHandler) {
@@ -176,7 +176,7 @@ public final class DispatchAccess {
                                 result.orElseThrow(DispatchAccess::createNoQuorum)))));
   }
 
-  static ApiException createRejection(String detail) {
+  public static ApiException createRejection(String detail) {
     return new ApiException(422, "rejected", detail);
   }
 

@@ -1,9 +1,9 @@
 package com.rubicell.api;
 
-import com.rubicell.transport.Credentials;
+import com.rubicell.security.Credentials;
+import com.rubicell.security.Pem;
+import com.rubicell.security.TlsProvider;
 import com.rubicell.transport.NodeContext;
-import com.rubicell.transport.Pem;
-import com.rubicell.transport.TlsProvider;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -26,14 +26,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** Creates the HTTP/1.1 and HTTP/2 listeners of an api node. */
-final class HttpListeners {
+public final class HttpListeners {
   /** With the default of 64 KiB, a fleet file of 180,000 rows needs over 100 round trips. */
   private static final int STREAM_WINDOW_BYTES = 1 << 20;
 
   private HttpListeners() {}
 
   /** Returns a Vert.x instance with one HTTP thread. */
-  static Vertx createVertx() {
+  public static Vertx createVertx() {
     return Vertx.vertx(
         new VertxOptions()
             .setEventLoopPoolSize(1)
@@ -47,7 +47,7 @@ final class HttpListeners {
   }
 
   /** Returns once the port is open. The node's shutdown closes it, and {@code vertx} too. */
-  static void startListener(
+  public static void startListener(
       NodeContext node,
       Vertx vertx,
       InetSocketAddress address,

@@ -1,7 +1,7 @@
 package com.rubicell.audit;
 
 import com.rubicell.client.operator.ApiClient;
-import com.rubicell.transport.Credentials;
+import com.rubicell.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,7 +1,17 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.PlannedTransfers;
+import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.ScheduleChange;
+import com.rubicell.dispatch.schedule.BookingPlanner;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.dispatch.split.Direction;
+import com.rubicell.dispatch.split.ParallelLoop;
+import com.rubicell.dispatch.split.SplitPolicy;
+import com.rubicell.dispatch.split.Splitter;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;

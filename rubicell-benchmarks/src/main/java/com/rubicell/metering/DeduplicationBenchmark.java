@@ -1,10 +1,10 @@
 package com.rubicell.metering;
 
 import com.rubicell.journal.disk.Disk;
+import com.rubicell.node.storage.FileDisk;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.VersionedCodec;
-import com.rubicell.replica.FileDisk;
 import com.rubicell.testkit.Simulation;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package com.rubicell.cli;
 
 import com.rubicell.audit.AuditStatementsCommand;
 import com.rubicell.client.operator.ApiClient;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
 

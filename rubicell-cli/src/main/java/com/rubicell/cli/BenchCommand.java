@@ -2,12 +2,12 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.loadtest.bench.Benchmark;
+import com.rubicell.loadtest.bench.BenchmarkOptions;
+import com.rubicell.loadtest.bench.RunDirectory;
+import com.rubicell.loadtest.workload.NamedWorkload;
+import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.node.scheduling.ThreadScheduler;
-import com.rubicell.simulator.bench.Benchmark;
-import com.rubicell.simulator.bench.BenchmarkOptions;
-import com.rubicell.simulator.bench.RunDirectory;
-import com.rubicell.simulator.workload.NamedWorkload;
-import com.rubicell.simulator.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

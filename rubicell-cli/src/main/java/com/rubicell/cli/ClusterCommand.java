@@ -2,13 +2,13 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.configuration.Topology;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
 import com.rubicell.node.cluster.ConfigurationChecks;
 import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Topology;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

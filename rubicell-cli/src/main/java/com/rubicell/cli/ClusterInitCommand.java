@@ -1,10 +1,10 @@
 package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
 import com.rubicell.node.cluster.LocalTopology;
-import com.rubicell.transport.ClusterConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

@@ -5,7 +5,7 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -1,10 +1,10 @@
 package com.rubicell.cli;
 
+import com.rubicell.configuration.Topology;
+import com.rubicell.loadtest.conformance.ConformanceSuite;
+import com.rubicell.loadtest.conformance.ScriptedGateway;
 import com.rubicell.model.dispatch.Fields;
-import com.rubicell.simulator.conformance.ConformanceSuite;
-import com.rubicell.simulator.conformance.ScriptedGateway;
-import com.rubicell.transport.Credentials;
-import com.rubicell.transport.Topology;
+import com.rubicell.security.Credentials;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;

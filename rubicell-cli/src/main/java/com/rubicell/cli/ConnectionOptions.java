@@ -1,10 +1,10 @@
 package com.rubicell.cli;
 
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.configuration.Topology;
 import com.rubicell.node.cluster.ClusterDirectory;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Credentials;
-import com.rubicell.transport.Topology;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

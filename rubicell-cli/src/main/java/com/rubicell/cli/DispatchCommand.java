@@ -6,7 +6,7 @@ import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -6,7 +6,7 @@ import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.csv.CsvWriter;
 import com.rubicell.model.statement.ListedStatement;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

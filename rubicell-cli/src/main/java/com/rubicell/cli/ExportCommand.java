@@ -8,7 +8,7 @@ import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.ListedStatement;
 import com.rubicell.model.statement.StatementSummary;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Path;

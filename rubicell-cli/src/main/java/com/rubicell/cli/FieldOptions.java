@@ -1,10 +1,10 @@
 package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.rubicell.simulator.field.BatteryModel;
-import com.rubicell.simulator.field.FieldConditions;
-import com.rubicell.simulator.field.Firmware;
-import com.rubicell.simulator.field.LinkModel;
+import com.rubicell.loadtest.field.BatteryModel;
+import com.rubicell.loadtest.field.FieldConditions;
+import com.rubicell.loadtest.field.Firmware;
+import com.rubicell.loadtest.field.LinkModel;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

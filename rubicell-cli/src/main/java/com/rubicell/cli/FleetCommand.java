@@ -7,7 +7,7 @@ import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.Fields;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

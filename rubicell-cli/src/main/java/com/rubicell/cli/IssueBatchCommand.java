@@ -1,14 +1,14 @@
 package com.rubicell.cli;
 
 import com.rubicell.node.cluster.ClusterDirectory;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.CertificateAuthority;
-import com.rubicell.transport.CertificateSummary;
-import com.rubicell.transport.Credentials;
-import com.rubicell.transport.Identity;
-import com.rubicell.transport.NativeCrypto;
-import com.rubicell.transport.Pem;
-import com.rubicell.transport.SigningRequests;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.CertificateSummary;
+import com.rubicell.security.Credentials;
+import com.rubicell.security.Identity;
+import com.rubicell.security.NativeCrypto;
+import com.rubicell.security.Pem;
+import com.rubicell.security.SigningRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

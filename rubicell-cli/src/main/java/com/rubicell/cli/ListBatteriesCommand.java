@@ -3,7 +3,7 @@ package com.rubicell.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvWriter;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package com.rubicell.cli;
 
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.CertificateSummary;
-import com.rubicell.transport.Identity;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateSummary;
+import com.rubicell.security.Identity;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,8 +1,8 @@
 package com.rubicell.cli;
 
-import com.rubicell.simulator.workload.BurstPattern;
-import com.rubicell.simulator.workload.GeneratorOptions;
-import com.rubicell.simulator.workload.Range;
+import com.rubicell.loadtest.workload.BurstPattern;
+import com.rubicell.loadtest.workload.GeneratorOptions;
+import com.rubicell.loadtest.workload.Range;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.dispatch.Fields;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Collectors;

@@ -2,8 +2,8 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.security.AccessRole;
 import com.rubicell.settlement.Ruleset;
-import com.rubicell.transport.AccessRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.statement.ListedStatement;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.model.statement.StatementSummary;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;

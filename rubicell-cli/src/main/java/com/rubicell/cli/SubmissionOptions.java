@@ -3,7 +3,7 @@ package com.rubicell.cli;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.OperatorClient;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package com.rubicell.cli;
 
-import com.rubicell.transport.CertificateAuthority;
+import com.rubicell.security.CertificateAuthority;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 

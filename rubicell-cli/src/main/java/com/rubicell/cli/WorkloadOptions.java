@@ -1,11 +1,11 @@
 package com.rubicell.cli;
 
-import com.rubicell.simulator.workload.DayAheadSchedule;
-import com.rubicell.simulator.workload.EventsCsv;
-import com.rubicell.simulator.workload.GeneratorOptions;
-import com.rubicell.simulator.workload.NamedWorkload;
-import com.rubicell.simulator.workload.Workload;
-import com.rubicell.simulator.workload.WorkloadDirectory;
+import com.rubicell.loadtest.workload.DayAheadSchedule;
+import com.rubicell.loadtest.workload.EventsCsv;
+import com.rubicell.loadtest.workload.GeneratorOptions;
+import com.rubicell.loadtest.workload.NamedWorkload;
+import com.rubicell.loadtest.workload.Workload;
+import com.rubicell.loadtest.workload.WorkloadDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

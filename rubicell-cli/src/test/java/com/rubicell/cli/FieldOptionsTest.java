@@ -2,10 +2,10 @@ package com.rubicell.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.rubicell.simulator.field.BatteryModel;
-import com.rubicell.simulator.field.FieldConditions;
-import com.rubicell.simulator.field.Firmware;
-import com.rubicell.simulator.field.LinkModel;
+import com.rubicell.loadtest.field.BatteryModel;
+import com.rubicell.loadtest.field.FieldConditions;
+import com.rubicell.loadtest.field.Firmware;
+import com.rubicell.loadtest.field.LinkModel;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.Overtake;

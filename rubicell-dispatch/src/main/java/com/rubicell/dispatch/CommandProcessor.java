@@ -1,5 +1,9 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.fleet.Battery;
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.Registry;
+import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.market.ImportPlan;
 import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchReply;

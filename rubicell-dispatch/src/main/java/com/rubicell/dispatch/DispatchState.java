@@ -1,11 +1,19 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.delivery.BatteryEnrolment;
-import com.rubicell.dispatch.delivery.DeliveryCounts;
-import com.rubicell.dispatch.delivery.DeliveryHost;
+import com.rubicell.dispatch.delivery.leader.DeliveryHost;
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.fleet.Battery;
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.ImportLedger;
+import com.rubicell.dispatch.fleet.RatingHistory;
+import com.rubicell.dispatch.fleet.Registry;
 import com.rubicell.dispatch.market.MarketLedger;
+import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.IdTable;
+import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealContext;
+import com.rubicell.dispatch.split.WearLedger;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
@@ -22,7 +30,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 
 /** The committed state of a dispatch replica, apart from delivery and seals. */
-final class DispatchState implements DeliveryHost, SealContext {
+public final class DispatchState implements DeliveryHost, SealContext {
   private final long periodMillis;
   private final int settlerQuorumSize;
   private Fleet fleet = new Fleet(Fleet.Snapshot.EMPTY);
@@ -44,14 +52,14 @@ final class DispatchState implements DeliveryHost, SealContext {
       @Since(2) List<RatingHistory.Change> ratingChanges,
       @Since(2) WearLedger.Snapshot wear) {}
 
-  DispatchState(ClusterSettings settings) {
+  public DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
     market =
         new MarketLedger(periodMillis, List.of(), MarketLedger.Snapshot.createEmpty(List.of()));
     settlerQuorumSize = settings.settlerCount() / 2 + 1;
   }
 
-  Snapshot captureSnapshot() {
+  public Snapshot captureSnapshot() {
     return new Snapshot(
         fleet.captureSnapshot(),
         schedule.captureSnapshot(),
@@ -64,7 +72,7 @@ final class DispatchState implements DeliveryHost, SealContext {
   }
 
   /** Replaces every part, so callers must not keep references to the parts. */
-  void restoreSnapshot(Snapshot snapshot) {
+  public void restoreSnapshot(Snapshot snapshot) {
     fleet = new Fleet(snapshot.fleet());
     schedule = new Schedule(snapshot.schedule());
     events = new EventStore(snapshot.events());
@@ -96,18 +104,18 @@ final class DispatchState implements DeliveryHost, SealContext {
     }
   }
 
-  long getPeriod(long timeMillis) {
+  public long getPeriod(long timeMillis) {
     return Math.floorDiv(timeMillis, periodMillis);
   }
 
   /**
    * Returns whether the committed ruleset of the period of {@code timeMillis} has the span rule.
    */
-  boolean isSpanRuleInForce(long timeMillis) {
+  public boolean isSpanRuleInForce(long timeMillis) {
     return getPeriod(timeMillis) >= market.getTimeline().getFirstSpanRulePeriod();
   }
 
-  long getPeriodStartMillis(long period) {
+  public long getPeriodStartMillis(long period) {
     return period * periodMillis;
   }
 
@@ -117,19 +125,19 @@ final class DispatchState implements DeliveryHost, SealContext {
     fleet.applyRatingChange(change);
   }
 
-  Fleet getFleet() {
+  public Fleet getFleet() {
     return fleet;
   }
 
-  Schedule getSchedule() {
+  public Schedule getSchedule() {
     return schedule;
   }
 
-  EventStore getEvents() {
+  public EventStore getEvents() {
     return events;
   }
 
-  IdTable createIdTable(LongStream instructionIndexes) {
+  public IdTable createIdTable(LongStream instructionIndexes) {
     var indexes = new LongArrayList();
     List<String> instructionIds = new ArrayList<>();
     for (long index : instructionIndexes.sorted().distinct().toArray()) {
@@ -142,15 +150,15 @@ final class DispatchState implements DeliveryHost, SealContext {
     return new IdTable(fleet.getRegionIds(), indexes.toLongArray(), instructionIds);
   }
 
-  Registry getRegistry() {
+  public Registry getRegistry() {
     return registry;
   }
 
-  WearLedger getWear() {
+  public WearLedger getWear() {
     return wear;
   }
 
-  MarketLedger getMarket() {
+  public MarketLedger getMarket() {
     return market;
   }
 

@@ -1,5 +1,7 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.request.DispatchReply.BatteryError;
 import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.model.dispatch.ArchiveProgress;
@@ -31,7 +33,7 @@ import java.util.TreeSet;
  * Checks an entry that another node proposes. A journaled entry cannot be withdrawn, and settlement
  * must be able to replay it.
  */
-final class EntryValidator {
+public final class EntryValidator {
   private EntryValidator() {}
 
   static Optional<String> findError(
@@ -44,7 +46,7 @@ final class EntryValidator {
     }
   }
 
-  static Optional<Rejected> findImportError(DispatchState state, FleetImportPart part) {
+  public static Optional<Rejected> findImportError(DispatchState state, FleetImportPart part) {
     Fleet fleet = state.getFleet();
     Set<String> batteryIds = new LinkedHashSet<>();
     Set<String> regionIds = new TreeSet<>(fleet.getRegionIds());

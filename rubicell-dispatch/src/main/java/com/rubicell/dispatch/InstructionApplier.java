@@ -1,14 +1,18 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.Schedule.Level;
-import com.rubicell.dispatch.delivery.DeliveryCoordinator;
-import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.query.EventChunk;
+import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.dispatch.request.ScheduleChange.Displacement;
 import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;

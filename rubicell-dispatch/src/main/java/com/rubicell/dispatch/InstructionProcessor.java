@@ -1,7 +1,9 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.delivery.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.market.MarketLeader;
+import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchEvent.Decision;
 import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
@@ -9,7 +11,9 @@ import com.rubicell.dispatch.request.DispatchEvent.InstructionRefused;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
+import com.rubicell.dispatch.split.Splitter;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -26,8 +30,8 @@ import java.util.function.Consumer;
  * fully applied, and this class knows what was appended since. Every answer is derived from the
  * applied entry, so a first attempt and a retry take the same path.
  */
-final class InstructionProcessor {
-  static final long MAX_AGE_MILLIS = 5_000;
+public final class InstructionProcessor {
+  public static final long MAX_AGE_MILLIS = 5_000;
   static final long MAX_CLOCK_LEAD_MILLIS = 1_000;
 
   /**

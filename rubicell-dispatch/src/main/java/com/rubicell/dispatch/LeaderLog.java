@@ -18,7 +18,7 @@ import java.util.TreeMap;
 /**
  * The journal as one leadership sees it. Nothing that it schedules runs after that leadership ends.
  */
-final class LeaderLog {
+public final class LeaderLog {
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final TreeMap<Long, List<Runnable>> tasksByIndex = new TreeMap<>();
@@ -37,11 +37,11 @@ final class LeaderLog {
     appliedIndex = journal.getNextIndex() - 1;
   }
 
-  long getTimeMillis() {
+  public long getTimeMillis() {
     return journal.getNextEntryTimeMillis();
   }
 
-  long getAppliedIndex() {
+  public long getAppliedIndex() {
     return appliedIndex;
   }
 
@@ -50,7 +50,7 @@ final class LeaderLog {
     return lastInstructionMillis;
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return journal.getAdmission() == Admission.OPEN;
   }
 
@@ -58,14 +58,14 @@ final class LeaderLog {
    * Returns whether there is room for work that was already admitted, if need be in the disk's
    * reserve.
    */
-  boolean canUseReserve() {
+  public boolean canUseReserve() {
     return journal.getAdmission().allowsReserve();
   }
 
   /**
    * Appends an entry that was decided at journal time {@code timeMillis}, and returns its index.
    */
-  long appendEntry(DispatchEntry entry, long timeMillis) {
+  public long appendEntry(DispatchEntry entry, long timeMillis) {
     long index =
         journal
             .append(entry.getType(), entry.getHeaderPeriod(), timeMillis, entry.encode())
@@ -92,7 +92,7 @@ final class LeaderLog {
   }
 
   /** Returns whether an unapplied entry may change the region's schedule or setpoints. */
-  boolean hasUnappliedSplit(int regionIndex) {
+  public boolean hasUnappliedSplit(int regionIndex) {
     return Math.max(lastCancellationIndex, lastSplitIndexByRegion.getOrDefault(regionIndex, 0L))
         > appliedIndex;
   }
@@ -118,11 +118,11 @@ final class LeaderLog {
    * Runs {@code task} once the applied state holds every entry that any leader committed before
    * this call.
    */
-  void awaitCurrentState(Runnable task) {
+  public void awaitCurrentState(Runnable task) {
     journal.confirmCommitIndex(index -> awaitApplied(index, task));
   }
 
-  Cancellable schedule(long delayNanos, Runnable task) {
+  public Cancellable schedule(long delayNanos, Runnable task) {
     return environment.schedule(delayNanos, () -> runWhileLeading(task));
   }
 

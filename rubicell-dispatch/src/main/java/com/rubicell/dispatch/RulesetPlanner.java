@@ -1,5 +1,7 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.RatingRestatement;

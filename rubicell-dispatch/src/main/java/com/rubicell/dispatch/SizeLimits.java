@@ -1,6 +1,8 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.consensus.JournalReplica;
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.ImportLedger;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -11,7 +13,7 @@ import java.util.Optional;
 /**
  * Keeps each entry and the snapshot within what a replica can store. See journal/size-limits.md.
  */
-final class SizeLimits {
+public final class SizeLimits {
   /** Leaves room for an instruction's other fields, the largest of which lists bookings at risk. */
   private static final long MAX_COLUMN_BYTES = JournalReplica.MAX_PAYLOAD_BYTES - (2 << 20);
 
@@ -19,7 +21,7 @@ final class SizeLimits {
    * What the events, the batteries and a staged import share of a snapshot, which must fit in one
    * array. The remaining 347 MB are for the schedule, open deliveries and the registry.
    */
-  static final long SHARED_SNAPSHOT_BYTES = 1_800_000_000;
+  public static final long SHARED_SNAPSHOT_BYTES = 1_800_000_000;
 
   /** Leaves the events of several hours at peak. */
   private static final long MAX_FLEET_BYTES = 1_500_000_000;

@@ -1,7 +1,8 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.delivery.DeliveryCoordinator;
-import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;

@@ -3,6 +3,8 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.query.EventChunk;
+import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.dispatch.request.SpanInForce;

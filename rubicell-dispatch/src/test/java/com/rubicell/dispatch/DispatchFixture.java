@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.consensus.ReplicaOptions;
-import com.rubicell.dispatch.delivery.BatterySession;
-import com.rubicell.dispatch.delivery.BatterySink;
-import com.rubicell.dispatch.delivery.GatewayDelivery;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
+import com.rubicell.dispatch.delivery.gateway.BatterySink;
+import com.rubicell.dispatch.delivery.gateway.GatewayDelivery;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.CommandResult;
@@ -48,9 +48,9 @@ import java.util.stream.Stream;
  * Three dispatch replicas, an api node and a gateway with directly attached batteries, in simulated
  * time.
  */
-final class DispatchFixture implements BatterySink {
+public final class DispatchFixture implements BatterySink {
   static final int PERIOD_SECONDS = 30;
-  static final ClusterSettings SETTINGS =
+  public static final ClusterSettings SETTINGS =
       new ClusterSettings(
           "test",
           1,

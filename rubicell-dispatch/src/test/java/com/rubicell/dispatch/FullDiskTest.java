@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.LeaderTracker;
-import com.rubicell.dispatch.delivery.GatewayDelivery;
+import com.rubicell.dispatch.delivery.gateway.GatewayDelivery;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;

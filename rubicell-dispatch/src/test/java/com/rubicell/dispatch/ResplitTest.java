@@ -2,7 +2,7 @@ package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.ClientMessages.CandidateNotice;
 import com.rubicell.consensus.ClientMessages.LeaderNotice;
-import com.rubicell.dispatch.delivery.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.JournalReplica;
+import com.rubicell.dispatch.query.EventChunk;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.FleetImportPart;

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.dispatch.delivery.GatewayReport;
+import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Refused;

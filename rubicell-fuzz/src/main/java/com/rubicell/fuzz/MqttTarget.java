@@ -1,10 +1,10 @@
 package com.rubicell.fuzz;
 
 import com.rubicell.model.battery.Topic;
-import com.rubicell.transport.mqtt.ByteStream;
-import com.rubicell.transport.mqtt.MqttConnection;
-import com.rubicell.transport.mqtt.MqttProtocolException;
-import com.rubicell.transport.mqtt.TopicTable;
+import com.rubicell.mqtt.ByteStream;
+import com.rubicell.mqtt.MqttConnection;
+import com.rubicell.mqtt.MqttProtocolException;
+import com.rubicell.mqtt.TopicTable;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;

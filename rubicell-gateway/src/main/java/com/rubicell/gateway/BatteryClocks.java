@@ -1,6 +1,6 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.metering.ReadingColumns;
 import java.util.Comparator;

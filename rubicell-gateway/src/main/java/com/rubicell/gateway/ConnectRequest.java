@@ -1,9 +1,9 @@
 package com.rubicell.gateway;
 
 import com.rubicell.model.battery.ProtocolLimits;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Identity;
-import com.rubicell.transport.mqtt.MqttProtocolException;
+import com.rubicell.mqtt.MqttProtocolException;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;

@@ -1,6 +1,6 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.OutageDetector;
+import com.rubicell.dispatch.delivery.leader.OutageDetector;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.Message;

@@ -1,6 +1,6 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.metering.ReadingUploader;
 import com.rubicell.model.battery.ProtocolLimits;
 import java.util.HashMap;

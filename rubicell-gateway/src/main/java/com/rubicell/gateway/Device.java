@@ -1,9 +1,9 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.BatteryEnrolment;
-import com.rubicell.dispatch.delivery.BatterySession;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Identity;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;

@@ -1,16 +1,16 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.BatteryEnrolment;
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.model.battery.CommandWriter;
 import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.Topic;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.CertificateSummary;
-import com.rubicell.transport.mqtt.ByteStream;
-import com.rubicell.transport.mqtt.MqttConnection;
-import com.rubicell.transport.mqtt.MqttProtocolException;
-import com.rubicell.transport.mqtt.TopicTable;
+import com.rubicell.mqtt.ByteStream;
+import com.rubicell.mqtt.MqttConnection;
+import com.rubicell.mqtt.MqttProtocolException;
+import com.rubicell.mqtt.TopicTable;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateSummary;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;

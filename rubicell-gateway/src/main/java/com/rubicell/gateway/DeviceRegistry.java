@@ -1,8 +1,8 @@
 package com.rubicell.gateway;
 
 import com.rubicell.model.battery.ProtocolLimits;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Identity;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package com.rubicell.gateway;
 
 import com.rubicell.consensus.LeaderTracker;
-import com.rubicell.dispatch.delivery.GatewayDelivery;
+import com.rubicell.dispatch.delivery.gateway.GatewayDelivery;
 import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.metering.ReadingUploader;
+import com.rubicell.mqtt.ByteStream;
+import com.rubicell.mqtt.RecoveryGate;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
-import com.rubicell.transport.Revocations;
-import com.rubicell.transport.mqtt.ByteStream;
-import com.rubicell.transport.mqtt.RecoveryGate;
+import com.rubicell.security.Revocations;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.security.cert.X509Certificate;

@@ -1,6 +1,6 @@
 package com.rubicell.gateway;
 
-import com.rubicell.transport.mqtt.MqttProtocolException;
+import com.rubicell.mqtt.MqttProtocolException;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 
 /** A leaky bucket that bounds the share of the node thread that one connection can take. */

@@ -1,9 +1,9 @@
 package com.rubicell.gateway;
 
-import com.rubicell.transport.Identity;
+import com.rubicell.mqtt.HandshakeThreads;
+import com.rubicell.mqtt.StreamHandoff;
+import com.rubicell.security.Identity;
 import com.rubicell.transport.NettyTransport;
-import com.rubicell.transport.mqtt.HandshakeThreads;
-import com.rubicell.transport.mqtt.StreamHandoff;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

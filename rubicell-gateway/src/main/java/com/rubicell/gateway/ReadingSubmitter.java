@@ -1,8 +1,8 @@
 package com.rubicell.gateway;
 
-import static com.rubicell.transport.mqtt.MqttConnection.NO_PACKET_ID;
+import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
 
-import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.gateway.HeldMessage.Rejection;
 import com.rubicell.metering.ReadingColumns;
 import com.rubicell.metering.ReadingDeferral;

@@ -1,6 +1,6 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.BatterySession;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.PayloadDecoder;
 import com.rubicell.model.battery.ReportHandler;

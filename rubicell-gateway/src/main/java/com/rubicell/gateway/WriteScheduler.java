@@ -1,12 +1,12 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.BatterySession;
-import com.rubicell.dispatch.delivery.BatterySink;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
+import com.rubicell.dispatch.delivery.gateway.BatterySink;
 import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.mqtt.ByteStream;
 import com.rubicell.protocol.Environment;
-import com.rubicell.transport.mqtt.ByteStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.Revocation;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.CertificateAuthority;
-import com.rubicell.transport.Identity;
-import com.rubicell.transport.mqtt.ChannelStream;
+import com.rubicell.mqtt.ChannelStream;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.Identity;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;

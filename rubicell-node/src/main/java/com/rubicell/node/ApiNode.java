@@ -1,16 +1,16 @@
 package com.rubicell.node;
 
-import com.rubicell.api.AdministrationRoutes;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.ApiServer;
 import com.rubicell.api.ApiWarmUp;
-import com.rubicell.api.ConsoleServer;
 import com.rubicell.api.DispatchAccess;
-import com.rubicell.api.FleetRoutes;
-import com.rubicell.api.InstructionRoutes;
-import com.rubicell.api.MarketRoutes;
-import com.rubicell.api.RulesetRoutes;
-import com.rubicell.api.StatementRoutes;
+import com.rubicell.api.console.ConsoleServer;
+import com.rubicell.api.route.AdministrationRoutes;
+import com.rubicell.api.route.FleetRoutes;
+import com.rubicell.api.route.InstructionRoutes;
+import com.rubicell.api.route.MarketRoutes;
+import com.rubicell.api.route.RulesetRoutes;
+import com.rubicell.api.route.StatementRoutes;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.RevocationFollower;

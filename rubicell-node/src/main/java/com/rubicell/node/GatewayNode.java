@@ -1,6 +1,6 @@
 package com.rubicell.node;
 
-import com.rubicell.dispatch.delivery.DeliveryStatistics;
+import com.rubicell.dispatch.delivery.gateway.DeliveryStatistics;
 import com.rubicell.gateway.BatteryClocks;
 import com.rubicell.gateway.ConnectionShedder;
 import com.rubicell.gateway.Gateway;

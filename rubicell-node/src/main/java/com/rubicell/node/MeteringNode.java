@@ -4,7 +4,7 @@ import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.metering.MeteringStateMachine;
-import com.rubicell.replica.Replicas;
+import com.rubicell.node.storage.Replicas;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
 import java.util.List;

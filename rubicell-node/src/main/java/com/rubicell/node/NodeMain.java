@@ -1,9 +1,9 @@
 package com.rubicell.node;
 
+import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.transport.ConfigurationException;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;

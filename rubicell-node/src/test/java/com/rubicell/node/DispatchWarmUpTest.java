@@ -2,7 +2,7 @@ package com.rubicell.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.rubicell.dispatch.ParallelLoop;
+import com.rubicell.dispatch.split.ParallelLoop;
 import org.junit.jupiter.api.Test;
 
 class DispatchWarmUpTest {

@@ -1,5 +1,6 @@
 package com.rubicell.simulation;
 
+import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.consensus.storage.StoredLog;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.EpochChange;
@@ -8,11 +9,10 @@ import com.rubicell.node.cluster.ClusterInitializer;
 import com.rubicell.node.cluster.LocalTopology;
 import com.rubicell.node.restore.ClusterRestorer;
 import com.rubicell.node.restore.RestoreReport;
+import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.ClusterSettings;
-import com.rubicell.replica.Replicas;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.testkit.SimulatedDisk;
-import com.rubicell.transport.ClusterConfiguration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import com.rubicell.gateway.Gateway;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.transport.Revocations;
+import com.rubicell.security.Revocations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package com.rubicell.simulation;
 
-import com.rubicell.dispatch.delivery.GatewayUpdate;
-import com.rubicell.dispatch.delivery.GrantRequest;
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.GrantRequest;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;

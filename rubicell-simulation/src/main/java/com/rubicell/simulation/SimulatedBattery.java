@@ -2,6 +2,7 @@ package com.rubicell.simulation;
 
 import com.rubicell.client.battery.BatteryDevice;
 import com.rubicell.client.battery.ReadingQueue;
+import com.rubicell.loadtest.field.Inverter;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
@@ -11,7 +12,6 @@ import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.csv.FleetRow;
-import com.rubicell.simulator.field.Inverter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

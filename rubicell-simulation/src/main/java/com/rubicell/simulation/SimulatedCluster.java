@@ -2,10 +2,10 @@ package com.rubicell.simulation;
 
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.loadtest.field.BatteryModel;
+import com.rubicell.loadtest.field.LinkModel;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.simulator.field.BatteryModel;
-import com.rubicell.simulator.field.LinkModel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

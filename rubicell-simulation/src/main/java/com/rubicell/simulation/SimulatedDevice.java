@@ -2,11 +2,11 @@ package com.rubicell.simulation;
 
 import com.rubicell.client.battery.BatteryClient;
 import com.rubicell.client.battery.BatteryClientOptions;
+import com.rubicell.loadtest.field.LinkModel;
 import com.rubicell.model.battery.PayloadFormat;
-import com.rubicell.simulator.field.LinkModel;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Identity;
-import com.rubicell.transport.mqtt.ByteStream;
+import com.rubicell.mqtt.ByteStream;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;

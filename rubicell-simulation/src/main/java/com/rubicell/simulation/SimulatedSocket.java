@@ -1,7 +1,7 @@
 package com.rubicell.simulation;
 
-import com.rubicell.transport.mqtt.ByteStream;
-import com.rubicell.transport.mqtt.MqttProtocolException;
+import com.rubicell.mqtt.ByteStream;
+import com.rubicell.mqtt.MqttProtocolException;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.Arrays;
 import java.util.Objects;

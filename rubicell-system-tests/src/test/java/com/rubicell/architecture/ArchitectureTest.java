@@ -37,15 +37,17 @@ class ArchitectureTest {
           "metering",
           "dispatch",
           "verifier",
+          "security",
+          "configuration",
           "transport",
-          "replica",
+          "mqtt",
           "settler",
           "client",
           "audit",
           "gateway",
           "api",
           "node",
-          "simulator",
+          "loadtest",
           "cli");
 
   private static final List<String> PURE_MODULES =

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.security.AccessRole;
 import com.rubicell.testkit.ExternalPrograms;
-import com.rubicell.transport.AccessRole;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.Credentials;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Credentials;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;

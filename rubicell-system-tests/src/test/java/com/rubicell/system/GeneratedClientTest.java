@@ -2,7 +2,7 @@ package com.rubicell.system;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -7,11 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.security.AccessRole;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.transport.AccessRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

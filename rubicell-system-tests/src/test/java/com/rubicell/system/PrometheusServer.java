@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.loadtest.bench.Polling;
 import com.rubicell.node.cluster.ClusterDirectory;
-import com.rubicell.simulator.bench.Polling;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;

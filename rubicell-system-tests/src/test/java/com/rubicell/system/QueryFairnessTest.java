@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.LocalCluster;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.security.AccessRole;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

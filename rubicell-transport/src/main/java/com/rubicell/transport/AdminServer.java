@@ -2,6 +2,10 @@ package com.rubicell.transport;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
+import com.rubicell.security.Revocations;
+import com.rubicell.security.TlsProvider;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

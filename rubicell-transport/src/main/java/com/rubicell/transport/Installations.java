@@ -1,6 +1,7 @@
 package com.rubicell.transport;
 
 import com.rubicell.protocol.NodeId;
+import com.rubicell.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

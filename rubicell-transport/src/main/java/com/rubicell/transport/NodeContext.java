@@ -1,9 +1,17 @@
 package com.rubicell.transport;
 
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.configuration.ConfigurationException;
+import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.security.Credentials;
+import com.rubicell.security.Pem;
+import com.rubicell.security.PrivateFiles;
+import com.rubicell.security.Revocations;
+import com.rubicell.security.TlsProvider;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;

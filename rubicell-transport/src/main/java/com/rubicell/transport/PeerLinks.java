@@ -1,11 +1,16 @@
 package com.rubicell.transport;
 
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.UnsupportedVersionException;
+import com.rubicell.security.CertificateSummary;
+import com.rubicell.security.Identity;
+import com.rubicell.security.TlsProvider;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.Bootstrap;

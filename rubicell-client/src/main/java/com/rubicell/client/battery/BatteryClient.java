@@ -1,9 +1,9 @@
 package com.rubicell.client.battery;
 
 import com.rubicell.model.battery.ProtocolLimits;
-import com.rubicell.transport.AccessRole;
+import com.rubicell.mqtt.ByteStream;
+import com.rubicell.security.AccessRole;
 import com.rubicell.transport.TimerWheel;
-import com.rubicell.transport.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package com.rubicell.client.battery;
 
 import com.rubicell.model.battery.PayloadFormat;
-import com.rubicell.transport.Identity;
+import com.rubicell.security.Identity;
 import java.net.InetSocketAddress;
 import java.util.List;
 

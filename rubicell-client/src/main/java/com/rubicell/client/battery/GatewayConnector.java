@@ -1,8 +1,8 @@
 package com.rubicell.client.battery;
 
+import com.rubicell.mqtt.ByteStream;
+import com.rubicell.mqtt.StreamHandoff;
 import com.rubicell.transport.NettyTransport;
-import com.rubicell.transport.mqtt.ByteStream;
-import com.rubicell.transport.mqtt.StreamHandoff;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -1,7 +1,7 @@
 package com.rubicell.client.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.rubicell.transport.Credentials;
+import com.rubicell.security.Credentials;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.ApplicationProtocolConfig;

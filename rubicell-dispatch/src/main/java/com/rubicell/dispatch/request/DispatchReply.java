@@ -1,6 +1,6 @@
 package com.rubicell.dispatch.request;
 
-import com.rubicell.dispatch.delivery.DeliveryCounts;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RefusalReason;

@@ -3,6 +3,10 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.leader.AcknowledgementBarrier;
+import com.rubicell.dispatch.delivery.leader.DeliverySnapshot;
+import com.rubicell.dispatch.delivery.leader.FeedState;
+import com.rubicell.dispatch.delivery.leader.GatewayKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

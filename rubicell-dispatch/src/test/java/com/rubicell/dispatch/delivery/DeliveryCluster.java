@@ -19,9 +19,9 @@ import java.util.concurrent.TimeUnit;
  * Three replicas with the production journal, two gateways and two regions of batteries, in
  * simulated time.
  */
-final class DeliveryCluster {
+public final class DeliveryCluster {
   static final int WINDOW_MILLIS = 250;
-  static final ClusterSettings SETTINGS =
+  public static final ClusterSettings SETTINGS =
       new ClusterSettings(
           "test",
           1,
@@ -36,7 +36,7 @@ final class DeliveryCluster {
           15,
           60);
 
-  final Simulation simulation;
+  public final Simulation simulation;
   final int regionSize;
   final List<TestReplica> replicas = new ArrayList<>();
   final List<TestGateway> gateways = new ArrayList<>();
@@ -47,7 +47,7 @@ final class DeliveryCluster {
   private long moveIndex = Long.MAX_VALUE;
 
   /** Returns once battery {@code i} is connected to gateway {@code i % 2} and available. */
-  DeliveryCluster(long seed, int regionSize, int delayMillis) {
+  public DeliveryCluster(long seed, int regionSize, int delayMillis) {
     this.simulation = new Simulation(seed);
     this.regionSize = regionSize;
     SETTINGS.getDispatchReplicas().forEach(nodeId -> replicas.add(new TestReplica(this, nodeId)));
@@ -68,7 +68,7 @@ final class DeliveryCluster {
         .findFirst();
   }
 
-  TestReplica awaitLeader() {
+  public TestReplica awaitLeader() {
     simulation.runUntil(() -> findLeader().isPresent(), Duration.ofSeconds(5));
     return findLeader().orElseThrow();
   }
@@ -106,7 +106,7 @@ final class DeliveryCluster {
     }
   }
 
-  void runForMillis(long durationMillis) {
+  public void runForMillis(long durationMillis) {
     simulation.runFor(Duration.ofMillis(durationMillis));
   }
 

@@ -3,6 +3,9 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.gateway.RegionFence;
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.SetpointFence;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedNetwork;
 import java.time.Duration;

@@ -3,6 +3,10 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.gateway.FanOutQueue;
+import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.BitSet;

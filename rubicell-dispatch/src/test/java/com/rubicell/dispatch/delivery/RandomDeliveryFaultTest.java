@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.testkit.NetworkConditions;
 import com.rubicell.testkit.SimulatedEnvironment;
 import java.util.ArrayList;

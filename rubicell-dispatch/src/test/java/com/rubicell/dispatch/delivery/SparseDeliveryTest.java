@@ -3,6 +3,8 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.gateway.BatteryLink;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.time.Duration;

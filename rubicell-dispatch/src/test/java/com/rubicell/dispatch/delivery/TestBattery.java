@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.Continuation;

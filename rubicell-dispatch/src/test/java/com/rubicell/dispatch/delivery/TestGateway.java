@@ -3,6 +3,9 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
+import com.rubicell.dispatch.delivery.gateway.BatterySink;
+import com.rubicell.dispatch.delivery.gateway.GatewayDelivery;
 import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.MutableSetpoint;

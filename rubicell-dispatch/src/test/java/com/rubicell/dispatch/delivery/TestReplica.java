@@ -3,6 +3,11 @@ package com.rubicell.dispatch.delivery;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.StateMachine;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.leader.DeliveryHost;
+import com.rubicell.dispatch.delivery.leader.RegionSetpoints;
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -29,7 +34,7 @@ import java.util.stream.IntStream;
  * A dispatch replica reduced to what delivery needs. An instruction gives each battery its base
  * power plus its offset.
  */
-final class TestReplica implements StateMachine, DeliveryHost {
+public final class TestReplica implements StateMachine, DeliveryHost {
   static final int REGION_COUNT = 2;
   static final int CAPACITY_WATT_HOURS = 16_000;
   private static final int COMMAND_TYPE = 63;
@@ -41,7 +46,7 @@ final class TestReplica implements StateMachine, DeliveryHost {
   /** Moves one battery to the spare offset at the end of region 1. */
   record Move(int batteryIndex) implements Command {}
 
-  final SimulatedEnvironment environment;
+  public final SimulatedEnvironment environment;
   final SimulatedDisk disk;
   final JournalReplica journal;
   final DeliveryCoordinator coordinator;

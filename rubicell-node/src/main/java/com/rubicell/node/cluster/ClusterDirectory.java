@@ -2,13 +2,13 @@ package com.rubicell.node.cluster;
 
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.ClusterConfiguration;
-import com.rubicell.transport.Credentials;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Credentials;
 import com.rubicell.transport.NodeContext;
-import com.rubicell.transport.Topology;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,15 +1,15 @@
 package com.rubicell.node.cluster;
 
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.configuration.ConfigurationException;
+import com.rubicell.configuration.Topology;
 import com.rubicell.gateway.GatewayOptions;
+import com.rubicell.node.storage.JournalConfiguration;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.replica.JournalConfiguration;
 import com.rubicell.settler.SettlerConfiguration;
 import com.rubicell.settler.archive.ArchiveConfiguration;
-import com.rubicell.transport.ClusterConfiguration;
-import com.rubicell.transport.ConfigurationException;
-import com.rubicell.transport.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

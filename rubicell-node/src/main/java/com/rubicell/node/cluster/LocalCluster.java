@@ -2,12 +2,12 @@ package com.rubicell.node.cluster;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.transport.AccessRole;
-import com.rubicell.transport.ClusterConfiguration;
+import com.rubicell.security.AccessRole;
 import com.rubicell.transport.InjectedFaults;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package com.rubicell.node.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.transport.ClusterConfiguration;
-import com.rubicell.transport.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

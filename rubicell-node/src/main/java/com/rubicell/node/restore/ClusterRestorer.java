@@ -2,6 +2,7 @@ package com.rubicell.node.restore;
 
 import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.journal.Entry;
@@ -24,7 +25,6 @@ import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.StoredSeal;
 import com.rubicell.settler.history.UnsealedRestrictions;
 import com.rubicell.settler.snapshot.ArchivedSnapshots;
-import com.rubicell.transport.ClusterConfiguration;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Files;

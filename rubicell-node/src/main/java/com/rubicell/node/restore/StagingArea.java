@@ -1,16 +1,16 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.NodeProcesses;
+import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.replica.Replicas;
+import com.rubicell.security.PrivateFiles;
 import com.rubicell.settler.archive.Directories;
-import com.rubicell.transport.ClusterConfiguration;
-import com.rubicell.transport.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

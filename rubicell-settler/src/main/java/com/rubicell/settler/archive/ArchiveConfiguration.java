@@ -1,6 +1,6 @@
 package com.rubicell.settler.archive;
 
-import com.rubicell.transport.ConfigurationException;
+import com.rubicell.configuration.ConfigurationException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;

@@ -4,7 +4,7 @@ import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.transport.PrivateFiles;
+import com.rubicell.security.PrivateFiles;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -1,0 +1,158 @@
+package com.rubicell.api.console;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.api.console.ConsoleMonitor.LatencyReport;
+import com.rubicell.api.console.ConsoleMonitor.Sample;
+import com.rubicell.api.route.FleetRoutes;
+import com.rubicell.api.route.OutcomeFormatter;
+import com.rubicell.api.route.ScheduleFormatter;
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.DispatchReply.Events;
+import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Writes the control room's data as JSON, whose size does not depend on the battery count. */
+final class ConsoleOverview {
+  private static final int LATENCY_WINDOW_SAMPLES = 60;
+
+  /** The chart has a gap between samples that are further apart, as after a pause of this node. */
+  private static final int MAX_INTERPOLATION_MILLIS = 3000;
+
+  private ConsoleOverview() {}
+
+  /** The history is that of {@code regionId} or, without one, of the fleet. */
+  static ObjectNode formatOverview(List<Sample> samples, Optional<String> regionId, Instant now) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode().put("now_ms", now.toEpochMilli());
+    if (samples.isEmpty()) {
+      return json;
+    }
+    Sample latest = samples.getLast();
+    ObjectNode status = json.putObject("status");
+    status.put("time_ms", latest.timeMillis()).put("has_quorum", latest.hasQuorum());
+    latest.fleet().ifPresent(fleet -> status.set("fleet", FleetRoutes.formatFleet(fleet)));
+    ArrayNode outcomes = status.putArray("outcomes");
+    ArrayNode notices = status.putArray("notices");
+    latest.events().ifPresent(reply -> addEvents(reply, outcomes, notices));
+    status.set("schedule", ConsoleSchedule.formatBookings(latest.schedules(), regionId));
+    ArrayNode nodes = status.putArray("nodes");
+    latest
+        .nodes()
+        .forEach(
+            (nodeId, optionalReport) -> {
+              ObjectNode node =
+                  nodes
+                      .addObject()
+                      .put("node", nodeId.toString())
+                      .put("host", latest.topology().getHost(nodeId));
+              optionalReport.ifPresent(
+                  report ->
+                      node.put("ready", report.ready())
+                          .put("role", report.replicaRole())
+                          .put("term", report.term())
+                          .put("slow_round_trip_ms", report.slowRoundTripMillis()));
+              ArrayNode unreachableReplicas = node.putArray("unreachable_replicas");
+              optionalReport.ifPresent(
+                  report -> report.unreachableReplicas().forEach(unreachableReplicas::add));
+            });
+    status.set("history", formatHistory(samples, regionId));
+    ArrayNode latency = status.putArray("latency");
+    countAcknowledgements(samples)
+        .forEach(
+            (boundMillis, count) ->
+                latency
+                    .addObject()
+                    .put("bound_ms", boundMillis == Long.MAX_VALUE ? null : boundMillis)
+                    .put("cumulative_count", count));
+    return json;
+  }
+
+  /** Returns the columns Unix seconds, instructed watts and metered watts. Null marks a gap. */
+  private static ArrayNode formatHistory(List<Sample> samples, Optional<String> regionId) {
+    ArrayNode columns = JsonNodeFactory.instance.arrayNode();
+    ArrayNode seconds = columns.addArray();
+    ArrayNode instructedWatts = columns.addArray();
+    ArrayNode meteredWatts = columns.addArray();
+    long previousMillis = samples.getFirst().timeMillis();
+    for (Sample sample : samples) {
+      if (sample.timeMillis() - previousMillis > MAX_INTERPOLATION_MILLIS) {
+        seconds.add((previousMillis + sample.timeMillis()) / 2000.0);
+        instructedWatts.addNull();
+        meteredWatts.addNull();
+      }
+      previousMillis = sample.timeMillis();
+      List<RegionStatus> regions =
+          sample.fleet().stream()
+              .flatMap(fleet -> fleet.regions().stream())
+              .filter(region -> regionId.isEmpty() || regionId.get().equals(region.regionId()))
+              .toList();
+      seconds.add(sample.timeMillis() / 1000.0);
+      instructedWatts.add(
+          regions.stream().map(RegionStatus::instructedWatts).reduce(Long::sum).orElse(null));
+      meteredWatts.add(
+          regions.stream()
+              .filter(region -> region.reportingCount() > 0)
+              .map(RegionStatus::meteredWatts)
+              .reduce(Long::sum)
+              .orElse(null));
+    }
+    return columns;
+  }
+
+  /** Adds each event but a statement to {@code outcomes} or {@code notices}, newest first. */
+  private static void addEvents(Events reply, ArrayNode outcomes, ArrayNode notices) {
+    Set<Long> unsentIndexes = new HashSet<>();
+    for (EventStatus status : reply.events().reversed()) {
+      ObjectNode json = OutcomeFormatter.formatEvent(status, reply);
+      switch (status.event()) {
+        case DispatchEvent.Decision _ -> {
+          outcomes.add(json.put("unsent", unsentIndexes.contains(status.index())));
+          notices.addAll(ScheduleFormatter.formatBookingEvents(status, reply.ids()));
+        }
+        case DispatchEvent.InstructionsUnsent unsent -> {
+          unsent.instructions().forEach(instruction -> unsentIndexes.add(instruction.index()));
+          notices.add(json);
+        }
+        case DispatchEvent.SealIncomplete _ -> notices.add(json);
+        case DispatchEvent.StatementPublished _ -> {}
+      }
+    }
+  }
+
+  /** Counts all api nodes' acknowledgements in the window, by upper bound in milliseconds. */
+  private static Map<Long, Long> countAcknowledgements(List<Sample> samples) {
+    Map<Long, Long> counts = new TreeMap<>();
+    for (int i = Math.max(1, samples.size() - LATENCY_WINDOW_SAMPLES); i < samples.size(); i++) {
+      Sample previous = samples.get(i - 1);
+      samples
+          .get(i)
+          .latencies()
+          .forEach(
+              (node, report) ->
+                  addIncrease(counts, previous.latencies().getOrDefault(node, report), report));
+    }
+    return counts;
+  }
+
+  private static void addIncrease(
+      Map<Long, Long> counts, LatencyReport previous, LatencyReport current) {
+    int boundCount = current.boundsMillis().length;
+    boolean hasRestarted =
+        previous.boundsMillis().length != boundCount
+            || current.cumulativeCounts()[boundCount] < previous.cumulativeCounts()[boundCount];
+    for (int i = 0; i <= boundCount; i++) {
+      counts.merge(
+          i < boundCount ? current.boundsMillis()[i] : Long.MAX_VALUE,
+          current.cumulativeCounts()[i] - (hasRestarted ? 0 : previous.cumulativeCounts()[i]),
+          Long::sum);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package com.rubicell.api.console;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.rubicell.api.ApiException;
+import com.rubicell.api.ApiRequest;
+import com.rubicell.api.ApiRouter;
+import com.rubicell.api.CallerLimits;
+import com.rubicell.api.HttpListeners;
+import com.rubicell.api.route.InstructionRoutes;
+import com.rubicell.api.route.StatementRoutes;
+import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
+import com.rubicell.settlement.LondonCalendar;
+import com.rubicell.transport.NodeContext;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.ClientAuth;
+import io.vertx.core.http.HttpConnection;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The web console of an api node. It has its own port and HTTP thread, so the operator's port
+ * admits no peer without a certificate, and no browser request queues in front of an instruction.
+ */
+public final class ConsoleServer {
+  private static final int MAX_CONNECTIONS = 1024;
+  private static final int MAX_CEASE_BYTES = 64 << 10;
+  private static final Map<String, String> SECURITY_HEADERS =
+      Map.of(
+          "content-security-policy",
+          "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+              + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+              + " require-trusted-types-for 'script'; trusted-types 'none'",
+          "cache-control",
+          "no-store",
+          "cross-origin-opener-policy",
+          "same-origin",
+          "cross-origin-resource-policy",
+          "same-origin",
+          "referrer-policy",
+          "no-referrer",
+          "x-content-type-options",
+          "nosniff");
+
+  private final NodeContext node;
+  private final ConsoleLogin login;
+  private int connectionCount;
+
+  public ConsoleServer(NodeContext node) {
+    this.node = node;
+    this.login = new ConsoleLogin(node);
+  }
+
+  /** Registers the endpoint of the operator API that issues login links. */
+  public void registerLinkRoute(ApiRouter apiRouter) {
+    login.registerLinkRoute(apiRouter);
+  }
+
+  /**
+   * Listens on the console port. Must be called on the node thread.
+   *
+   * @param verifierCommand starts the verifier's main class in a new process
+   */
+  public void start(
+      DispatchClient client,
+      InstructionRoutes instructions,
+      StatementRoutes statements,
+      List<String> verifierCommand)
+      throws IOException, InterruptedException {
+    Vertx vertx = HttpListeners.createVertx();
+    var limits = new CallerLimits(vertx);
+    var router =
+        new ApiRouter(
+            vertx,
+            (routing, _) -> {
+              Identity caller = login.authenticateCaller(routing);
+              limits.checkRequestRate(caller);
+              return caller;
+            });
+    var monitor = new ConsoleMonitor(node, client, instructions.getAcknowledgementTimer());
+    var explanations = new ConsoleExplanations(node, statements, verifierCommand);
+    ConsoleAssets.register(router);
+    login.registerSessionRoutes(router);
+    instructions.registerStatus(router);
+    statements.register(router);
+    statements.addRoute(
+        router,
+        "/explanations/:period/:revision?region&instruction&battery",
+        explanations::sendExplanation);
+    router.addGet(
+        "/overview?region",
+        ApiRouter.READERS,
+        request ->
+            request.sendJson(
+                200,
+                ConsoleOverview.formatOverview(
+                        monitor.pollSamples(), request.findParameter("region"), getCurrentTime())
+                    .put("journal_time_ms", monitor.estimateJournalTimeMillis())));
+    router.addGet("/day?date", ApiRouter.READERS, this::sendDay);
+    router.addPost(
+        "/cease",
+        Set.of(AccessRole.OPERATOR),
+        MAX_CEASE_BYTES,
+        request -> {
+          if (!request.parseJsonBody().path("cease").booleanValue()) {
+            throw ApiException.createInvalid("the console accepts only \"cease\": true");
+          }
+          instructions.handleSubmission(request);
+        });
+    HttpListeners.startListener(
+        node,
+        vertx,
+        node.getConsoleAddress(),
+        ClientAuth.NONE,
+        this::addConnection,
+        request -> {
+          request.response().headers().addAll(SECURITY_HEADERS);
+          router.getRouter().handle(request);
+        });
+  }
+
+  private void addConnection(HttpConnection connection) {
+    connection.closeHandler(_ -> connectionCount--);
+    if (++connectionCount > MAX_CONNECTIONS) {
+      connection.close();
+    }
+  }
+
+  /** Sends the periods of a settlement day, by default of the current one. */
+  private void sendDay(ApiRequest request) {
+    int periodSeconds = node.getSettings().periodSeconds();
+    Instant now = getCurrentTime();
+    long currentSecond = now.getEpochSecond();
+    LocalDate date =
+        request
+            .findParameter("date")
+            .map(ConsoleServer::parseDate)
+            .orElseGet(() -> LondonCalendar.computeSettlementDate(currentSecond));
+    request.sendJson(
+        200,
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("date", date.toString())
+            .put("now_ms", now.toEpochMilli())
+            .put("period_s", periodSeconds)
+            .put("first_period", LondonCalendar.computeDayStartSecond(date) / periodSeconds)
+            .put(
+                "last_period",
+                LondonCalendar.computeDayStartSecond(date.plusDays(1)) / periodSeconds - 1)
+            .put("current_period", currentSecond / periodSeconds));
+  }
+
+  private Instant getCurrentTime() {
+    return Instant.ofEpochMilli(node.getEnvironment().getWallClockMillis());
+  }
+
+  private static LocalDate parseDate(String text) {
+    var invalid =
+        ApiException.createInvalid("date must be a day such as 2027-01-31, but was '" + text + "'");
+    if (!text.matches("[0-9]{4}-.*")) {
+      throw invalid;
+    }
+    try {
+      return LocalDate.parse(text);
+    } catch (DateTimeParseException _) {
+      throw invalid;
+    }
+  }
+}

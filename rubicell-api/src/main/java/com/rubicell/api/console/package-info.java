@@ -1,0 +1,2 @@
+/** The api node's web console: login, static assets and the data of each view. */
+package com.rubicell.api.console;

@@ -1,0 +1,61 @@
+package com.rubicell.api.route;
+
+import com.rubicell.api.ApiException;
+import com.rubicell.api.ApiRequest;
+import com.rubicell.api.ApiRouter;
+import com.rubicell.api.DispatchAccess;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.RevisionRequest;
+import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.transport.NodeContext;
+import java.util.List;
+import java.util.function.Function;
+
+/** Endpoints that journal one administrative entry with its caller. */
+public final class AdministrationRoutes {
+  private AdministrationRoutes() {}
+
+  public static void register(ApiRouter router, DispatchAccess access, NodeContext node) {
+    RevocationRoute.register(router, access);
+    addEndpoint(
+        router,
+        access,
+        "/v1/revisions",
+        request -> new RevisionRequest(request.getCaller().toString()));
+    addEndpoint(
+        router,
+        access,
+        "/v1/shards",
+        request -> {
+          int shard =
+              (int)
+                  new JsonFields(request.parseJsonBody(), List.of("shard"))
+                      .getInteger("shard", 1, ShardAddition.MAX_SHARD_COUNT);
+          if (!node.getConfiguration()
+              .getTopology()
+              .getNodes()
+              .containsAll(node.getSettings().getMeteringReplicas(shard))) {
+            throw ApiException.createInvalid(
+                "shard is "
+                    + shard
+                    + ", but [hosts] on "
+                    + node.getNodeId()
+                    + " does not list its replicas");
+          }
+          return new ShardAddition(request.getCaller().toString(), shard);
+        });
+  }
+
+  private static void addEndpoint(
+      ApiRouter router,
+      DispatchAccess access,
+      String path,
+      Function<ApiRequest, DispatchEntry> parser) {
+    router.addPost(
+        path,
+        ApiRouter.ADMINISTRATORS,
+        1024,
+        request -> access.sendCommand(request, new DispatchRequest.Append(parser.apply(request))));
+  }
+}

@@ -1,0 +1,193 @@
+package com.rubicell.api.route;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.api.ApiException;
+import com.rubicell.api.ApiRequest;
+import com.rubicell.api.ApiRouter;
+import com.rubicell.api.DispatchAccess;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.FleetStatus;
+import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.MarketImport;
+import com.rubicell.dispatch.request.MarketValues;
+import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.settlement.market.MarketCsv;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Imports and shows the market inputs of {@code gb-balancing}. An invalid file journals nothing.
+ */
+public final class MarketRoutes {
+  /** Leaves room for a download of the whole market as JSON. */
+  private static final int MAX_BODY_BYTES = 128 << 20;
+
+  private static final int DEFAULT_PERIOD_COUNT = 48;
+
+  private enum Input {
+    SYSTEM_PRICES,
+    BASELINES,
+    BID_OFFER_PRICES
+  }
+
+  private record Upload(
+      ApiRequest request,
+      long firstPeriod,
+      Iterator<? extends DispatchEntry> entries,
+      MarketImportReport report) {}
+
+  private final ClusterSettings settings;
+  private final DispatchAccess access;
+
+  public MarketRoutes(ClusterSettings settings, DispatchAccess access) {
+    this.settings = settings;
+    this.access = access;
+  }
+
+  public void register(ApiRouter router) {
+    for (Input input : Input.values()) {
+      String path = "/v1/market/" + input.name().toLowerCase(Locale.ROOT).replace('_', '-');
+      router.addPost(
+          path,
+          ApiRouter.ADMINISTRATORS,
+          MAX_BODY_BYTES,
+          request ->
+              access.fetchReply(
+                  request,
+                  new DispatchRequest.GetFleet(1),
+                  FleetStatus.class,
+                  fleet -> importFile(request, input, fleet)));
+    }
+    router.addGet(
+        "/v1/regions/:id/market-inputs?first_period&period_count",
+        ApiRouter.READERS,
+        this::listValues);
+  }
+
+  /** Parses on a worker thread, because the HTTP thread also carries instructions. */
+  private void importFile(ApiRequest request, Input input, FleetStatus fleet) {
+    request
+        .getRouting()
+        .vertx()
+        .executeBlocking(() -> parseUpload(request, input, fleet))
+        .onSuccess(upload -> request.resume(() -> sendNextEntry(upload)))
+        .onFailure(request.getRouting()::fail);
+  }
+
+  private Upload parseUpload(ApiRequest request, Input input, FleetStatus fleet) {
+    int periodSeconds = settings.periodSeconds();
+    long firstSecond =
+        input == Input.SYSTEM_PRICES
+            ? settings.settlementStartSecond()
+            : fleet.timeMillis() / 1_000;
+    List<String> regionIds = fleet.regions().stream().map(RegionStatus::regionId).toList();
+    var csv =
+        new MarketCsv(
+            request.getCaller().toString(), periodSeconds, firstSecond / periodSeconds, regionIds);
+    List<? extends DispatchEntry> entries =
+        switch (input) {
+          case SYSTEM_PRICES -> csv.parseSystemPrices("system prices", request.getBody());
+          case BASELINES -> csv.parseBaselines("baselines", request.getBody());
+          case BID_OFFER_PRICES -> csv.parseBidOfferPrices("bid-offer prices", request.getBody());
+        };
+    List<String> skippedUnits = csv.listSkippedUnits();
+    if (entries.isEmpty() && !skippedUnits.isEmpty()) {
+      throw DispatchAccess.createRejection(
+          "the file has no current or future row for a region of the fleet; these units are not regions: "
+              + Fields.abbreviateText(String.join(", ", skippedUnits)));
+    }
+    return new Upload(
+        request,
+        firstSecond / periodSeconds + (input == Input.SYSTEM_PRICES ? 0 : 1),
+        entries.iterator(),
+        new MarketImportReport(periodSeconds, regionIds, skippedUnits));
+  }
+
+  private void sendNextEntry(Upload upload) {
+    if (upload.entries().hasNext()) {
+      access.fetchResult(
+          upload.request(),
+          new DispatchRequest.Append(upload.entries().next()),
+          result -> {
+            if (result instanceof DispatchReply.Rejected rejected) {
+              throw DispatchAccess.createRejection(rejected.detail());
+            }
+            upload.report().addResult((MarketImport) result);
+            sendNextEntry(upload);
+          });
+    } else if (upload.report().hasOnlyBegunPeriods()) {
+      throw DispatchAccess.createRejection(
+          "the file has no row for a period from "
+              + formatPeriodStart(upload.firstPeriod())
+              + ", the first that accepts this input");
+    } else {
+      upload.request().sendJson(200, upload.report().toJson());
+    }
+  }
+
+  private void listValues(ApiRequest request) {
+    String regionId = request.getPathParameter("id");
+    long maxPeriod = Instruction.MAX_TIME_MILLIS / 1_000 / settings.periodSeconds();
+    var query =
+        new DispatchRequest.ListMarketValues(
+            regionId,
+            request.getLongParameter("first_period", 0, 0, maxPeriod),
+            (int)
+                request.getLongParameter(
+                    "period_count",
+                    DEFAULT_PERIOD_COUNT,
+                    1,
+                    DispatchRequest.ListMarketValues.MAX_PERIOD_COUNT));
+    access.sendQuery(request, query, MarketValues.class, values -> formatValues(regionId, values));
+  }
+
+  private JsonNode formatValues(String regionId, MarketValues reply) {
+    if (reply.periods().isEmpty()) {
+      throw new ApiException(
+          404, "not_found", "there is no region '" + Fields.abbreviateText(regionId) + "'");
+    }
+    ObjectNode body = JsonNodeFactory.instance.objectNode().put("region_id", regionId);
+    ArrayNode periods = body.putArray("periods");
+    for (MarketValues.PeriodValues values : reply.periods()) {
+      ObjectNode json =
+          periods
+              .addObject()
+              .put("period", values.period())
+              .put("period_start", formatPeriodStart(values.period()))
+              .put("algorithm", values.algorithm())
+              .put("fixed", values.isFixed());
+      values
+          .prices()
+          .ifPresent(
+              prices ->
+                  json.put(
+                          "offer_price_per_mwh",
+                          MarketImportReport.formatPrice(prices.offerPrice()))
+                      .put("bid_price_per_mwh", MarketImportReport.formatPrice(prices.bidPrice())));
+      ArrayNode baseline = json.putArray("baseline");
+      for (Baseline.Segment segment : values.baseline()) {
+        baseline
+            .addObject()
+            .put("start_offset_s", segment.startOffsetSeconds())
+            .put("end_offset_s", segment.endOffsetSeconds())
+            .put("start_w", segment.startWatts())
+            .put("end_w", segment.endWatts());
+      }
+    }
+    return body;
+  }
+
+  private String formatPeriodStart(long period) {
+    return Instant.ofEpochSecond(period * settings.periodSeconds()).toString();
+  }
+}

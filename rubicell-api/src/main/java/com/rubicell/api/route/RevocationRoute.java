@@ -1,0 +1,70 @@
+package com.rubicell.api.route;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.api.ApiException;
+import com.rubicell.api.ApiRouter;
+import com.rubicell.api.DispatchAccess;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.IdentityRevocation;
+import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.security.Identity;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+
+/** Revokes one certificate or an identity's certificates, and answers with what it revoked. */
+final class RevocationRoute {
+  /** A later time would also revoke the certificate that is issued as a replacement. */
+  private static final long MAX_CLOCK_LEAD_SECONDS = 60;
+
+  private RevocationRoute() {}
+
+  static void register(ApiRouter router, DispatchAccess access) {
+    router.addPost(
+        "/v1/revocations",
+        ApiRouter.ADMINISTRATORS,
+        1024,
+        request -> {
+          JsonNode body = request.parseJsonBody();
+          String caller = request.getCaller().toString();
+          ObjectNode answer = JsonNodeFactory.instance.objectNode();
+          DispatchEntry entry =
+              body.has("identity")
+                  ? parseIdentity(caller, body, answer)
+                  : parseSerialNumber(caller, body, answer);
+          access.sendCommands(
+              request,
+              List.of(new DispatchRequest.Append(entry)).iterator(),
+              answer,
+              rejected -> request.sendProblem(DispatchAccess.createRejection(rejected.detail())));
+        });
+  }
+
+  private static Revocation parseSerialNumber(String caller, JsonNode body, ObjectNode answer) {
+    String text = new JsonFields(body, List.of("serial_number")).getText("serial_number");
+    String serialNumber = text.toLowerCase(Locale.ROOT).replace(":", "").replaceFirst("^0+", "");
+    if (!serialNumber.matches("\\p{XDigit}{32}")) {
+      throw ApiException.createInvalid(
+          "serial_number must have the 32 hexadecimal digits of this authority's certificates, but was '"
+              + Fields.abbreviateText(text)
+              + "'");
+    }
+    answer.put("serial_number", serialNumber);
+    return new Revocation(caller, serialNumber);
+  }
+
+  private static IdentityRevocation parseIdentity(String caller, JsonNode body, ObjectNode answer) {
+    var fields = new JsonFields(body, List.of("identity", "issued_until"));
+    Identity identity = Identity.parse(fields.getText("identity"));
+    long second = Instant.now().getEpochSecond();
+    if (body.has("issued_until")) {
+      second = fields.getInteger("issued_until", 0, second + MAX_CLOCK_LEAD_SECONDS);
+    }
+    answer.put("identity", identity.toString()).put("issued_until", second);
+    return new IdentityRevocation(caller, identity.role().getLabel(), identity.name(), second);
+  }
+}

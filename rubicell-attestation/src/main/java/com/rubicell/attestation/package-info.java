@@ -1,0 +1,2 @@
+/** Signed envelopes, receipts, checkpoints and Merkle proofs. Servers and verifiers share them. */
+package com.rubicell.attestation;

@@ -1,0 +1,2 @@
+/** The unattended auditor, which downloads and verifies each new statement. */
+package com.rubicell.audit;

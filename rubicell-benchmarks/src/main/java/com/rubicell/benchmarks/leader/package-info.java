@@ -1,0 +1,2 @@
+/** Measures a dispatch leader against in-memory gateways. */
+package com.rubicell.benchmarks.leader;

@@ -1,0 +1,2 @@
+/** Compares verification with DuckDB and Parquet. */
+package com.rubicell.benchmarks.verify;

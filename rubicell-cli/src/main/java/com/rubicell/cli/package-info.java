@@ -1,0 +1,2 @@
+/** The {@code rubicell} command and its subcommands. */
+package com.rubicell.cli;

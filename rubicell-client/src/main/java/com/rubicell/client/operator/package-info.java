@@ -1,0 +1,2 @@
+/** The operator API's client, with ordered and repeated submission. */
+package com.rubicell.client.operator;

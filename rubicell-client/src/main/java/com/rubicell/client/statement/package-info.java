@@ -1,0 +1,2 @@
+/** Downloads statements and bundles from api nodes. */
+package com.rubicell.client.statement;

@@ -1,0 +1,182 @@
+package com.rubicell.dispatch.delivery.gateway;
+
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.delivery.message.BarrierReport;
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.dispatch.delivery.message.SetpointFence;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/** Tells the replicas which instructions this gateway allows them to acknowledge. */
+final class BarrierReporter {
+  private final Environment environment;
+  private final ClusterSettings settings;
+  private final GatewayClock clock;
+  private final LeaderTracker leaderTracker;
+  private final List<GatewayRegion> regions;
+  private BarrierReport report;
+  private long appliedIndex;
+  private long fenceTerm;
+  private long fenceIndex;
+  private long broadcastSequence;
+  private long heldUntilMillis;
+  private long timerMillis = Long.MAX_VALUE;
+  private boolean isCheckScheduled;
+
+  BarrierReporter(
+      Environment environment,
+      ClusterSettings settings,
+      GatewayClock clock,
+      LeaderTracker leaderTracker,
+      List<GatewayRegion> regions,
+      long incarnation) {
+    this.environment = environment;
+    this.settings = settings;
+    this.clock = clock;
+    this.leaderTracker = leaderTracker;
+    this.regions = regions;
+    this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of());
+  }
+
+  BarrierReport getReport() {
+    return report;
+  }
+
+  void setAppliedIndex(long index) {
+    appliedIndex = index;
+    removeAnnouncements(index);
+    sendIfChanged();
+  }
+
+  /**
+   * Records that an entry of {@code term} is applied. Entries of earlier terms that are not applied
+   * can then never commit, so their pauses end.
+   */
+  void setTerm(long term) {
+    if (term > fenceTerm) {
+      fenceTerm = term;
+      fenceIndex = 0;
+      removeAnnouncements(Long.MAX_VALUE);
+      sendIfChanged();
+    }
+  }
+
+  /** Pauses the regions of {@code fence}, unless it is outdated or an earlier fence is missing. */
+  void handleFence(SetpointFence fence, IntFunction<GatewayRegion> regionByIndex) {
+    long knownIndex = Math.max(appliedIndex, fenceIndex);
+    if (fence.term() == fenceTerm
+        && fence.previousIndex() <= knownIndex
+        && fence.index() > knownIndex) {
+      fenceIndex = fence.index();
+      for (int regionIndex : fence.regionIndexes()) {
+        regionByIndex.apply(regionIndex).fence.addAnnouncement(fenceIndex, clock.getNowMillis());
+      }
+      sendIfChanged();
+    }
+  }
+
+  /**
+   * Reports no further entry until every setpoint sent so far has expired. Reports are by region,
+   * so they cannot describe a setpoint in flight to a battery that has just moved to another
+   * region.
+   */
+  void holdUntilGrantExpires() {
+    if (clock.hasReceivedGrant()) {
+      heldUntilMillis = clock.getGrantDeadlineMillis();
+    }
+  }
+
+  /** Reports after the current input, so that a run of confirmations shares one check. */
+  void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      environment.execute(
+          () -> {
+            isCheckScheduled = false;
+            sendIfChanged();
+          });
+    }
+  }
+
+  /**
+   * Sends the report to the followers, which need it only to answer retries and after an election.
+   */
+  void broadcastReport() {
+    if (broadcastSequence < report.sequence()) {
+      broadcastSequence = report.sequence();
+      Optional<NodeId> leader = leaderTracker.findLeader(JournalIds.DISPATCH);
+      for (NodeId replica : settings.getDispatchReplicas()) {
+        if (!leader.equals(Optional.of(replica))) {
+          environment.send(replica, report);
+        }
+      }
+    }
+  }
+
+  private void removeAnnouncements(long entryIndex) {
+    long nowMillis = clock.getNowMillis();
+    for (GatewayRegion region : regions) {
+      region.fence.removeAnnouncements(entryIndex, nowMillis);
+    }
+  }
+
+  private void sendIfChanged() {
+    long nowMillis = clock.getNowMillis();
+    boolean isHeld = nowMillis < heldUntilMillis;
+    long nextCheckMillis = isHeld ? heldUntilMillis : Long.MAX_VALUE;
+    List<DeliveryKey> oldestInFlight = new ArrayList<>();
+    for (GatewayRegion region : regions) {
+      SetpointBatch batch = region.findOldestInFlight(nowMillis);
+      if (batch != null) {
+        oldestInFlight.add(batch.key);
+        nextCheckMillis = Math.min(nextCheckMillis, batch.findLatestDeadlineMillis(nowMillis));
+      } else if (region.fence.maySendSuperseded()) {
+        oldestInFlight.add(
+            new DeliveryKey(
+                region.regionIndex, Math.max(appliedIndex, region.fence.getPausedUntilIndex())));
+      }
+    }
+    long reportedIndex = isHeld ? report.appliedIndex() : appliedIndex;
+    // Applying an entry that a fence has covered clears nothing, so it waits for a grant request.
+    boolean isUrgent =
+        fenceIndex != report.fenceIndex()
+            || reportedIndex > Math.max(report.appliedIndex(), fenceIndex)
+            || !oldestInFlight.equals(report.oldestInFlight());
+    if (isUrgent || reportedIndex != report.appliedIndex()) {
+      report =
+          new BarrierReport(
+              report.incarnation(),
+              report.sequence() + 1,
+              reportedIndex,
+              fenceTerm,
+              fenceIndex,
+              oldestInFlight);
+    }
+    if (isUrgent) {
+      leaderTracker
+          .findLeader(JournalIds.DISPATCH)
+          .ifPresent(leader -> environment.send(leader, report));
+    }
+    scheduleTimer(nextCheckMillis);
+  }
+
+  private void scheduleTimer(long timeMillis) {
+    if (timeMillis < timerMillis) {
+      timerMillis = timeMillis;
+      environment.schedule(
+          clock.computeNanosUntil(timeMillis),
+          () -> {
+            if (timerMillis == timeMillis) {
+              timerMillis = Long.MAX_VALUE;
+              sendIfChanged();
+            }
+          });
+    }
+  }
+}

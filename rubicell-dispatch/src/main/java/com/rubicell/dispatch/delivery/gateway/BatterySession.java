@@ -1,0 +1,327 @@
+package com.rubicell.dispatch.delivery.gateway;
+
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.model.dispatch.PowerLimits;
+import com.rubicell.model.dispatch.RegionAvailability;
+import org.jspecify.annotations.Nullable;
+
+/** One battery's attachment to a gateway. */
+public final class BatterySession {
+  /** A sent setpoint that is not yet answered. A session reuses these objects. */
+  static final class Attempt {
+    long setpointIndex;
+    long applyByUptimeMillis;
+    long deadlineMillis;
+    long sentMillis;
+    private @Nullable Attempt next;
+  }
+
+  static final long NO_TIME = -1;
+
+  /** A battery that has sent no status for this long is offline. */
+  private static final int SILENCE_TIMEOUT_MILLIS = 5000;
+
+  private static final int STATUS_INTERVAL_MILLIS = 1000;
+
+  /**
+   * A status is overdue once it is later than one TCP retransmission on the longest link explains.
+   */
+  private static final int STATUS_DELAY_MILLIS = 400;
+
+  /** A battery sends a reading each second, at most a second after that second ends. */
+  private static final int READING_DELAY_MILLIS = 2000;
+
+  /** Twice the longest backoff of two devices that keep displacing each other. */
+  private static final int CONFLICT_TIMEOUT_MILLIS = 60_000;
+
+  final BatteryLink link = new BatteryLink();
+  final SentSetpoint sent = new SentSetpoint();
+  final ResponseMonitor monitor;
+  final GatewayRegion region;
+  final int offset;
+  final int capacityWattHours;
+  final int reserveWattHours;
+  boolean isAttached = true;
+  boolean isQueued;
+
+  public long statusMillis = NO_TIME;
+  int stateOfChargeWattHours;
+  int meteredWatts;
+  boolean acceptsContinuations;
+
+  /** Whether the latest reading names an instruction. */
+  boolean isReadingInstructed;
+
+  /** The battery's row in an earlier batch. It changes only with the gateway's roster. */
+  int lastRow;
+
+  /**
+   * The last entry for which the battery got all that it needs, or 0 if it must be served again.
+   */
+  long servedIndex;
+
+  /** The last setpoint that the battery applied, or 0 if it is not known to follow one. */
+  long appliedIndex;
+
+  /** The setpoint from which continuations have led to {@link #appliedIndex}. */
+  private long confirmedIndex;
+
+  /** The grant time on which the battery's lease is based. */
+  long leaseMillis;
+
+  long probeSentMillis = NO_TIME;
+  long probeUptimeMillis;
+
+  private final BatteryEnrolment enrolment;
+  private final int handle;
+  private final Attempt firstAttempt = new Attempt();
+  private int attemptCount;
+  private int statusIntervalMillis;
+
+  // These are values of statusMillis, because a battery without a status is offline anyway.
+  private long onTimeUntilMillis;
+  private long skewedUntilMillis;
+  private long conflictUntilMillis;
+  private long previousBootId;
+  private boolean hasRebooted;
+  private byte declaredLimits;
+  private long expectedStatusMillis;
+  private long firstStatusMillis = NO_TIME;
+  private long readingMillis = NO_TIME;
+
+  BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region) {
+    this.enrolment = enrolment;
+    this.handle = handle;
+    this.region = region;
+    this.offset = enrolment.regionOffset();
+    this.monitor = enrolment.isRetired() ? new ResponseMonitor() : region.getMonitor(offset);
+    this.reserveWattHours = enrolment.reserveWattHours();
+    this.capacityWattHours = enrolment.capacityWattHours();
+  }
+
+  public BatteryEnrolment getEnrolment() {
+    return enrolment;
+  }
+
+  /** Returns the value that was passed to {@link GatewayDelivery#attach}. */
+  public int getHandle() {
+    return handle;
+  }
+
+  /** Records whether a live reading's second was near journal time. */
+  public void recordReadingTime(boolean isOnTime) {
+    if (isOnTime) {
+      onTimeUntilMillis = statusMillis + SILENCE_TIMEOUT_MILLIS;
+    } else {
+      skewedUntilMillis = statusMillis + SILENCE_TIMEOUT_MILLIS;
+    }
+  }
+
+  void recordIdentityConflict() {
+    conflictUntilMillis = statusMillis + CONFLICT_TIMEOUT_MILLIS;
+  }
+
+  /** One device never returns to an earlier boot id. */
+  void recordBootIdChange(long oldBootId, long newBootId) {
+    if (hasRebooted && newBootId == previousBootId) {
+      recordIdentityConflict();
+    }
+    hasRebooted = true;
+    previousBootId = oldBootId;
+  }
+
+  /** {@code inputMillis} is the time up to which the gateway has read its input. */
+  boolean isReporting(long inputMillis) {
+    return statusMillis != NO_TIME && inputMillis - statusMillis < SILENCE_TIMEOUT_MILLIS;
+  }
+
+  void recordStatus(int chargeWattHours, StatusExtension extension, long nowMillis) {
+    firstStatusMillis = statusMillis == NO_TIME ? nowMillis : firstStatusMillis;
+    // The interval follows a longer gap at once, and a shorter one slowly.
+    statusIntervalMillis =
+        Math.clamp(
+            Math.max(
+                statusMillis == NO_TIME ? 0 : nowMillis - statusMillis,
+                statusIntervalMillis * 7 / 8),
+            STATUS_INTERVAL_MILLIS,
+            SILENCE_TIMEOUT_MILLIS);
+    // A status that shares a confirmation's packet comes early, and the next one at the usual time.
+    long usualMillis =
+        statusMillis == firstStatusMillis
+            ? 0
+            : Math.min(
+                expectedStatusMillis + STATUS_INTERVAL_MILLIS * 31 / 32,
+                nowMillis + 2 * STATUS_INTERVAL_MILLIS);
+    expectedStatusMillis = Math.max(usualMillis, nowMillis + STATUS_INTERVAL_MILLIS);
+    region.setStatusDeadline(
+        offset,
+        Math.max(expectedStatusMillis, nowMillis + statusIntervalMillis) + STATUS_DELAY_MILLIS);
+    statusMillis = nowMillis;
+    stateOfChargeWattHours = chargeWattHours - reserveWattHours;
+    acceptsContinuations = extension.acceptsContinuations();
+    declaredLimits =
+        (extension.maxChargeWatts() & extension.maxDischargeWatts()) == Integer.MAX_VALUE
+            ? PowerLimits.NONE
+            : PowerLimits.combineLimits(
+                PowerLimits.createDeclared(
+                    1, extension.maxDischargeWatts(), enrolment.maxDischargeWatts()),
+                PowerLimits.createDeclared(
+                    -1, extension.maxChargeWatts(), enrolment.maxChargeWatts()));
+  }
+
+  /**
+   * Records a live reading. Another gateway may have held the battery or may hold it now, so only
+   * its readings show whether it is idle.
+   */
+  void recordReading(long second, int joules, long instructionIndex) {
+    isReadingInstructed = instructionIndex != 0;
+    if (readingMillis == NO_TIME && isReadingInstructed && ResponseMonitor.isStandby(joules)) {
+      monitor.recordEarlierFailure();
+    }
+    readingMillis = statusMillis;
+    meteredWatts = joules;
+    long startMillis = second * 1000;
+    if (!isReadingInstructed || sent.getTimes().setpointIndex() != 0) {
+      monitor.recordReading(
+          second,
+          joules,
+          isReadingInstructed ? sent.computeWatts(startMillis + 500) : 0,
+          sent.getSentMillis() / 1000);
+    }
+    if (appliedIndex != 0
+        || attemptCount > 0
+        || startMillis < sent.getSentMillis() + READING_DELAY_MILLIS) {
+      return;
+    }
+    if (!isReadingInstructed) {
+      setIdle(true);
+    } else if (isIdle()
+        && (sent.hasPower() || instructionIndex != sent.getTimes().instructionIndex())) {
+      setIdle(false);
+      servedIndex = 0;
+    }
+  }
+
+  /** Returns whether a reading is about to show if this new session's battery needs a stop. */
+  boolean isAwaitingFirstReading(long nowMillis) {
+    return readingMillis == NO_TIME
+        && sent.getTimes().setpointIndex() == 0
+        && nowMillis - firstStatusMillis < READING_DELAY_MILLIS;
+  }
+
+  boolean hasRecentReading() {
+    return readingMillis != NO_TIME && statusMillis - readingMillis < SILENCE_TIMEOUT_MILLIS;
+  }
+
+  boolean isIdle() {
+    return region.idleOffsets.get(offset);
+  }
+
+  void setIdle(boolean isIdle) {
+    region.idleOffsets.set(offset, isIdle);
+  }
+
+  void recordApplied(long setpointIndex) {
+    appliedIndex = Math.max(appliedIndex, setpointIndex);
+    confirmedIndex = Math.max(confirmedIndex, setpointIndex);
+    // A battery that has confirmed 0 W needs no lease.
+    if (hasAppliedLastSent() && !sent.hasPower()) {
+      appliedIndex = 0;
+      setIdle(true);
+    }
+  }
+
+  /** Returns whether a refusal of {@code setpointIndex} disproves {@link #appliedIndex}. */
+  boolean dependsOn(long setpointIndex) {
+    return setpointIndex >= confirmedIndex && setpointIndex <= appliedIndex;
+  }
+
+  boolean hasAppliedLastSent() {
+    return appliedIndex != 0 && appliedIndex == sent.getTimes().setpointIndex();
+  }
+
+  /** Returns whether the battery holds the power that the entry gives it, under any index. */
+  boolean isFollowing(long setpointIndex) {
+    return appliedIndex == setpointIndex || (servedIndex == setpointIndex && hasAppliedLastSent());
+  }
+
+  byte getPowerLimits() {
+    int failedSign = monitor.getFailedSign();
+    return failedSign == 0
+        ? declaredLimits
+        : PowerLimits.combineLimits(declaredLimits, PowerLimits.createFailed(failedSign));
+  }
+
+  byte computeAvailability(long inputMillis) {
+    if (!isReporting(inputMillis)) {
+      return RegionAvailability.OFFLINE;
+    }
+    if (statusMillis < conflictUntilMillis) {
+      return RegionAvailability.IDENTITY_CONFLICT;
+    }
+    if (statusMillis < skewedUntilMillis && statusMillis >= onTimeUntilMillis) {
+      return RegionAvailability.CLOCK_SKEW;
+    }
+    if (link.isSlow()) {
+      return RegionAvailability.SLOW_LINK;
+    }
+
+    long level =
+        (long) RegionAvailability.CHARGE_LEVEL_COUNT
+            * stateOfChargeWattHours
+            / Math.max(1, capacityWattHours);
+    return RegionAvailability.createState(
+        link.getLinkClass(), Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
+  }
+
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
+  void addAttempt(
+      long setpointIndex, long applyByUptimeMillis, long deadlineMillis, long nowMillis) {
+    Attempt attempt = firstAttempt;
+    while (attempt.setpointIndex != 0) {
+      if (attempt.next == null) {
+        attempt.next = new Attempt();
+      }
+      attempt = attempt.next;
+    }
+    attempt.setpointIndex = setpointIndex;
+    attempt.applyByUptimeMillis = applyByUptimeMillis;
+    attempt.deadlineMillis = deadlineMillis;
+    attempt.sentMillis = nowMillis;
+    attemptCount++;
+  }
+
+  @Nullable Attempt findAttempt(long setpointIndex, long applyByUptimeMillis) {
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      if (attempt.setpointIndex == setpointIndex
+          && attempt.applyByUptimeMillis == applyByUptimeMillis) {
+        return attempt;
+      }
+    }
+    return null;
+  }
+
+  void removeAttempt(Attempt attempt) {
+    attempt.setpointIndex = 0;
+    attemptCount--;
+  }
+
+  /** Stops waiting for answers to the setpoints sent before {@code timeMillis}. */
+  void abandonAttempts(long timeMillis) {
+    for (Attempt attempt = firstAttempt;
+        attempt != null && attemptCount > 0;
+        attempt = attempt.next) {
+      if (attempt.setpointIndex != 0 && attempt.sentMillis < timeMillis) {
+        region.getBatch(attempt.setpointIndex).recordAbandoned(offset);
+        if (servedIndex == attempt.setpointIndex) {
+          servedIndex = 0;
+        }
+        removeAttempt(attempt);
+      }
+    }
+  }
+}

@@ -1,0 +1,381 @@
+package com.rubicell.dispatch.delivery.gateway;
+
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.GrantRequest;
+import com.rubicell.dispatch.delivery.message.RegionFeed;
+import com.rubicell.dispatch.delivery.message.SetpointFence;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.EnrolmentView;
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's end of the protocol with the dispatch replicas. It decides what to send to each
+ * battery; a {@link BatterySink} owns the connections. Call every method on the node thread.
+ *
+ * <p>The gateway sends a setpoint only under a grant, and only if no entry up to the grant's index
+ * supersedes it. It never reads a wall clock. No value that a battery reports can make a method
+ * throw, and calls with a detached session are ignored.
+ */
+public final class GatewayDelivery implements EnrolmentView {
+  private static final int MAX_GRANT_INTERVAL_MILLIS = 20;
+
+  /**
+   * A fan-out's due time is this much later for each region that arrived with it, so that a
+   * regional instruction overtakes a fleet-wide one, but cannot starve it.
+   */
+  private static final int DUE_MILLIS_PER_REGION = 5;
+
+  private final Environment environment;
+  private final ClusterSettings settings;
+  private final BatterySink sink;
+  private final long incarnation;
+  private final GatewayClock clock;
+  private final List<GatewayRegion> regions = new ArrayList<>();
+  private final BarrierReporter barrierReporter;
+  private final GatewayReporter reporter;
+  private final SetpointSender sender;
+  private final BatteryLookupClient lookupClient;
+  private @Nullable BatterySession[] sessionsByBattery = new BatterySession[0];
+  private long appliedIndex;
+  private long feedId = -1;
+  private long updateSequence;
+  private boolean hasGap;
+
+  public GatewayDelivery(
+      Environment environment,
+      ClusterSettings settings,
+      LeaderTracker leaderTracker,
+      BatterySink sink) {
+    this.environment = environment;
+    this.settings = settings;
+    this.sink = sink;
+    incarnation = environment.getRandom().nextLong();
+    clock = new GatewayClock(environment, settings);
+    barrierReporter =
+        new BarrierReporter(environment, settings, clock, leaderTracker, regions, incarnation);
+    reporter =
+        new GatewayReporter(
+            environment, settings, clock, regions, incarnation, this::getAppliedIndex);
+    sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
+    lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
+    environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
+    environment.registerHandler(
+        SetpointFence.class, Set.of(NodeRole.DISPATCH), (_, fence) -> handleFence(fence));
+    int grantIntervalMillis =
+        Math.clamp(settings.deliveryWindowMillis() / 8, 1, MAX_GRANT_INTERVAL_MILLIS);
+    environment.scheduleRepeating(
+        TimeUnit.MILLISECONDS.toNanos(grantIntervalMillis),
+        () -> {
+          leaderTracker.findLeader(JournalIds.DISPATCH).ifPresent(this::requestGrant);
+          leaderTracker.setServiceMillis(JournalIds.DISPATCH, computeServiceMillis());
+          lookupClient.sendRequest();
+          clock.setInputLagMillis(sink.getInputLagMillis());
+        });
+    environment.scheduleRepeating(
+        TimeUnit.MILLISECONDS.toNanos(GatewayReporter.TICK_MILLIS),
+        () -> {
+          reporter.handleTick();
+          barrierReporter.broadcastReport();
+        });
+    leaderTracker.track(JournalIds.DISPATCH, this::requestGrant);
+  }
+
+  /** Returns whether the gateway has registered and received its first grant. */
+  public boolean isReady() {
+    return clock.hasReceivedGrant();
+  }
+
+  /** Returns whether the gateway may send setpoints now. */
+  public boolean hasGrant() {
+    return clock.canSend(clock.getNowMillis());
+  }
+
+  /** Returns the time since the latest grant was requested, or the largest int without one. */
+  public int getGrantAgeMillis() {
+    return clock.getGrantAgeMillis();
+  }
+
+  /** Returns the current journal time. Valid once {@link #isReady}. */
+  @Override
+  public long getJournalTimeMillis() {
+    return clock.getJournalTimeMillis(clock.getNowMillis());
+  }
+
+  @Override
+  public int getShard(int batteryIndex) {
+    return getEnrolment(batteryIndex).shard();
+  }
+
+  @Override
+  public long getEnrolledSecond(int batteryIndex) {
+    return getEnrolment(batteryIndex).enrolmentSecond();
+  }
+
+  @Override
+  public long getRetirementSecond(int batteryIndex) {
+    return getEnrolment(batteryIndex).retirementSecond();
+  }
+
+  @Override
+  public int getRatedWatts(int batteryIndex, long second, boolean isImport) {
+    return getEnrolment(batteryIndex).getRatedWatts(second, isImport);
+  }
+
+  @Override
+  public long getConfirmedTimeMillis() {
+    return clock.getGrantJournalTimeMillis();
+  }
+
+  @Override
+  public boolean isJournalTimeAdvancing() {
+    return clock.isJournalTimeAdvancing();
+  }
+
+  /** Records that another device appears to have the identity of a battery, if it has a session. */
+  public void recordIdentityConflict(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      session.recordIdentityConflict();
+    }
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  public DeliveryStatistics getStatistics() {
+    return sender.getStatistics();
+  }
+
+  /**
+   * Calls {@code callback} later with the battery's enrolment, or with nothing if it is unknown.
+   * The lookup is retried until a leader answers, and only once {@link #isReady}.
+   *
+   * @return false, without a callback, if too many lookups are waiting
+   */
+  public boolean lookUpBattery(String batteryId, Consumer<Optional<BatteryEnrolment>> callback) {
+    return lookupClient.addLookup(batteryId, callback);
+  }
+
+  /**
+   * Starts a session and closes the battery's previous one. Call it inside the lookup's callback:
+   * later, the enrolment may have changed.
+   */
+  public BatterySession attach(BatteryEnrolment enrolment, int handle) {
+    int batteryIndex = enrolment.batteryIndex();
+    closeSession(batteryIndex, "the battery connected again");
+    if (batteryIndex >= sessionsByBattery.length) {
+      sessionsByBattery = Arrays.copyOf(sessionsByBattery, batteryIndex + batteryIndex / 2 + 1);
+    }
+    BatterySession session =
+        new BatterySession(enrolment, handle, getRegion(enrolment.regionIndex()));
+    sessionsByBattery[batteryIndex] = session;
+    // A retired battery's session only uploads readings.
+    session.isAttached = !enrolment.isRetired();
+    if (session.isAttached) {
+      session.region.addSession(session);
+    }
+    return session;
+  }
+
+  /** Ends a session. Its unanswered setpoints count for the barrier until their deadlines. */
+  public void detach(BatterySession session) {
+    if (session.isAttached) {
+      session.isAttached = false;
+      session.abandonAttempts(Long.MAX_VALUE);
+      session.region.removeSession(session);
+    }
+    int batteryIndex = session.getEnrolment().batteryIndex();
+    if (session.equals(findSession(batteryIndex))) {
+      sessionsByBattery[batteryIndex] = null;
+    }
+  }
+
+  /** Records a battery's status. {@code uptimeMillis} should be taken just before it was sent. */
+  public void recordStatus(
+      BatterySession session,
+      long bootId,
+      long uptimeMillis,
+      int stateOfChargeWattHours,
+      StatusExtension extension) {
+    if (!session.isAttached) {
+      return;
+    }
+    long nowMillis = clock.getNowMillis();
+    session.region.hasRosterChanged |= !session.isReporting(nowMillis - clock.getInputLagMillis());
+    if (session.statusMillis != BatterySession.NO_TIME && bootId != session.link.getBootId()) {
+      session.recordBootIdChange(session.link.getBootId(), bootId);
+    }
+    session.recordStatus(stateOfChargeWattHours, extension, nowMillis);
+    if (session.link.recordUptime(bootId, uptimeMillis, nowMillis)) {
+      session.abandonAttempts(Long.MAX_VALUE);
+      session.servedIndex = 0;
+      session.appliedIndex = 0;
+    }
+    sender.handleStatus(session, nowMillis);
+  }
+
+  /** Records a live reading, for the region's metered power and the detection of non-delivery. */
+  public void recordReading(
+      BatterySession session, long second, int joules, long instructionIndex) {
+    if (session.isAttached) {
+      session.recordReading(second, joules, instructionIndex);
+      if (session.servedIndex == 0) {
+        sender.queueIfUnserved(session, session.statusMillis);
+      }
+    }
+  }
+
+  /**
+   * Records a battery's answer. The other arguments echo the setpoint or renewal that it answers.
+   */
+  public void recordConfirmation(
+      BatterySession session,
+      long bootId,
+      long setpointIndex,
+      long deadlineUptimeMillis,
+      ConfirmationResult result) {
+    if (session.isAttached && bootId == session.link.getBootId()) {
+      sender.handleConfirmation(session, setpointIndex, deadlineUptimeMillis, result);
+    }
+  }
+
+  /** Half of a stale grant's age is left out, because it includes the waits between requests. */
+  private int computeServiceMillis() {
+    int windowMillis = settings.deliveryWindowMillis();
+    int ageMillis = clock.getGrantAgeMillis();
+    return clock.hasReceivedGrant() && ageMillis > windowMillis / 2
+        ? Math.min(ageMillis, windowMillis) / 2
+        : 0;
+  }
+
+  private void requestGrant(NodeId leader) {
+    environment.send(
+        leader,
+        new GrantRequest(
+            clock.getNowMillis(),
+            clock.getGrantAgeMillis(),
+            appliedIndex,
+            hasGap,
+            barrierReporter.getReport()));
+  }
+
+  private void handleFence(SetpointFence fence) {
+    barrierReporter.handleFence(fence, this::getRegion);
+    sender.recordInstructions(fence.instructionCount());
+  }
+
+  private void handleUpdate(NodeId source, GatewayUpdate update) {
+    if (update.incarnation() != incarnation
+        || update.index() < appliedIndex
+        || update.feedId() < feedId
+        || (update.feedId() == feedId && update.sequence() <= updateSequence)) {
+      return;
+    }
+    if (update.previousIndex() > appliedIndex) {
+      if (!hasGap) {
+        hasGap = true;
+        requestGrant(source);
+      }
+      return;
+    }
+    update.enrolmentChanges().ifPresent(this::applyEnrolmentChanges);
+
+    long dueMillis = clock.getNowMillis() + (long) DUE_MILLIS_PER_REGION * update.regions().size();
+    for (RegionFeed feed : update.regions()) {
+      getRegion(feed.key().regionIndex())
+          .applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis(), dueMillis);
+    }
+    hasGap = false;
+    updateSequence = update.sequence();
+    if (update.index() > appliedIndex) {
+      appliedIndex = update.index();
+      barrierReporter.setAppliedIndex(appliedIndex);
+    }
+    update.grant().ifPresent(clock::acceptGrant);
+    update.grant().ifPresent(grant -> barrierReporter.setTerm(grant.term()));
+    if (update.feedId() > feedId) {
+      feedId = update.feedId();
+      reporter.startFeed(source, feedId);
+    }
+    update.receipt().ifPresent(reporter::handleReceipt);
+    sender.resumeSending();
+  }
+
+  private void applyEnrolmentChanges(GatewayUpdate.EnrolmentChanges changes) {
+    if (changes.lastChangeIndex() <= appliedIndex) {
+      return;
+    }
+    lookupClient.setFleetChangeIndex(changes.lastChangeIndex());
+    barrierReporter.holdUntilGrantExpires();
+    IntStream.of(changes.departedIndexes()).forEach(this::endLease);
+    changes
+        .batteryIndexes()
+        .map(IntStream::of)
+        .orElseGet(() -> IntStream.range(0, sessionsByBattery.length))
+        .forEach(batteryIndex -> closeSession(batteryIndex, "the battery's enrolment changed"));
+  }
+
+  /**
+   * Stops the setpoint that the battery follows or is about to. Closing the session flushes this.
+   */
+  private void endLease(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      LongStream.of(session.appliedIndex, session.sent.getTimes().setpointIndex())
+          .filter(index -> index != 0)
+          .distinct()
+          .forEach(
+              index ->
+                  sink.sendRenewal(
+                      session,
+                      new LeaseRenewal(session.link.getBootId(), settings.epoch(), index, 0),
+                      false));
+    }
+  }
+
+  private void closeSession(int batteryIndex, String reason) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      detach(session);
+      sink.closeSession(session, reason);
+    }
+  }
+
+  private @Nullable BatterySession findSession(int batteryIndex) {
+    return batteryIndex < sessionsByBattery.length ? sessionsByBattery[batteryIndex] : null;
+  }
+
+  private BatteryEnrolment getEnrolment(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session == null) {
+      throw new IllegalArgumentException("batteryIndex " + batteryIndex + " has no session");
+    }
+    return session.getEnrolment();
+  }
+
+  private GatewayRegion getRegion(int regionIndex) {
+    while (regions.size() <= regionIndex) {
+      regions.add(new GatewayRegion(regions.size()));
+    }
+    return regions.get(regionIndex);
+  }
+}

@@ -1,0 +1,198 @@
+package com.rubicell.dispatch.delivery.gateway;
+
+import com.rubicell.dispatch.delivery.message.RegionFeed;
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's batteries and setpoints in one region. */
+final class GatewayRegion {
+  final int regionIndex;
+  final RegionFence fence = new RegionFence();
+
+  final FanOutQueue queue = new FanOutQueue();
+
+  /** The batteries that have confirmed 0 W, or whose readings show that they follow nothing. */
+  final BitSet idleOffsets = new BitSet();
+
+  boolean hasRosterChanged;
+  boolean hasNewBattery;
+
+  /** Each session's availability when it was last examined; offline before that. */
+  byte[] stateByOffset = {};
+
+  /**
+   * By ascending index: the current batch, if any, and those whose outcomes are not yet committed.
+   */
+  private final List<SetpointBatch> batches = new ArrayList<>();
+
+  private @Nullable BatterySession[] sessionsByOffset = new BatterySession[0];
+  private @Nullable ResponseMonitor[] monitorsByOffset = new ResponseMonitor[0];
+
+  /** The low 32 bits of gateway times. Scanning them touches no session. */
+  private int[] statusDeadlinesMillis = {};
+
+  private final BitSet attachedOffsets = new BitSet();
+  private @Nullable SetpointBatch current;
+  private long latestIndex;
+
+  GatewayRegion(int regionIndex) {
+    this.regionIndex = regionIndex;
+  }
+
+  @Nullable BatterySession findSession(int offset) {
+    return offset < sessionsByOffset.length ? sessionsByOffset[offset] : null;
+  }
+
+  /**
+   * Returns the battery's monitor, which outlasts its sessions so that reconnecting clears no
+   * evidence.
+   */
+  ResponseMonitor getMonitor(int offset) {
+    if (offset >= monitorsByOffset.length) {
+      monitorsByOffset = Arrays.copyOf(monitorsByOffset, offset + offset / 2 + 1);
+    }
+    ResponseMonitor monitor = monitorsByOffset[offset];
+    if (monitor == null) {
+      monitor = new ResponseMonitor();
+      monitorsByOffset[offset] = monitor;
+    }
+    return monitor;
+  }
+
+  void addSession(BatterySession session) {
+    if (session.offset >= sessionsByOffset.length) {
+      sessionsByOffset = Arrays.copyOf(sessionsByOffset, session.offset + session.offset / 2 + 1);
+      stateByOffset = Arrays.copyOf(stateByOffset, sessionsByOffset.length);
+      statusDeadlinesMillis = Arrays.copyOf(statusDeadlinesMillis, sessionsByOffset.length);
+    }
+    stateByOffset[session.offset] = RegionAvailability.OFFLINE;
+    sessionsByOffset[session.offset] = session;
+    attachedOffsets.set(session.offset);
+    idleOffsets.clear(session.offset);
+    hasRosterChanged = true;
+    hasNewBattery = true;
+  }
+
+  void setStatusDeadline(int offset, long deadlineMillis) {
+    statusDeadlinesMillis[offset] = (int) deadlineMillis;
+  }
+
+  /** {@code inputMillis} is the time up to which the gateway has read its input. */
+  boolean isStatusOverdue(int offset, long inputMillis) {
+    return (int) inputMillis - statusDeadlinesMillis[offset] > 0;
+  }
+
+  /** Makes splits avoid the batteries that have just fallen silent. */
+  void avoidOverdueBatteries(long inputMillis) {
+    for (int offset = attachedOffsets.nextSetBit(0);
+        offset >= 0;
+        offset = attachedOffsets.nextSetBit(offset + 1)) {
+      if (isStatusOverdue(offset, inputMillis)
+          && getLinkClass(offset) > RegionAvailability.AVOIDED_LINK_CLASS) {
+        stateByOffset[offset] = RegionAvailability.markAvoided(stateByOffset[offset]);
+        hasRosterChanged = true;
+      }
+    }
+  }
+
+  int getLinkClass(int offset) {
+    return offset < stateByOffset.length
+        ? RegionAvailability.getLinkClass(stateByOffset[offset])
+        : 0;
+  }
+
+  void removeSession(BatterySession session) {
+    sessionsByOffset[session.offset] = null;
+    attachedOffsets.clear(session.offset);
+    idleOffsets.clear(session.offset);
+    hasRosterChanged = true;
+  }
+
+  /** Returns the offsets that have a session, without copying. */
+  BitSet getAttachedOffsets() {
+    return attachedOffsets;
+  }
+
+  /** Returns the only batch that may be sent. */
+  @Nullable SetpointBatch findCurrentBatch() {
+    return current;
+  }
+
+  /** Returns the index of the latest setpoints, even if they have ended. */
+  long getLatestIndex() {
+    return latestIndex;
+  }
+
+  List<SetpointBatch> getBatches() {
+    return batches;
+  }
+
+  SetpointBatch getBatch(long setpointIndex) {
+    for (int i = batches.size() - 1; i >= 0; i--) {
+      if (batches.get(i).key.setpointIndex() == setpointIndex) {
+        return batches.get(i);
+      }
+    }
+    throw new IllegalStateException(
+        "region " + regionIndex + " has no batch with setpointIndex " + setpointIndex);
+  }
+
+  /**
+   * Takes newer setpoints, or the current ones for another set of batteries, and queues their
+   * fan-out.
+   */
+  void applyFeed(RegionFeed feed, int windowMillis, long nowMillis, long dueMillis) {
+    if (feed.key().setpointIndex() > latestIndex) {
+      if (current != null) {
+        current.releaseColumns();
+      }
+      latestIndex = feed.key().setpointIndex();
+      current = new SetpointBatch(feed, windowMillis);
+      batches.add(current);
+    }
+    if (current != null) {
+      current.setColumns(feed);
+      SetpointBatch batch = current;
+      queue.replaceRows(
+          batch.skipIdleRows(idleOffsets),
+          row -> getLinkClass(batch.getOffset(row)),
+          nowMillis,
+          dueMillis);
+    }
+  }
+
+  void finishCurrentBatch() {
+    if (current != null) {
+      current.releaseColumns();
+      current = null;
+      queue.clear();
+    }
+  }
+
+  boolean isFinal(SetpointBatch batch) {
+    return !isCurrent(batch) && !batch.isAwaitingAnswers();
+  }
+
+  /** Returns the oldest superseded batch with a setpoint that can still start. */
+  @Nullable SetpointBatch findOldestInFlight(long nowMillis) {
+    for (SetpointBatch batch : batches) {
+      if (isSuperseded(batch) && batch.findLatestDeadlineMillis(nowMillis) > nowMillis) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether an applied or announced instruction supersedes {@code batch}. */
+  boolean isSuperseded(SetpointBatch batch) {
+    return !isCurrent(batch) || fence.hasAnnouncement();
+  }
+
+  boolean isCurrent(SetpointBatch batch) {
+    return current != null && batch.key.setpointIndex() == latestIndex;
+  }
+}

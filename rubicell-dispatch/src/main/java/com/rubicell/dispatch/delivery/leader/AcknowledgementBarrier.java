@@ -1,0 +1,192 @@
+package com.rubicell.dispatch.delivery.leader;
+
+import com.rubicell.dispatch.delivery.message.BarrierReport;
+import com.rubicell.dispatch.delivery.message.DeliveryTiming;
+import com.rubicell.protocol.Cancellable;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a committed instruction may be acknowledged: when no older setpoint can still start
+ * in its regions.
+ *
+ * <p>A gateway sends an older setpoint only under a grant that it requested before the instruction
+ * committed. So it is enough that every gateway that may hold such a grant has reported, or that
+ * all such grants have expired.
+ */
+public final class AcknowledgementBarrier {
+  private static final long COMMIT_TIME_RESOLUTION_NANOS = 1_000_000;
+
+  /** Entries up to {@code index} were known to be committed at {@code knownNanos}. */
+  private record CommitTime(long index, long knownNanos) {}
+
+  private static final class Gateway {
+    private boolean isRegistered;
+    private long expiryNanos;
+    private @Nullable BarrierReport report;
+  }
+
+  private static final class Waiter {
+    private final long entryIndex;
+    private final BitSet regions;
+    private final long startNanos;
+    private final LongConsumer onPassed;
+    private @Nullable Cancellable timeout;
+
+    private Waiter(long entryIndex, BitSet regions, long startNanos, LongConsumer onPassed) {
+      this.entryIndex = entryIndex;
+      this.regions = regions;
+      this.startNanos = startNanos;
+      this.onPassed = onPassed;
+    }
+  }
+
+  private final Environment environment;
+  private final FeedState state;
+  private final long grantExpiryNanos;
+  private final NavigableMap<GatewayKey, Gateway> gateways = new TreeMap<>();
+  private final ArrayDeque<CommitTime> commitTimes = new ArrayDeque<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  /** Every grant that predates the commit of this entry has expired. */
+  private long expiredIndex;
+
+  /** A snapshot omits deregistered gateways, whose grants may be valid until this time. */
+  private long unknownGatewayExpiryNanos;
+
+  public AcknowledgementBarrier(
+      Environment environment, ClusterSettings settings, FeedState state) {
+    this.environment = environment;
+    this.state = state;
+    this.grantExpiryNanos = DeliveryTiming.getGrantExpiryNanos(settings);
+    this.unknownGatewayExpiryNanos = environment.getMonotonicNanos();
+  }
+
+  /** Records that this replica now knows the entries up to {@code index} to be committed. */
+  public void recordCommit(long index) {
+    long nowNanos = environment.getMonotonicNanos();
+    while (!commitTimes.isEmpty()
+        && nowNanos - commitTimes.getFirst().knownNanos() >= grantExpiryNanos) {
+      expiredIndex = commitTimes.removeFirst().index();
+    }
+    // Rounding up lets consecutive entries share an element, which bounds the queue during replay.
+    boolean canShare = !commitTimes.isEmpty() && commitTimes.getLast().knownNanos() - nowNanos >= 0;
+    long knownNanos =
+        canShare ? commitTimes.removeLast().knownNanos() : nowNanos + COMMIT_TIME_RESOLUTION_NANOS;
+    commitTimes.addLast(new CommitTime(index, knownNanos));
+  }
+
+  public void registerGateway(GatewayKey key) {
+    gateways.computeIfAbsent(key, _ -> new Gateway()).isRegistered = true;
+  }
+
+  /** Stops waiting for a gateway once its last grant has expired. */
+  public void deregisterGateway(GatewayKey key) {
+    Gateway gateway = gateways.get(key);
+    if (gateway != null) {
+      gateway.isRegistered = false;
+      gateway.expiryNanos = environment.getMonotonicNanos() + grantExpiryNanos;
+      environment.schedule(grantExpiryNanos, this::removeExpiredGateways);
+    }
+  }
+
+  boolean isRegistered(GatewayKey key) {
+    Gateway gateway = gateways.get(key);
+    return gateway != null && gateway.isRegistered;
+  }
+
+  List<GatewayKey> getRegisteredGateways() {
+    return gateways.keySet().stream().filter(this::isRegistered).toList();
+  }
+
+  public void restoreSnapshot(DeliverySnapshot snapshot) {
+    gateways.clear();
+    snapshot.gateways().forEach(this::registerGateway);
+    unknownGatewayExpiryNanos = environment.getMonotonicNanos() + grantExpiryNanos;
+    recordCommit(snapshot.appliedIndex());
+  }
+
+  void handleReport(NodeId source, BarrierReport report) {
+    Gateway gateway = gateways.get(new GatewayKey(source.index(), report.incarnation()));
+    if (gateway != null
+        && (gateway.report == null || report.sequence() > gateway.report.sequence())) {
+      gateway.report = report;
+      releaseClearedWaiters();
+    }
+  }
+
+  /**
+   * Calls {@code onPassed} with the microseconds since this replica learned that {@code entryIndex}
+   * is committed. They include up to one grant lifetime before this call, which an instruction that
+   * is resent after a failover has spent at the previous leader's barrier.
+   */
+  public void awaitEntry(long entryIndex, int[] regionIndexes, LongConsumer onPassed) {
+    long nowNanos = environment.getMonotonicNanos();
+    BitSet regions = new BitSet();
+    Arrays.stream(regionIndexes).forEach(regions::set);
+    long remainingNanos = computeRemainingNanos(entryIndex, nowNanos);
+    long elapsedNanos = Math.clamp(grantExpiryNanos - remainingNanos, 0, grantExpiryNanos);
+    Waiter waiter = new Waiter(entryIndex, regions, nowNanos - elapsedNanos, onPassed);
+    if (remainingNanos <= 0 || isCleared(waiter)) {
+      onPassed.accept(TimeUnit.NANOSECONDS.toMicros(elapsedNanos));
+      return;
+    }
+    waiters.add(waiter);
+    waiter.timeout = environment.schedule(remainingNanos, () -> releaseWaiter(waiter));
+  }
+
+  private long computeRemainingNanos(long entryIndex, long nowNanos) {
+    if (entryIndex <= expiredIndex) {
+      return 0;
+    }
+    for (CommitTime commitTime : commitTimes) {
+      if (commitTime.index() >= entryIndex) {
+        return commitTime.knownNanos() + grantExpiryNanos - nowNanos;
+      }
+    }
+    throw new IllegalStateException("entryIndex " + entryIndex + " is not committed");
+  }
+
+  private boolean isCleared(Waiter waiter) {
+    for (Gateway gateway : gateways.values()) {
+      if (gateway.report == null
+          || !gateway.report.clearsEntry(waiter.entryIndex, waiter.regions, state)) {
+        return false;
+      }
+    }
+    return environment.getMonotonicNanos() - unknownGatewayExpiryNanos >= 0;
+  }
+
+  private void removeExpiredGateways() {
+    long nowNanos = environment.getMonotonicNanos();
+    gateways
+        .values()
+        .removeIf(gateway -> !gateway.isRegistered && nowNanos - gateway.expiryNanos >= 0);
+    releaseClearedWaiters();
+  }
+
+  private void releaseClearedWaiters() {
+    if (!waiters.isEmpty()) {
+      waiters.stream().filter(this::isCleared).toList().forEach(this::releaseWaiter);
+    }
+  }
+
+  private void releaseWaiter(Waiter waiter) {
+    if (waiter.timeout != null && waiters.remove(waiter)) {
+      waiter.timeout.cancel();
+      waiter.onPassed.accept(
+          TimeUnit.NANOSECONDS.toMicros(environment.getMonotonicNanos() - waiter.startNanos));
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package com.rubicell.dispatch.delivery.leader;
+
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.PackedBitmap;
+import com.rubicell.model.dispatch.RegionDelivery;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.protocol.RecordCodec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Merges the gateways' delivery results into the bitmaps that the leader journals. */
+final class DeliveryCollector {
+  /**
+   * Ticks between a change to an open delivery and its provisional record. Most deliveries close
+   * sooner.
+   */
+  private static final int PROVISIONAL_DELAY_TICKS = 10;
+
+  /**
+   * A delivery closes this long after it finished even if a registered gateway has not reported.
+   */
+  private static final long CLOSE_TIMEOUT_MILLIS = 30_000;
+
+  /**
+   * An entry ends after this many bytes of bitmaps, and further records wait for the next tick. It
+   * is four times what a tick produces at 7,000,000 setpoints a second.
+   */
+  static final int MAX_ENTRY_BYTES = 2 << 20;
+
+  private static final class Bitmaps {
+    private final BitSet applied;
+    private final BitSet unconfirmed;
+    private final BitSet idle;
+    private final BitSet continued;
+    private long dueTick = Long.MAX_VALUE;
+
+    private Bitmaps(OpenDelivery delivery) {
+      applied = BitSet.valueOf(delivery.applied());
+      unconfirmed = BitSet.valueOf(delivery.unconfirmed());
+      idle = BitSet.valueOf(delivery.idle());
+      continued = BitSet.valueOf(delivery.continued());
+    }
+  }
+
+  private final DeliveryHost host;
+  private final DeliveryLedger ledger;
+  private final Map<DeliveryKey, Bitmaps> bitmapsByKey = new TreeMap<>();
+  private long tickCount;
+  private boolean hasBacklog;
+
+  DeliveryCollector(DeliveryHost host, DeliveryLedger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+  }
+
+  void addResult(GatewayReport.Result result) {
+    OpenDelivery delivery = ledger.findDelivery(result.key());
+    if (delivery != null) {
+      Bitmaps bitmaps = getBitmaps(delivery);
+      PackedBitmap.addToBitmap(result.appliedOffsets(), delivery.batteryCount(), bitmaps.applied);
+      PackedBitmap.addToBitmap(
+          result.unconfirmedOffsets(), delivery.batteryCount(), bitmaps.unconfirmed);
+      PackedBitmap.addToBitmap(result.idleOffsets(), delivery.batteryCount(), bitmaps.idle);
+      PackedBitmap.addToBitmap(
+          result.continuedOffsets(), delivery.batteryCount(), bitmaps.continued);
+      bitmaps.dueTick = Math.min(bitmaps.dueTick, tickCount + PROVISIONAL_DELAY_TICKS);
+    }
+  }
+
+  /**
+   * Marks every setpoint that the gateway may have sent without reporting it as unconfirmed. What
+   * it did report becomes due too, because a later leader will not wait for this gateway to repeat
+   * it.
+   */
+  void abandonGateway(GatewayFeed feed) {
+    ledger.getOpenDeliveries().forEach(delivery -> markUnconfirmed(delivery, feed));
+    for (Bitmaps bitmaps : bitmapsByKey.values()) {
+      if (bitmaps.dueTick != Long.MAX_VALUE) {
+        bitmaps.dueTick = tickCount;
+      }
+    }
+  }
+
+  /** Returns the records that are due in this tick. The previous entry must have been applied. */
+  Optional<SparseDeliveryEntry> createEntry(List<GatewayFeed> activeFeeds, long journalTimeMillis) {
+    tickCount++;
+    List<SparseDeliveryEntry.Region> records = new ArrayList<>();
+    long byteCount = 0;
+    hasBacklog = false;
+    for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
+      if (byteCount >= MAX_ENTRY_BYTES) {
+        hasBacklog = true;
+        break;
+      }
+      long finishedMillis = journalTimeMillis - delivery.finishMillis();
+      if (finishedMillis >= CLOSE_TIMEOUT_MILLIS
+          || (finishedMillis >= 0
+              && activeFeeds.stream().allMatch(feed -> feed.hasFinalResult(delivery.key())))) {
+        activeFeeds.forEach(feed -> markUnconfirmed(delivery, feed));
+        records.add(createRecord(delivery, true));
+        bitmapsByKey.remove(delivery.key());
+      } else if (getBitmaps(delivery).dueTick <= tickCount) {
+        records.add(createRecord(delivery, false));
+      } else {
+        continue;
+      }
+      byteCount += RecordCodec.of(SparseDeliveryEntry.Region.class).computeSize(records.getLast());
+    }
+    return records.isEmpty() ? Optional.empty() : Optional.of(new SparseDeliveryEntry(records));
+  }
+
+  /** Returns whether the last entry may have left out records that are due. */
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  private void markUnconfirmed(OpenDelivery delivery, GatewayFeed feed) {
+    if (feed.hasFinalResult(delivery.key())) {
+      return;
+    }
+    Bitmaps bitmaps = getBitmaps(delivery);
+    BitSet added = feed.findPossibleRecipients(delivery.key(), delivery.batteryCount());
+    added.andNot(bitmaps.applied);
+    added.andNot(bitmaps.unconfirmed);
+    if (!added.isEmpty()) {
+      bitmaps.unconfirmed.or(added);
+      bitmaps.dueTick = tickCount;
+    }
+  }
+
+  private SparseDeliveryEntry.Region createRecord(OpenDelivery delivery, boolean isClosed) {
+    Bitmaps bitmaps = getBitmaps(delivery);
+    bitmaps.dueTick = Long.MAX_VALUE;
+
+    BitSet superseded = new BitSet();
+    if (isClosed && delivery.isSuperseded()) {
+      superseded =
+          host.getReachableOffsets(delivery.key().regionIndex()).get(0, delivery.batteryCount());
+    }
+    // A battery with several outcomes, from two gateways or two attempts, has the first in this
+    // order.
+    BitSet decided = new BitSet();
+    for (BitSet outcome :
+        List.of(
+            bitmaps.applied, bitmaps.unconfirmed, bitmaps.continued, bitmaps.idle, superseded)) {
+      outcome.andNot(decided);
+      decided.or(outcome);
+    }
+    var record =
+        new RegionDelivery(
+            delivery.key().setpointIndex(),
+            delivery.key().regionIndex(),
+            isClosed,
+            bitmaps.applied.toByteArray(),
+            bitmaps.unconfirmed.toByteArray(),
+            superseded.toByteArray());
+    return new SparseDeliveryEntry.Region(
+        record, bitmaps.idle.toByteArray(), bitmaps.continued.toByteArray());
+  }
+
+  private Bitmaps getBitmaps(OpenDelivery delivery) {
+    return bitmapsByKey.computeIfAbsent(delivery.key(), _ -> new Bitmaps(delivery));
+  }
+}

@@ -1,0 +1,210 @@
+package com.rubicell.dispatch.delivery.leader;
+
+import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.dispatch.delivery.message.BarrierReport;
+import com.rubicell.dispatch.delivery.message.BatteryLookupRequest;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.GrantRequest;
+import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.GatewayRegistration;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A dispatch replica's end of the protocol with gateways.
+ *
+ * <p>The state machine calls {@link #beginEntry} and {@link #endEntry} around every committed
+ * entry, and reports the entry's effects between them. Every replica keeps the gateway
+ * registrations, the delivery ledger and the barrier; only the leader serves gateways.
+ */
+public final class DeliveryCoordinator {
+  private final Environment environment;
+  private final ClusterSettings settings;
+  private final ReplicatedJournal journal;
+  private final DeliveryHost host;
+  private final FeedState feedState = new FeedState();
+  private final DeliveryLedger ledger;
+  private final AcknowledgementBarrier barrier;
+  private final BatteryLookupServer lookups;
+  private @Nullable DeliveryLeader leader;
+  private @Nullable FenceSender fenceSender;
+  private long entryTimeMillis;
+
+  public DeliveryCoordinator(
+      Environment environment,
+      ClusterSettings settings,
+      ReplicatedJournal journal,
+      DeliveryHost host) {
+    this.environment = environment;
+    this.settings = settings;
+    this.journal = journal;
+    this.host = host;
+    this.ledger = new DeliveryLedger(host);
+    this.barrier = new AcknowledgementBarrier(environment, settings, feedState);
+    this.lookups = new BatteryLookupServer(environment, host, feedState);
+    Set<NodeRole> sources = Set.of(NodeRole.GATEWAY);
+    environment.registerHandler(BarrierReport.class, sources, barrier::handleReport);
+    environment.registerHandler(GrantRequest.class, sources, this::handleGrantRequest);
+    environment.registerHandler(GatewayReport.class, sources, this::handleGatewayReport);
+    environment.registerHandler(BatteryLookupRequest.class, sources, this::handleLookup);
+  }
+
+  public void beginEntry(EntryHeader header) {
+    entryTimeMillis = header.timeMillis();
+    feedState.setAppliedEntry(header.term(), header.index());
+    barrier.recordCommit(header.index());
+  }
+
+  public void endEntry() {
+    if (leader != null) {
+      leader.sendConfirmedGrants();
+    }
+  }
+
+  /** Replaces a region's setpoints with those of the entry being applied. */
+  public void setCurrentSetpoints(RegionSetpoints setpoints) {
+    feedState.setCurrentSetpoints(setpoints);
+    ledger.openDelivery(setpoints, entryTimeMillis);
+    scheduleUpdates();
+  }
+
+  /**
+   * Makes gateways disconnect batteries whose enrolment changed, so that they are looked up again.
+   * With {@code leavesRegion}, they first end the batteries' leases.
+   */
+  public void invalidateBatteries(int[] batteryIndexes, boolean leavesRegion) {
+    if (batteryIndexes.length > 0) {
+      feedState.recordFleetChange(batteryIndexes, leavesRegion);
+      scheduleUpdates();
+    }
+  }
+
+  public void applyRegistration(GatewayRegistration registration) {
+    GatewayKey key = new GatewayKey(registration.gatewayIndex(), registration.incarnation());
+    if (registration.registered()) {
+      barrier.registerGateway(key);
+    } else {
+      barrier.deregisterGateway(key);
+    }
+    if (leader != null) {
+      leader.handleRegistrationApplied(key, registration.registered());
+    }
+  }
+
+  public void applyDelivery(SparseDeliveryEntry entry) {
+    entry.regions().forEach(ledger::applyDelivery);
+  }
+
+  public void onLeadershipGained() {
+    leader = new DeliveryLeader(environment, settings, journal, host, feedState, ledger);
+    for (GatewayKey key : barrier.getRegisteredGateways()) {
+      leader.handleRegistrationApplied(key, true);
+    }
+    fenceSender = new FenceSender(environment, barrier, feedState);
+  }
+
+  public void onLeadershipLost() {
+    if (leader != null) {
+      leader.stop();
+      leader = null;
+      fenceSender = null;
+    }
+  }
+
+  /** Stops or resumes the leader's updates and grants to gateways. */
+  public void setFeedsSuspended(boolean isSuspended) {
+    if (leader != null) {
+      leader.setSuspended(isSuspended);
+    }
+  }
+
+  /**
+   * Starts the barrier of an instruction that this leader has just appended. It must be called for
+   * every instruction, with the regions that {@link #awaitBarrier} will get.
+   */
+  public void announceInstruction(long entryIndex, int[] regionIndexes) {
+    if (fenceSender != null) {
+      fenceSender.addInstruction(entryIndex, regionIndexes);
+    }
+  }
+
+  /**
+   * Calls {@code onPassed}, possibly before returning, once no setpoint older than the applied
+   * entry {@code entryIndex} can start in the regions. Its argument is the wait in microseconds.
+   */
+  public void awaitBarrier(long entryIndex, int[] regionIndexes, LongConsumer onPassed) {
+    scheduleUpdates();
+    barrier.awaitEntry(entryIndex, regionIndexes, onPassed);
+  }
+
+  /**
+   * Counts the instruction's setpoints that have not been passed to {@link
+   * DeliveryHost#addClosedDelivery}.
+   */
+  public DeliveryCounts getOpenDelivery(long instructionIndex) {
+    return ledger.countOpenSetpoints(instructionIndex);
+  }
+
+  /** Returns one element for each region, by region index, on the leader; otherwise none. */
+  public List<RegionTelemetry> getRegionTelemetry() {
+    return leader == null ? List.of() : leader.getRegionTelemetry();
+  }
+
+  /** Returns what the gateways report of a region, on the leader. */
+  public RegionOutput getRegionOutput(int regionIndex) {
+    return leader == null ? RegionOutput.ZERO : leader.getRegionOutput(regionIndex);
+  }
+
+  public DeliverySnapshot captureSnapshot() {
+    return new DeliverySnapshot(
+        feedState.getAppliedIndex(),
+        0,
+        feedState.getFleetChangeIndex(),
+        barrier.getRegisteredGateways(),
+        ledger.getOpenDeliveries());
+  }
+
+  /**
+   * Replaces all state. {@code currentSetpoints} holds each region's last setpoints, ended or not.
+   */
+  public void restoreSnapshot(DeliverySnapshot snapshot, List<RegionSetpoints> currentSetpoints) {
+    feedState.restoreSnapshot(snapshot, currentSetpoints);
+    ledger.restoreSnapshot(snapshot);
+    barrier.restoreSnapshot(snapshot);
+  }
+
+  private void scheduleUpdates() {
+    if (leader != null) {
+      leader.scheduleUpdates();
+    }
+  }
+
+  private void handleGrantRequest(NodeId source, GrantRequest request) {
+    barrier.handleReport(source, request.barrierReport());
+    if (leader != null) {
+      leader.handleGrantRequest(
+          new GatewayKey(source.index(), request.barrierReport().incarnation()), request);
+    }
+  }
+
+  private void handleGatewayReport(NodeId source, GatewayReport report) {
+    if (leader != null) {
+      leader.handleReport(new GatewayKey(source.index(), report.incarnation()), report);
+    }
+  }
+
+  private void handleLookup(NodeId source, BatteryLookupRequest request) {
+    if (leader != null) {
+      lookups.addRequest(source, request);
+    }
+  }
+}

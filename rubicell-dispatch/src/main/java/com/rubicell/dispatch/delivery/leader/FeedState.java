@@ -1,0 +1,104 @@
+package com.rubicell.dispatch.delivery.leader;
+
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** The committed state that gateways follow, with the index at which each part last changed. */
+public final class FeedState {
+  private static final int MAX_FLEET_CHANGE_COUNT = 256;
+
+  private record BatteryChange(long index, int[] batteryIndexes, boolean leavesRegion) {}
+
+  private final NavigableMap<Integer, RegionSetpoints> setpointsByRegion = new TreeMap<>();
+  private final ArrayDeque<BatteryChange> fleetChanges = new ArrayDeque<>();
+  private long appliedIndex;
+  private long lastSetpointIndex;
+  private long appliedTerm;
+
+  /** The last fleet change that {@link #fleetChanges} no longer holds. */
+  private long discardedChangeIndex;
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Returns the term of the last applied entry, or 0 directly after a snapshot. */
+  public long getAppliedTerm() {
+    return appliedTerm;
+  }
+
+  void setAppliedEntry(long term, long index) {
+    appliedTerm = term;
+    appliedIndex = index;
+  }
+
+  /**
+   * Returns the setpoints of entries after {@code index}, and those of {@code requestedRegions}.
+   */
+  List<RegionSetpoints> listSetpoints(long index, BitSet requestedRegions) {
+    List<RegionSetpoints> selected = new ArrayList<>();
+    if (index < lastSetpointIndex || !requestedRegions.isEmpty()) {
+      for (RegionSetpoints setpoints : setpointsByRegion.values()) {
+        if (setpoints.setpointIndex() > index || requestedRegions.get(setpoints.regionIndex())) {
+          selected.add(setpoints);
+        }
+      }
+    }
+    return selected;
+  }
+
+  void setCurrentSetpoints(RegionSetpoints setpoints) {
+    lastSetpointIndex = Math.max(lastSetpointIndex, setpoints.setpointIndex());
+    setpointsByRegion.put(setpoints.regionIndex(), setpoints);
+  }
+
+  public long getFleetChangeIndex() {
+    return fleetChanges.isEmpty() ? discardedChangeIndex : fleetChanges.getLast().index();
+  }
+
+  void recordFleetChange(int[] batteryIndexes, boolean leavesRegion) {
+    fleetChanges.addLast(new BatteryChange(appliedIndex, batteryIndexes, leavesRegion));
+    if (fleetChanges.size() > MAX_FLEET_CHANGE_COUNT) {
+      discardedChangeIndex = fleetChanges.removeFirst().index();
+    }
+  }
+
+  Optional<GatewayUpdate.EnrolmentChanges> findEnrolmentChangesAfter(long index) {
+    if (index >= getFleetChangeIndex()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new GatewayUpdate.EnrolmentChanges(
+            getFleetChangeIndex(),
+            index < discardedChangeIndex
+                ? Optional.empty()
+                : Optional.of(listChangedBatteries(index, _ -> true)),
+            listChangedBatteries(index, BatteryChange::leavesRegion)));
+  }
+
+  private int[] listChangedBatteries(long afterIndex, Predicate<BatteryChange> filter) {
+    return fleetChanges.stream()
+        .filter(change -> change.index() > afterIndex)
+        .filter(filter)
+        .flatMapToInt(change -> Arrays.stream(change.batteryIndexes()))
+        .toArray();
+  }
+
+  void restoreSnapshot(DeliverySnapshot snapshot, List<RegionSetpoints> currentSetpoints) {
+    appliedTerm = 0;
+    appliedIndex = snapshot.appliedIndex();
+
+    discardedChangeIndex = snapshot.fleetChangeIndex();
+    fleetChanges.clear();
+    setpointsByRegion.clear();
+    currentSetpoints.forEach(this::setCurrentSetpoints);
+  }
+}

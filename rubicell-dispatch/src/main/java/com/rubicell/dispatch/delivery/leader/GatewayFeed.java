@@ -1,0 +1,265 @@
+package com.rubicell.dispatch.delivery.leader;
+
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.dispatch.delivery.message.DeliveryTiming;
+import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.PackedOffsets;
+import com.rubicell.dispatch.delivery.message.RegionFeed;
+import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.model.column.ColumnSelector;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** What the leader knows about one gateway incarnation, and the updates that it builds for it. */
+final class GatewayFeed {
+  enum Registration {
+    REGISTERING,
+    REGISTERED,
+    DEREGISTERING,
+    DEREGISTERED
+  }
+
+  /** What the gateway's roster counts for. */
+  enum Service {
+    NORMAL,
+    /** It has no grants, or much later ones than another gateway. Splits prefer other batteries. */
+    AVOIDED,
+    /** It has been unable to send for so long that its batteries are no capacity. */
+    FAILED
+  }
+
+  /** The gateway's batteries in one region, by ascending offset. */
+  record RegionRoster(byte[] packedOffsets, int[] offsets, byte[] states) {}
+
+  /**
+   * The union of a region's earlier rosters, which were in use up to the entry {@code lastIndex}.
+   */
+  private record FormerRosters(BitSet offsets, long lastIndex) {}
+
+  private static final RegionRoster EMPTY_ROSTER =
+      new RegionRoster(PackedOffsets.encode(new BitSet()), new int[0], new byte[0]);
+
+  final GatewayKey key;
+  Registration registration = Registration.DEREGISTERED;
+
+  /**
+   * Leader ticks since the last grant request. Ticks, unlike time, do not pass while the leader is
+   * paused.
+   */
+  int silentTickCount;
+
+  /** Travels with the next update, which is at the latest the next grant. */
+  Optional<GatewayUpdate.ReportReceipt> unsentReceipt = Optional.empty();
+
+  private final OutageDetector usableGrants;
+  private final OutageDetector promptGrants;
+  private final int windowMillis;
+  private final long feedId;
+  private final FeedState state;
+
+  private final Environment environment;
+  private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
+  private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
+  private final Map<Integer, GatewayReport.Limits> limitsByRegion = new TreeMap<>();
+  private int grantAgeMillis = Integer.MAX_VALUE;
+  private long sentIndex;
+  private long updateSequence;
+  private long reportSequence;
+  private long reportedIndex;
+  private List<GatewayReport.RegionSummary> summaries = List.of();
+
+  GatewayFeed(GatewayKey key, FeedState state, Environment environment, ClusterSettings settings) {
+
+    usableGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
+    promptGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
+    windowMillis = settings.deliveryWindowMillis();
+    this.key = key;
+    this.state = state;
+
+    this.environment = environment;
+    this.feedId = state.getAppliedIndex();
+  }
+
+  /** {@code bestAgeMillis} is the least grant age of any gateway. */
+  void recordGrantAge(int ageMillis, int bestAgeMillis) {
+    grantAgeMillis = ageMillis;
+    if (ageMillis <= DeliveryTiming.getMaxGrantAgeMillis(windowMillis)) {
+      usableGrants.recordService();
+      if (ageMillis <= Math.max(windowMillis / 2, 2L * bestAgeMillis)) {
+        promptGrants.recordService();
+      }
+    }
+  }
+
+  /**
+   * Returns the grant age in the latest request, or the largest int unless the service is normal.
+   */
+  int getGrantAgeMillis() {
+    return getService() == Service.NORMAL ? grantAgeMillis : Integer.MAX_VALUE;
+  }
+
+  /** Returns whether the tick has changed {@link #getService}. */
+  boolean recordTick(int tickMillis) {
+    Service previous = getService();
+    silentTickCount++;
+    usableGrants.advanceTime(tickMillis);
+    promptGrants.advanceTime(tickMillis);
+    return getService() != previous;
+  }
+
+  Service getService() {
+    if (usableGrants.hasFailed()) {
+      return Service.FAILED;
+    }
+    return promptGrants.hasOutage() ? Service.AVOIDED : Service.NORMAL;
+  }
+
+  /** Stores the report's rosters and summaries, or returns false if it is outdated. */
+  boolean acceptReport(GatewayReport report, AvailabilityCollector availability) {
+    if (report.feedId() != feedId || report.sequence() <= reportSequence) {
+      return false;
+    }
+    reportSequence = report.sequence();
+    reportedIndex = report.appliedIndex();
+    summaries = report.regions();
+    formerRosters
+        .entrySet()
+        .removeIf(
+            entry -> hasFinalResult(new DeliveryKey(entry.getKey(), entry.getValue().lastIndex())));
+    for (GatewayReport.Roster roster : report.rosters()) {
+      RegionRoster previous = getRoster(roster.regionIndex());
+      replaceRoster(roster);
+      limitsByRegion.put(roster.regionIndex(), roster.limits());
+      availability.handleRosterChange(
+          roster.regionIndex(), previous, getRoster(roster.regionIndex()), getService());
+    }
+    return true;
+  }
+
+  /**
+   * Returns the offsets of every battery to which the gateway may have sent the delivery's
+   * setpoints.
+   */
+  BitSet findPossibleRecipients(DeliveryKey delivery, int batteryCount) {
+    BitSet offsets = new BitSet();
+    if (delivery.setpointIndex() <= feedId) {
+      // An earlier leader may have sent the setpoints, for rosters that this one has never seen.
+      offsets.set(0, batteryCount);
+      return offsets;
+    }
+    Arrays.stream(getRoster(delivery.regionIndex()).offsets()).forEach(offsets::set);
+    FormerRosters former = formerRosters.get(delivery.regionIndex());
+    if (former != null && delivery.setpointIndex() <= former.lastIndex()) {
+      offsets.or(former.offsets());
+    }
+    return offsets.get(0, batteryCount);
+  }
+
+  /** Returns whether the rosters are known. The first report to a leader holds all of them. */
+  boolean hasReported() {
+    return reportSequence > 0;
+  }
+
+  RegionRoster getRoster(int regionIndex) {
+    return rosters.getOrDefault(regionIndex, EMPTY_ROSTER);
+  }
+
+  GatewayReport.Limits getLimits(int regionIndex) {
+    return limitsByRegion.getOrDefault(regionIndex, GatewayReport.Limits.NONE);
+  }
+
+  GatewayReport.RegionSummary getSummary(int regionIndex) {
+    return regionIndex < summaries.size()
+        ? summaries.get(regionIndex)
+        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0, RegionOutput.ZERO);
+  }
+
+  boolean hasFinalResult(DeliveryKey delivery) {
+    return delivery.setpointIndex() < getSummary(delivery.regionIndex()).finalBelowIndex();
+  }
+
+  boolean isBehind() {
+    return sentIndex < state.getAppliedIndex();
+  }
+
+  /** Makes the next update start after {@code index}, or earlier. */
+  void rewindTo(long index) {
+    sentIndex = Math.min(sentIndex, index);
+  }
+
+  /** Sends the next update, which also repeats the setpoints of {@code requestedRegions}. */
+  void sendUpdate(BitSet requestedRegions, Optional<GatewayUpdate.Grant> grant) {
+    long previousIndex = sentIndex;
+    long index = state.getAppliedIndex();
+    long sequence = ++updateSequence;
+    List<Supplier<RegionFeed>> regions = new ArrayList<>();
+    for (RegionSetpoints setpoints : state.listSetpoints(previousIndex, requestedRegions)) {
+      RegionRoster roster = getRoster(setpoints.regionIndex());
+      regions.add(() -> selectSetpoints(setpoints, roster));
+    }
+
+    Optional<GatewayUpdate.EnrolmentChanges> changes =
+        state.findEnrolmentChangesAfter(previousIndex);
+    Optional<GatewayUpdate.ReportReceipt> receipt = unsentReceipt;
+    unsentReceipt = Optional.empty();
+    sentIndex = index;
+    environment.sendDeferred(
+        key.getNodeId(),
+        () ->
+            new GatewayUpdate(
+                key.incarnation(),
+                feedId,
+                sequence,
+                previousIndex,
+                index,
+                regions.stream().map(Supplier::get).toList(),
+                changes,
+                grant,
+                receipt));
+  }
+
+  private void replaceRoster(GatewayReport.Roster roster) {
+    int regionIndex = roster.regionIndex();
+    RegionRoster previous = getRoster(regionIndex);
+    int[] offsets = previous.offsets();
+    if (!Arrays.equals(previous.packedOffsets(), roster.offsets())) {
+      FormerRosters former = formerRosters.get(regionIndex);
+      BitSet formerOffsets = former == null ? new BitSet() : former.offsets();
+      Arrays.stream(offsets).forEach(formerOffsets::set);
+      formerRosters.put(regionIndex, new FormerRosters(formerOffsets, state.getAppliedIndex()));
+      offsets = PackedOffsets.decode(roster.offsets());
+    }
+    rosters.put(regionIndex, new RegionRoster(roster.offsets(), offsets, roster.states()));
+  }
+
+  private static RegionFeed selectSetpoints(RegionSetpoints setpoints, RegionRoster roster) {
+    int[] offsets = roster.offsets();
+    int position = Arrays.binarySearch(offsets, setpoints.batteryCount());
+    int selectedCount = position >= 0 ? position : -position - 1;
+    List<byte[]> columns = new ArrayList<>();
+    if (selectedCount > 0) {
+      for (ColumnSelector column : setpoints.columns().get()) {
+        columns.add(column.encodeSubset(offsets, selectedCount));
+      }
+    }
+    return new RegionFeed(
+        new DeliveryKey(setpoints.regionIndex(), setpoints.setpointIndex()),
+        setpoints.instructionIndex(),
+        setpoints.startMillis(),
+        setpoints.pointOffsetsMillis(),
+        setpoints.isStop(),
+        roster.packedOffsets(),
+        columns,
+        setpoints.columnIndexByPoint());
+  }
+}

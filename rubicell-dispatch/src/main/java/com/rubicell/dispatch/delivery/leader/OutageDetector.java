@@ -1,0 +1,65 @@
+package com.rubicell.dispatch.delivery.leader;
+
+import com.rubicell.protocol.ClusterSettings;
+
+/**
+ * Decides whether a gateway's service is interrupted. An outage ends only after a stretch without a
+ * timeout, so a gateway that works for a moment between two stalls stays in one outage.
+ */
+public final class OutageDetector {
+  /** Longer than a failover of the dispatch leader, during which no gateway gets a grant. */
+  private static final int MIN_TIMEOUT_MILLIS = 500;
+
+  private static final int RECOVERY_TIMEOUT_COUNT = 3;
+
+  private final long timeoutMillis;
+  private final long failureMillis;
+  private long sinceServiceMillis;
+  private long sinceTimeoutMillis;
+  private long outageMillis;
+  private boolean hasFailed;
+
+  /** {@code failureMillis} is the length of an outage from which {@link #hasFailed} holds. */
+  public OutageDetector(ClusterSettings settings, long failureMillis) {
+    timeoutMillis = getTimeoutMillis(settings);
+    this.failureMillis = failureMillis;
+  }
+
+  /** Returns the longest time without service that is no outage. */
+  static int getTimeoutMillis(ClusterSettings settings) {
+    return Math.max(MIN_TIMEOUT_MILLIS, 2 * settings.deliveryWindowMillis());
+  }
+
+  public void recordService() {
+    sinceServiceMillis = 0;
+  }
+
+  /** One call lengthens an outage by at most the timeout, so a single pause is no failure. */
+  public void advanceTime(long elapsedMillis) {
+    sinceServiceMillis += elapsedMillis;
+    sinceTimeoutMillis += elapsedMillis;
+    if (hasOutage()) {
+      outageMillis += Math.min(elapsedMillis, timeoutMillis);
+    }
+    if (sinceServiceMillis > timeoutMillis) {
+      sinceTimeoutMillis = 0;
+      outageMillis = Math.max(outageMillis, timeoutMillis);
+      hasFailed = outageMillis >= failureMillis;
+    } else if (sinceTimeoutMillis >= RECOVERY_TIMEOUT_COUNT * timeoutMillis) {
+      outageMillis = 0;
+      hasFailed = false;
+    }
+  }
+
+  public boolean hasOutage() {
+    return outageMillis > 0;
+  }
+
+  public boolean hasFailed() {
+    return hasFailed;
+  }
+
+  public long getMillisSinceTimeout() {
+    return sinceTimeoutMillis;
+  }
+}

@@ -1,0 +1,55 @@
+package com.rubicell.dispatch.delivery.message;
+
+import java.util.List;
+
+/**
+ * What a gateway knows about an enrolled battery.
+ *
+ * @param regionOffset the battery's position in its region's setpoint columns
+ * @param capacityWattHours the capacity above the reserve
+ * @param retirementSecond the first second of a retirement that is in effect, or {@link
+ *     #NOT_RETIRED}
+ * @param hubId the hub that may serve the battery; empty if there is none
+ * @param formerRatings newest first
+ */
+public record BatteryEnrolment(
+    int batteryIndex,
+    int regionIndex,
+    int regionOffset,
+    int shard,
+    int maxChargeWatts,
+    int maxDischargeWatts,
+    int capacityWattHours,
+    int reserveWattHours,
+    long enrolmentSecond,
+    long retirementSecond,
+    String hubId,
+    List<FormerRating> formerRatings) {
+  public static final long NOT_RETIRED = Long.MAX_VALUE;
+
+  /** A rating that was replaced during {@code lastSecond}. */
+  public record FormerRating(long lastSecond, int maxChargeWatts, int maxDischargeWatts) {}
+
+  /** Shares the empty list, so that checking a reading touches no other object. */
+  public BatteryEnrolment {
+    formerRatings = List.copyOf(formerRatings);
+  }
+
+  /** Returns the greatest import or export rating that was in force during {@code second}. */
+  public int getRatedWatts(long second, boolean isImport) {
+    int ratedWatts = isImport ? maxChargeWatts : maxDischargeWatts;
+    for (int i = 0; i < formerRatings.size() && second <= formerRatings.get(i).lastSecond(); i++) {
+      FormerRating former = formerRatings.get(i);
+      int formerWatts = isImport ? former.maxChargeWatts() : former.maxDischargeWatts();
+      ratedWatts = second == former.lastSecond() ? Math.max(ratedWatts, formerWatts) : formerWatts;
+    }
+    return ratedWatts;
+  }
+
+  /**
+   * A retired battery gets no setpoint, and may upload only readings from before its retirement.
+   */
+  public boolean isRetired() {
+    return retirementSecond != NOT_RETIRED;
+  }
+}

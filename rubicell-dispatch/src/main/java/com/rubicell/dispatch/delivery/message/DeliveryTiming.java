@@ -1,0 +1,29 @@
+package com.rubicell.dispatch.delivery.message;
+
+import com.rubicell.protocol.ClusterSettings;
+import java.util.concurrent.TimeUnit;
+
+/** The clock assumptions that gateways and replicas share. */
+public final class DeliveryTiming {
+  /** The rates of any two monotonic clocks differ by at most one part in this many. */
+  public static final int DRIFT_DIVISOR = 512;
+
+  /**
+   * A battery that its gateway cannot send to counts as capacity for this long. It keeps its lease,
+   * and most move to another gateway sooner, so a failure causes no refusal or re-split.
+   */
+  public static final int AVOIDANCE_MILLIS = 6000;
+
+  private DeliveryTiming() {}
+
+  /** Returns the age beyond which the rest of a grant is too short for any link in the field. */
+  public static int getMaxGrantAgeMillis(int windowMillis) {
+    return windowMillis - windowMillis / 8;
+  }
+
+  /** Returns the time after which every grant that was requested before now has expired. */
+  public static long getGrantExpiryNanos(ClusterSettings settings) {
+    long windowNanos = TimeUnit.MILLISECONDS.toNanos(settings.deliveryWindowMillis());
+    return windowNanos + windowNanos / DRIFT_DIVISOR + TimeUnit.MILLISECONDS.toNanos(1);
+  }
+}

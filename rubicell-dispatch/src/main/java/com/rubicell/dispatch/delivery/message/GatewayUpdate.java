@@ -1,0 +1,57 @@
+package com.rubicell.dispatch.delivery.message;
+
+import com.rubicell.protocol.Lane;
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What changed for one gateway in the committed entries after {@code previousIndex}, up to {@code
+ * index}. Only each region's latest setpoints are included, so catching up takes one message.
+ *
+ * @param feedId increases whenever a leader starts to serve the gateway without its earlier reports
+ * @param sequence orders the updates of one {@code feedId}
+ */
+@MessageId(254)
+public record GatewayUpdate(
+    long incarnation,
+    long feedId,
+    long sequence,
+    long previousIndex,
+    long index,
+    List<RegionFeed> regions,
+    Optional<EnrolmentChanges> enrolmentChanges,
+    Optional<Grant> grant,
+    Optional<ReportReceipt> receipt)
+    implements Message {
+  /**
+   * Permission to send the setpoints that are current at the update's index, with deadlines up to
+   * one delivery window after {@code requestMillis}.
+   *
+   * @param term the term of the leader, which has committed an entry in it
+   * @param journalTimeMillis the journal time when the leader sent the grant
+   */
+  public record Grant(long term, long requestMillis, long journalTimeMillis) {}
+
+  /**
+   * Batteries whose enrolment changed.
+   *
+   * @param batteryIndexes empty if the leader no longer knows which, so that any may have changed
+   * @param departedIndexes those known to have left their region, by a move or a retirement
+   */
+  public record EnrolmentChanges(
+      long lastChangeIndex, Optional<int[]> batteryIndexes, int[] departedIndexes) {}
+
+  /**
+   * Acknowledges a {@link GatewayReport}.
+   *
+   * @param closedBelowByRegion the final outcomes of entries below this index are committed
+   */
+  public record ReportReceipt(long reportSequence, long[] closedBelowByRegion) {}
+
+  @Override
+  public Lane getLane() {
+    return Lane.BULK;
+  }
+}

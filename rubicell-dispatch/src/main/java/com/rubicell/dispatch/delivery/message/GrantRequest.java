@@ -1,0 +1,21 @@
+package com.rubicell.dispatch.delivery.message;
+
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
+
+/**
+ * Asks the leader for a grant, and for registration if the incarnation is not registered.
+ *
+ * @param requestMillis the gateway's monotonic time before it sent this request
+ * @param grantAgeMillis the age of the grant that the gateway holds
+ * @param hasGap whether the gateway missed an update, so the leader must resend from {@code
+ *     appliedIndex}
+ */
+@MessageId(255)
+public record GrantRequest(
+    long requestMillis,
+    int grantAgeMillis,
+    long appliedIndex,
+    boolean hasGap,
+    BarrierReport barrierReport)
+    implements Message {}

@@ -1,0 +1,16 @@
+package com.rubicell.dispatch.delivery.message;
+
+import com.rubicell.protocol.Message;
+import com.rubicell.protocol.MessageId;
+
+/**
+ * Announces instructions that the leader of {@code term} has appended but not yet committed, so
+ * that older setpoints drain during the commit. It carries no setpoint.
+ *
+ * @param regionIndexes the regions in which the instructions after {@code previousIndex}, up to
+ *     {@code index}, supersede older setpoints
+ */
+@MessageId(256)
+public record SetpointFence(
+    long term, long previousIndex, long index, int instructionCount, int[] regionIndexes)
+    implements Message {}

@@ -1,0 +1,258 @@
+package com.rubicell.dispatch.fleet;
+
+import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.ExclusionExpiry;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.ReserveChange;
+import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The committed batteries and regions. */
+public final class Fleet {
+  private final BatteryTable batteries;
+  private final ExclusionTimers exclusionTimers;
+
+  /** By battery index. It ends after the last battery that has had a reserve, or later. */
+  private int[] reserveWattHours = {};
+
+  private final List<Region> regions = new ArrayList<>();
+  private final Map<String, Integer> indexByRegionId = new TreeMap<>();
+
+  /** Moves and retirements that are journaled but not yet in effect, in journal order. */
+  private final ArrayDeque<PlannedChange> plannedChanges = new ArrayDeque<>();
+
+  /** Gives batteries new regions, or {@link Battery#NO_REGION}, from a period's start. */
+  record PlannedChange(long effectivePeriod, int[] batteryIndexes, int[] regionIndexes) {}
+
+  public record Snapshot(
+      List<String> regionIds,
+      List<byte[]> regionStates,
+      BatteryTable.Snapshot batteries,
+      List<PlannedChange> plannedChanges,
+      @Since(2) List<RegionAvailability> powerLimits,
+      @Since(2) int[] reserveWattHours,
+      @Since(2) List<ExclusionExpiry> exclusionExpiries) {
+    public static final Snapshot EMPTY =
+        new Snapshot(
+            List.of(),
+            List.of(),
+            BatteryTable.Snapshot.EMPTY,
+            List.of(),
+            List.of(),
+            new int[0],
+            List.of());
+  }
+
+  public Fleet(Snapshot snapshot) {
+    for (int i = 0; i < snapshot.regionIds().size(); i++) {
+      addRegion(snapshot.regionIds().get(i), snapshot.regionStates().get(i));
+    }
+    batteries = new BatteryTable(snapshot.batteries(), battery -> updateRegion(battery, 0));
+    exclusionTimers = new ExclusionTimers(snapshot.exclusionExpiries());
+    for (int index = 0; index < snapshot.reserveWattHours().length; index++) {
+      if (snapshot.reserveWattHours()[index] != 0) {
+        setReserve(index, snapshot.reserveWattHours()[index]);
+      }
+    }
+    plannedChanges.addAll(snapshot.plannedChanges());
+    applyPowerLimits(snapshot.powerLimits());
+  }
+
+  public Snapshot captureSnapshot() {
+    return new Snapshot(
+        getRegionIds(),
+        regions.stream()
+            .map(region -> Arrays.copyOf(region.getStates(), region.getOffsetCount()))
+            .toList(),
+        batteries.captureSnapshot(),
+        List.copyOf(plannedChanges),
+        IntStream.range(0, regions.size())
+            .mapToObj(index -> getRegion(index).listPowerLimits(index))
+            .toList(),
+        reserveWattHours.clone(),
+        exclusionTimers.captureSnapshot());
+  }
+
+  public void applyPowerLimits(List<RegionAvailability> changes) {
+    changes.forEach(region -> getRegion(region.regionIndex()).applyPowerLimits(region));
+  }
+
+  public int getBatteryCount() {
+    return batteries.getBatteryCount();
+  }
+
+  public long computeSnapshotBytes() {
+    return batteries.computeSnapshotBytes() + (long) Integer.BYTES * reserveWattHours.length;
+  }
+
+  public Battery getBattery(int batteryIndex) {
+    return batteries.getBattery(batteryIndex);
+  }
+
+  /** Returns the battery's index, or -1. */
+  public int findBatteryIndex(String batteryId) {
+    return batteries.findIndex(batteryId);
+  }
+
+  public int getRegionCount() {
+    return regions.size();
+  }
+
+  public Region getRegion(int regionIndex) {
+    return regions.get(regionIndex);
+  }
+
+  public List<String> getRegionIds() {
+    return regions.stream().map(Region::getRegionId).toList();
+  }
+
+  /** Returns the region's index, or -1. */
+  public int findRegionIndex(String regionId) {
+    return indexByRegionId.getOrDefault(regionId, -1);
+  }
+
+  public void applyEnrolment(Enrolment enrolment) {
+    Fields.requireEqual(
+        "firstBatteryIndex", enrolment.firstBatteryIndex(), batteries.getBatteryCount());
+    enrolment.newRegionIds().forEach(regionId -> addRegion(regionId, new byte[0]));
+    for (Enrolment.Battery battery : enrolment.batteries()) {
+      int regionIndex = battery.regionIndex();
+      addBattery(
+          new Battery(
+              battery.batteryId(),
+              regionIndex,
+              getRegion(regionIndex).getOffsetCount(),
+              0,
+              regionIndex,
+              battery.shard(),
+              battery.rating(),
+              enrolment.enrolledFromSecond(),
+              false,
+              Battery.NOT_RETIRED));
+    }
+  }
+
+  public void applyRatingChange(RatingChange change) {
+    for (int i = 0; i < change.batteryIndexes().length; i++) {
+      int index = change.batteryIndexes()[i];
+      putBattery(index, getBattery(index).withRating(change.ratings().get(i)));
+    }
+  }
+
+  public int getReserveWattHours(int batteryIndex) {
+    return batteryIndex < reserveWattHours.length ? reserveWattHours[batteryIndex] : 0;
+  }
+
+  public void applyReserveChange(ReserveChange change) {
+    for (int i = 0; i < change.batteryIndexes().length; i++) {
+      setReserve(change.batteryIndexes()[i], change.reserveWattHours()[i]);
+    }
+  }
+
+  public ExclusionTimers getExclusionTimers() {
+    return exclusionTimers;
+  }
+
+  public void applyExclusion(BatteryExclusion exclusion) {
+    for (int index : exclusion.batteryIndexes()) {
+      Battery battery = getBattery(index);
+      exclusionTimers.removeTimer(index);
+      putBattery(index, battery.withExclusion(exclusion.excluded()));
+    }
+  }
+
+  public void planMove(BatteryMove move) {
+    move.newRegionIds().forEach(regionId -> addRegion(regionId, new byte[0]));
+    planChange(
+        new PlannedChange(move.effectivePeriod(), move.batteryIndexes(), move.regionIndexes()));
+  }
+
+  public void planRetirement(BatteryRetirement retirement) {
+    int[] regionIndexes = new int[retirement.batteryIndexes().length];
+    Arrays.fill(regionIndexes, Battery.NO_REGION);
+    planChange(
+        new PlannedChange(
+            retirement.effectivePeriod(), retirement.batteryIndexes(), regionIndexes));
+  }
+
+  List<PlannedChange> listPlannedChanges() {
+    return List.copyOf(plannedChanges);
+  }
+
+  public boolean hasDueChange(long period) {
+    return !plannedChanges.isEmpty() && plannedChanges.getFirst().effectivePeriod() <= period;
+  }
+
+  /**
+   * Puts the oldest planned change into effect, and returns its batteries. A retired battery never
+   * moves.
+   */
+  public int[] applyDueChange(long entryIndex) {
+    PlannedChange change = plannedChanges.removeFirst();
+    for (int i = 0; i < change.batteryIndexes().length; i++) {
+      int index = change.batteryIndexes()[i];
+      int regionIndex = change.regionIndexes()[i];
+      Battery battery = getBattery(index);
+      if (regionIndex == Battery.NO_REGION || battery.retired()) {
+        putBattery(
+            index,
+            battery.withPlannedRegion(Battery.NO_REGION).withRetirement(change.effectivePeriod()));
+      } else if (regionIndex != battery.regionIndex()) {
+        getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
+        putBattery(
+            index,
+            battery.withPosition(regionIndex, getRegion(regionIndex).getOffsetCount(), entryIndex));
+      }
+    }
+    return change.batteryIndexes();
+  }
+
+  private void planChange(PlannedChange change) {
+    for (int i = 0; i < change.batteryIndexes().length; i++) {
+      int index = change.batteryIndexes()[i];
+      batteries.setBattery(index, getBattery(index).withPlannedRegion(change.regionIndexes()[i]));
+    }
+    plannedChanges.add(change);
+  }
+
+  private void addRegion(String regionId, byte[] states) {
+    indexByRegionId.put(regionId, regions.size());
+    regions.add(new Region(regionId, states));
+  }
+
+  private void addBattery(Battery battery) {
+    batteries.addBattery(battery);
+    updateRegion(battery, 0);
+  }
+
+  private void putBattery(int batteryIndex, Battery battery) {
+    batteries.setBattery(batteryIndex, battery);
+    updateRegion(battery, getReserveWattHours(batteryIndex));
+  }
+
+  private void setReserve(int batteryIndex, int wattHours) {
+    reserveWattHours = IntArrays.grow(reserveWattHours, batteryIndex + 1);
+    reserveWattHours[batteryIndex] = wattHours;
+    updateRegion(getBattery(batteryIndex), wattHours);
+  }
+
+  private void updateRegion(Battery battery, int reserve) {
+    if (battery.retired()) {
+      getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
+    } else {
+      getRegion(battery.regionIndex()).putBattery(battery, reserve);
+    }
+  }
+}

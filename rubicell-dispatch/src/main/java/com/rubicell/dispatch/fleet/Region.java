@@ -1,0 +1,253 @@
+package com.rubicell.dispatch.fleet;
+
+import com.rubicell.dispatch.schedule.PowerProjection;
+import com.rubicell.dispatch.split.BatteryClasses;
+import com.rubicell.dispatch.split.Capacity;
+import com.rubicell.dispatch.split.Direction;
+import com.rubicell.model.dispatch.PowerLimits;
+import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The columns of one region that a split reads, by region offset. An offset is never reused. */
+public final class Region {
+
+  private final String regionId;
+  private final BitSet vacatedOffsets = new BitSet();
+  private final BitSet excludedOffsets = new BitSet();
+  private final Map<Integer, Long> moveIndexByOffset = new TreeMap<>();
+  private long lastMoveIndex;
+  private int offsetCount;
+
+  private final BatteryClasses classes = new BatteryClasses();
+
+  /** The offsets whose state is neither offline nor slow link. */
+  private final BitSet reachableOffsets = new BitSet();
+
+  /**
+   * The offsets in each state, with every charge level under {@link RegionAvailability#AVAILABLE}.
+   */
+  private final int[] stateCounts = new int[RegionAvailability.AVAILABLE + 1];
+
+  private byte[] states;
+
+  /** {@link PowerLimits} by offset. */
+  private byte[] limits = {};
+
+  /** Counts changes on this replica. It is not replicated state. */
+  private long changeCount;
+
+  /** Creates a region with one vacated offset for each state. */
+  Region(String regionId, byte[] states) {
+    this.regionId = regionId;
+    this.states = new byte[states.length];
+    extendTo(states.length);
+    for (int offset = 0; offset < states.length; offset++) {
+      setState(offset, states[offset]);
+    }
+    vacatedOffsets.set(0, offsetCount);
+  }
+
+  public String getRegionId() {
+    return regionId;
+  }
+
+  public int getOffsetCount() {
+    return offsetCount;
+  }
+
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  /** Returns the availability states without copying. The array may have spare capacity. */
+  public byte[] getStates() {
+    return states;
+  }
+
+  /** Returns the offsets that are neither offline nor on a slow link, without copying. */
+  public BitSet getReachableOffsets() {
+    return reachableOffsets;
+  }
+
+  /** Writes the battery's limits at its offset, which may be the next new one. */
+  void putBattery(Battery battery, int reserveWattHours) {
+    int offset = battery.regionOffset();
+    extendTo(Math.max(offsetCount, offset + 1));
+    vacatedOffsets.clear(offset);
+    if (battery.moveIndex() > 0) {
+      moveIndexByOffset.put(offset, battery.moveIndex());
+      lastMoveIndex = Math.max(lastMoveIndex, battery.moveIndex());
+    }
+    excludedOffsets.set(offset, battery.excluded());
+    if (battery.excluded()) {
+      classes.removeFromService(offset);
+    } else {
+      classes.setRating(
+          offset, battery.rating().deductReserve(reserveWattHours), states[offset], limits[offset]);
+    }
+    changeCount++;
+  }
+
+  void vacateOffset(int offset) {
+    vacatedOffsets.set(offset);
+    excludedOffsets.clear(offset);
+    classes.removeFromService(offset);
+    changeCount++;
+  }
+
+  public void applyAvailability(RegionAvailability changes) {
+    for (int i = 0; i < changes.offsets().length; i++) {
+      setState(changes.offsets()[i], changes.states()[i]);
+    }
+    changeCount++;
+  }
+
+  /** Returns the battery's power limit, or 0 if it has no capacity. */
+  public int getLimitWatts(int offset, Direction direction) {
+    return classes.getLimitWatts(offset, direction);
+  }
+
+  /** Returns the energy that the battery can move, or 0 if it has no capacity. */
+  public long getUsableJoules(int offset, Direction direction) {
+    return classes.getUsableJoules(offset, direction);
+  }
+
+  public long sumProjectedWatts(PowerProjection projection) {
+    return classes.sumProjectedWatts(projection);
+  }
+
+  /** Returns the sum of {@link #getUsableJoules} over all offsets, in constant time. */
+  public long sumUsableJoules(Direction direction) {
+    return classes.sumUsableJoules(direction);
+  }
+
+  /** Returns the battery's rated energy, or 0 if it has no capacity. */
+  public int getCapacityWattHours(int offset) {
+    return classes.getCapacityWattHours(offset);
+  }
+
+  /** Returns the power limits without copying. The array may have spare capacity. */
+  public byte[] getPowerLimits() {
+    return limits;
+  }
+
+  void applyPowerLimits(RegionAvailability changes) {
+    for (int i = 0; i < changes.offsets().length; i++) {
+      int offset = changes.offsets()[i];
+      setStateAndLimits(offset, states[offset], changes.states()[i]);
+    }
+    changeCount++;
+  }
+
+  /** Returns what {@link #applyPowerLimits} needs to restore the limits. */
+  RegionAvailability listPowerLimits(int regionIndex) {
+    SortedMap<Integer, Byte> limitsByOffset = new TreeMap<>();
+    for (int offset = 0; offset < offsetCount; offset++) {
+      if (limits[offset] != PowerLimits.NONE) {
+        limitsByOffset.put(offset, limits[offset]);
+      }
+    }
+    return RegionAvailability.createFromMap(regionIndex, limitsByOffset);
+  }
+
+  /**
+   * Returns {@link RegionAvailability#AVAILABLE}, or the reason why the battery is unavailable. One
+   * that is not delivering may still have capacity in the other direction.
+   */
+  public byte getCategory(int offset) {
+    return RegionAvailability.isAvailable(states[offset])
+            && PowerLimits.selectFailures(limits[offset]) != PowerLimits.NONE
+        ? RegionAvailability.NOT_DELIVERING
+        : RegionAvailability.getCategory(states[offset]);
+  }
+
+  public Capacity computeCapacity(Direction direction, long durationMillis) {
+    return classes.computeCapacity(direction, durationMillis);
+  }
+
+  /**
+   * As {@link #computeCapacity}, without the batteries that moved here after the instruction. A
+   * newer one may have been acknowledged for them in their previous region.
+   */
+  public Capacity computeResplitCapacity(
+      Direction direction, long durationMillis, long instructionIndex) {
+    Capacity capacity = computeCapacity(direction, durationMillis);
+    if (lastMoveIndex <= instructionIndex) {
+      return capacity;
+    }
+    return capacity.removeOffsets(
+        moveIndexByOffset.entrySet().stream()
+            .filter(move -> move.getValue() > instructionIndex)
+            .mapToInt(Map.Entry::getKey)
+            .toArray());
+  }
+
+  /**
+   * Counts the batteries that are not excluded by state, with every charge level under {@link
+   * RegionAvailability#AVAILABLE}.
+   */
+  public int[] countByState() {
+    int[] counts = stateCounts.clone();
+    streamOffsetsOutOfService().forEach(offset -> counts[getCategory(offset)]--);
+    return counts;
+  }
+
+  /**
+   * Returns whether a battery that is excluded, or has left the region, has a setpoint other than
+   * 0.
+   */
+  public boolean hasSetpointOutOfService(int[] setpoints) {
+    return streamOffsetsOutOfService()
+        .anyMatch(offset -> offset < setpoints.length && setpoints[offset] != 0);
+  }
+
+  private IntStream streamOffsetsOutOfService() {
+    return IntStream.concat(vacatedOffsets.stream(), excludedOffsets.stream());
+  }
+
+  /** Returns the rated power that is not dispatched because its links are too slow. */
+  public long sumSlowLinkWatts(Direction direction) {
+    long watts = 0;
+    for (int offset = reachableOffsets.nextClearBit(0);
+        offset < offsetCount;
+        offset = reachableOffsets.nextClearBit(offset + 1)) {
+      watts +=
+          states[offset] == RegionAvailability.SLOW_LINK
+              ? classes.getRatedWatts(offset, direction)
+              : 0;
+    }
+    return watts;
+  }
+
+  public int countExcluded() {
+    return excludedOffsets.cardinality();
+  }
+
+  /** Adds offline offsets until there are {@code newOffsetCount}. */
+  private void extendTo(int newOffsetCount) {
+    states = ByteArrays.grow(states, newOffsetCount);
+    limits = ByteArrays.grow(limits, newOffsetCount);
+    classes.extendTo(newOffsetCount);
+    stateCounts[RegionAvailability.OFFLINE] += newOffsetCount - offsetCount;
+    offsetCount = newOffsetCount;
+  }
+
+  private void setState(int offset, byte state) {
+    setStateAndLimits(offset, state, limits[offset]);
+  }
+
+  private void setStateAndLimits(int offset, byte state, byte newLimits) {
+    stateCounts[getCategory(offset)]--;
+    states[offset] = state;
+    limits[offset] = newLimits;
+    stateCounts[getCategory(offset)]++;
+    reachableOffsets.set(
+        offset, state != RegionAvailability.OFFLINE && state != RegionAvailability.SLOW_LINK);
+    classes.setState(offset, state, newLimits);
+  }
+}

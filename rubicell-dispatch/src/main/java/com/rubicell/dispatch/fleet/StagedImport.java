@@ -1,0 +1,200 @@
+package com.rubicell.dispatch.fleet;
+
+import com.rubicell.dispatch.DispatchState;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.FleetImportEnd;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.FleetImportPart.Row;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.ReserveChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The leader's progress in turning a fully staged import into fleet entries. Each step compares
+ * rows with the committed fleet, so a new leader starts again from the first part and skips what is
+ * done.
+ */
+public final class StagedImport {
+  private final List<ImportLedger.StagedPart> parts;
+  private int partIndex;
+
+  public StagedImport(List<ImportLedger.StagedPart> parts) {
+    this.parts = parts;
+  }
+
+  /** Returns the reason why a row cannot be imported, if there is one. */
+  public static Optional<String> findRowError(Fleet fleet, Row row, boolean allowChanges) {
+    int index = fleet.findBatteryIndex(row.batteryId());
+    if (index < 0) {
+      return Optional.empty();
+    }
+    Battery battery = fleet.getBattery(index);
+    if (battery.plannedRegionIndex() == Battery.NO_REGION) {
+      return Optional.of("the battery is retired, and an id is never reused");
+    }
+    String regionId = fleet.getRegion(battery.plannedRegionIndex()).getRegionId();
+    BatteryRating rating = battery.rating();
+    if (allowChanges
+        || (regionId.equals(row.regionId())
+            && rating.equals(row.rating())
+            && !changesReserve(fleet, index, row))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the battery is already enrolled with region_id "
+            + regionId
+            + ", max_charge_w "
+            + rating.maxChargeWatts()
+            + ", max_discharge_w "
+            + rating.maxDischargeWatts()
+            + ", capacity_wh "
+            + rating.capacityWattHours()
+            + ", reserve_wh "
+            + fleet.getReserveWattHours(index)
+            + " and hub_id '"
+            + rating.hubId()
+            + "', and this import allows no changes");
+  }
+
+  /**
+   * Examines one part. Returns an entry that must be applied before the next call, or nothing if
+   * that part needs none.
+   */
+  public Optional<DispatchEntry> createNextEntry(DispatchState state, long timeMillis) {
+    if (partIndex == parts.size()) {
+      return Optional.of(new FleetImportEnd(parts.getFirst().importId()));
+    }
+    FleetImportPart part = parts.get(partIndex).decode();
+    Fleet fleet = state.getFleet();
+    List<Row> newRows = new ArrayList<>();
+    List<Row> changedRows = new ArrayList<>();
+    List<Row> movedRows = new ArrayList<>();
+    List<Row> reserveRows = new ArrayList<>();
+    for (Row row : part.rows()) {
+      int index = fleet.findBatteryIndex(row.batteryId());
+      if (index < 0) {
+        newRows.add(row);
+      } else if (fleet.getBattery(index).plannedRegionIndex() == Battery.NO_REGION) {
+        // The battery was retired after this row was staged, so the row has no effect.
+      } else if (!fleet.getBattery(index).rating().equals(row.rating())) {
+        changedRows.add(row);
+      } else if (changesReserve(fleet, index, row)) {
+        reserveRows.add(row);
+      } else if (fleet.getBattery(index).plannedRegionIndex()
+          != fleet.findRegionIndex(row.regionId())) {
+        movedRows.add(row);
+      }
+    }
+    if (!newRows.isEmpty()) {
+      partIndex +=
+          changedRows.isEmpty()
+                  && movedRows.isEmpty()
+                  && reserveRows.isEmpty()
+                  && newRows.stream().allMatch(row -> row.reserveWattHours().orElse(0) == 0)
+              ? 1
+              : 0;
+      return Optional.of(createEnrolment(state, part, newRows, timeMillis));
+    }
+    if (!changedRows.isEmpty()) {
+      return Optional.of(
+          new RatingChange(
+              part.caller(),
+              findBatteryIndexes(fleet, changedRows),
+              changedRows.stream().map(Row::rating).toList()));
+    }
+    if (!reserveRows.isEmpty()) {
+      return Optional.of(
+          new ReserveChange(
+              part.caller(),
+              findBatteryIndexes(fleet, reserveRows),
+              reserveRows.stream()
+                  .mapToInt(row -> row.reserveWattHours().orElseThrow())
+                  .toArray()));
+    }
+    if (!movedRows.isEmpty()) {
+      List<String> newRegionIds = new ArrayList<>();
+      int[] regionIndexes = assignRegionIndexes(fleet, movedRows, newRegionIds);
+      return Optional.of(
+          new BatteryMove(
+              part.caller(),
+              state.getPeriod(timeMillis) + 1,
+              newRegionIds,
+              findBatteryIndexes(fleet, movedRows),
+              regionIndexes));
+    }
+    partIndex++;
+    return Optional.empty();
+  }
+
+  /**
+   * Gives runs of consecutive batteries to the least loaded shard, because a run makes a reading's
+   * battery column nearly free.
+   */
+  private static Enrolment createEnrolment(
+      DispatchState state, FleetImportPart part, List<Row> rows, long timeMillis) {
+    List<String> newRegionIds = new ArrayList<>();
+    int[] regionIndexes = assignRegionIndexes(state.getFleet(), rows, newRegionIds);
+    int[] shardSizes = state.getRegistry().copyShardSizes();
+    int runLength = Math.ceilDiv(rows.size(), shardSizes.length);
+    List<Enrolment.Battery> batteries = new ArrayList<>();
+    int shard = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      if (i % runLength == 0) {
+        shard =
+            IntStream.range(0, shardSizes.length)
+                .reduce((best, next) -> shardSizes[next] < shardSizes[best] ? next : best)
+                .orElseThrow();
+      }
+      shardSizes[shard]++;
+      batteries.add(
+          new Enrolment.Battery(
+              rows.get(i).batteryId(), regionIndexes[i], shard, rows.get(i).rating()));
+    }
+    return new Enrolment(
+        part.caller(),
+        part.enrolledFromSecond().orElse(timeMillis / 1000),
+        newRegionIds,
+        state.getFleet().getBatteryCount(),
+        batteries);
+  }
+
+  private static boolean changesReserve(Fleet fleet, int batteryIndex, Row row) {
+    return row.reserveWattHours()
+        .filter(reserve -> reserve != fleet.getReserveWattHours(batteryIndex))
+        .isPresent();
+  }
+
+  private static int[] findBatteryIndexes(Fleet fleet, List<Row> rows) {
+    return rows.stream().mapToInt(row -> fleet.findBatteryIndex(row.batteryId())).toArray();
+  }
+
+  /**
+   * Returns each row's region index, and adds regions that do not exist yet to {@code
+   * newRegionIds}.
+   */
+  private static int[] assignRegionIndexes(Fleet fleet, List<Row> rows, List<String> newRegionIds) {
+    Map<String, Integer> indexByRegionId = new TreeMap<>();
+    return rows.stream()
+        .mapToInt(
+            row ->
+                indexByRegionId.computeIfAbsent(
+                    row.regionId(),
+                    regionId -> {
+                      int index = fleet.findRegionIndex(regionId);
+                      if (index >= 0) {
+                        return index;
+                      }
+                      newRegionIds.add(regionId);
+                      return fleet.getRegionCount() + newRegionIds.size() - 1;
+                    }))
+        .toArray();
+  }
+}

@@ -1,0 +1,2 @@
+/** The dispatch node's journaled prices and baselines. */
+package com.rubicell.dispatch.market;

@@ -1,0 +1,273 @@
+package com.rubicell.dispatch.query;
+
+import com.rubicell.dispatch.SizeLimits;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The outcomes and published statements of the last 24 hours. Events expire a chunk at a time, and
+ * a snapshot shares the chunks' arrays, so no operation copies or rehashes the millions of events
+ * of a busy day.
+ *
+ * <p>A booking can end three days after its entry. So an instruction that leaves the feed while it
+ * still has a span stays available by id and index, until the feed has expired up to its end.
+ */
+public final class EventStore {
+  public static final long RETENTION_MILLIS = 86_400_000;
+
+  private final ArrayDeque<EventChunk> chunks = new ArrayDeque<>();
+
+  /** Instructions that have left the feed, in ascending order of index. */
+  private final List<RetainedChunk> retainedChunks = new ArrayList<>();
+
+  private long maxSnapshotBytes = SizeLimits.SHARED_SNAPSHOT_BYTES;
+
+  /**
+   * The instructions that have had setpoints closed as undelivered or superseded since the last
+   * drain.
+   */
+  private final Set<Long> incompleteIndexes = new TreeSet<>();
+
+  private long lastUnsentMillis;
+  private long expiredIndex;
+  private long expiredTimeMillis;
+
+  /**
+   * The chunk is filtered again once the feed has expired up to the median end of its instructions.
+   */
+  private record RetainedChunk(EventChunk chunk, long medianEndMillis) {}
+
+  record RetainedSnapshot(EventChunk.Snapshot chunk, long medianEndMillis) {}
+
+  public record Snapshot(
+      long expiredIndex,
+      long expiredTimeMillis,
+      List<EventChunk.Snapshot> chunks,
+      @Since(2) List<RetainedSnapshot> retainedChunks,
+      @Since(2) List<Long> incompleteIndexes,
+      @Since(2) long lastUnsentMillis) {
+    public static final Snapshot EMPTY = new Snapshot(0, 0, List.of(), List.of(), List.of(), 0);
+  }
+
+  public EventStore(Snapshot snapshot) {
+    incompleteIndexes.addAll(snapshot.incompleteIndexes());
+    lastUnsentMillis = snapshot.lastUnsentMillis();
+    expiredIndex = snapshot.expiredIndex();
+    expiredTimeMillis = snapshot.expiredTimeMillis();
+    snapshot.chunks().forEach(chunk -> chunks.add(new EventChunk(chunk)));
+    for (RetainedSnapshot retained : snapshot.retainedChunks()) {
+      retainedChunks.add(
+          new RetainedChunk(new EventChunk(retained.chunk()), retained.medianEndMillis()));
+    }
+  }
+
+  public Snapshot captureSnapshot() {
+    return new Snapshot(
+        expiredIndex,
+        expiredTimeMillis,
+        chunks.stream().map(EventChunk::captureSnapshot).toList(),
+        retainedChunks.stream()
+            .map(
+                retained ->
+                    new RetainedSnapshot(
+                        retained.chunk().captureSnapshot(), retained.medianEndMillis()))
+            .toList(),
+        List.copyOf(incompleteIndexes),
+        lastUnsentMillis);
+  }
+
+  /** Returns the time of the latest {@link DispatchEvent.InstructionsUnsent}, or 0. */
+  public long getLastUnsentMillis() {
+    return lastUnsentMillis;
+  }
+
+  /**
+   * Returns the instructions that have had setpoints closed as undelivered or superseded since the
+   * last call. Keeps them for the next call if entry {@code index} already has an event.
+   */
+  public List<EventStatus> drainIncompleteDeliveries(long index) {
+    if (incompleteIndexes.isEmpty() || findChunk(index).isPresent()) {
+      return List.of();
+    }
+    List<EventStatus> statuses = new ArrayList<>();
+    for (long instructionIndex : incompleteIndexes) {
+      findChunk(instructionIndex)
+          .ifPresent(chunk -> statuses.add(chunk.getEvent(chunk.findPosition(instructionIndex))));
+    }
+    incompleteIndexes.clear();
+    return statuses;
+  }
+
+  /** Returns the index of the newest event that was discarded, or 0. */
+  public long getExpiredIndex() {
+    return expiredIndex;
+  }
+
+  /** Returns whether an event from {@code timeMillis} or later may be missing. */
+  public boolean hasExpiredSince(long timeMillis) {
+    return timeMillis <= expiredTimeMillis;
+  }
+
+  /** Records that events up to {@code timeMillis} may be missing. */
+  public void markIncompleteUntil(long timeMillis) {
+    expiredTimeMillis = Math.max(expiredTimeMillis, timeMillis);
+  }
+
+  public void addEvent(long index, long timeMillis, DispatchEvent event) {
+    if (chunks.isEmpty() || chunks.getLast().getEventCount() == EventChunk.MAX_EVENT_COUNT) {
+      expireChunks(timeMillis);
+      chunks.add(new EventChunk(EventChunk.Snapshot.EMPTY));
+    }
+    chunks.getLast().addEvent(index, timeMillis, event);
+    if (event instanceof DispatchEvent.InstructionsUnsent) {
+      lastUnsentMillis = timeMillis;
+    }
+  }
+
+  /** Returns the event that decided the id. */
+  public Optional<EventStatus> findDecision(String instructionId) {
+    int idHash = EventChunk.hashId(instructionId);
+    for (EventChunk chunk : chunks.reversed()) {
+      Optional<EventStatus> status = chunk.findDecision(instructionId, idHash);
+      if (status.isPresent()) {
+        return status;
+      }
+    }
+    for (RetainedChunk retained : retainedChunks) {
+      Optional<EventStatus> status = retained.chunk().findDecision(instructionId, idHash);
+      if (status.isPresent()) {
+        return status;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the id that entry {@code index} decided. */
+  public Optional<String> findInstructionId(long index) {
+    return findEvent(index).orElse(null) instanceof DispatchEvent.Decision decision
+        ? Optional.of(decision.instructionId())
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the regions of the instruction that entry {@code index} accepted, if it accepted one.
+   */
+  public int[] listRegionIndexes(long index) {
+    return findEvent(index).orElse(null) instanceof DispatchEvent.InstructionAccepted accepted
+        ? accepted.getRegionIndexes()
+        : new int[0];
+  }
+
+  /** Records what remains of an accepted instruction in some of its regions. */
+  public void setSpan(long instructionIndex, SpanInForce remainder) {
+    findChunk(instructionIndex).ifPresent(chunk -> chunk.setSpan(instructionIndex, remainder));
+  }
+
+  /** Adds final delivery counts to an accepted instruction, and raises its greatest shortfall. */
+  public void updateCounters(
+      long instructionIndex, DeliveryCounts closedCounts, long shortfallWatts) {
+    if (closedCounts.undelivered() + closedCounts.superseded() > 0) {
+      incompleteIndexes.add(instructionIndex);
+    }
+    findChunk(instructionIndex)
+        .ifPresent(chunk -> chunk.updateCounters(instructionIndex, closedCounts, shortfallWatts));
+  }
+
+  public List<EventStatus> listEventsAfter(long afterIndex, int limit) {
+    List<EventStatus> events = new ArrayList<>();
+    for (EventChunk chunk : chunks) {
+      if (chunk.getLastIndex() > afterIndex && events.size() < limit) {
+        for (int i = chunk.findPosition(afterIndex + 1);
+            i < chunk.getEventCount() && events.size() < limit;
+            i++) {
+          events.add(chunk.getEvent(i));
+        }
+      }
+    }
+    return events;
+  }
+
+  public List<EventStatus> listLatestEvents(int limit) {
+    List<EventStatus> events = new ArrayList<>();
+    for (EventChunk chunk : chunks.reversed()) {
+      for (int i = chunk.getEventCount() - 1; i >= 0 && events.size() < limit; i--) {
+        events.add(chunk.getEvent(i));
+      }
+    }
+    return events.reversed();
+  }
+
+  private Optional<DispatchEvent> findEvent(long index) {
+    return findChunk(index).map(chunk -> chunk.decodeEvent(chunk.findPosition(index)));
+  }
+
+  private Optional<EventChunk> findChunk(long index) {
+    if (index <= expiredIndex) {
+      return retainedChunks.stream()
+          .map(RetainedChunk::chunk)
+          .filter(chunk -> chunk.containsIndex(index))
+          .findFirst();
+    }
+    EventChunk oldest = null;
+    for (EventChunk chunk : chunks.reversed()) {
+      if (chunk.getLastIndex() < index) {
+        break;
+      }
+      oldest = chunk;
+    }
+    return Optional.ofNullable(oldest).filter(chunk -> chunk.containsIndex(index));
+  }
+
+  private RetainedChunk dropEndedInstructions(RetainedChunk retained) {
+    if (retained.medianEndMillis() > expiredTimeMillis) {
+      return retained;
+    }
+    var remaining = new EventChunk(EventChunk.Snapshot.EMPTY);
+    var endsMillis = new LongArrayList();
+    for (int position = 0; position < retained.chunk().getEventCount(); position++) {
+      EventStatus status = retained.chunk().getEvent(position);
+      long endMillis = 0;
+      for (SpanInForce remainder : status.spans()) {
+        endMillis =
+            Math.max(endMillis, remainder.span().isEmpty() ? 0 : remainder.span().endMillis());
+      }
+      if (endMillis > expiredTimeMillis) {
+        remaining.copyEvent(status);
+        endsMillis.add(endMillis);
+      }
+    }
+    endsMillis.sort(null);
+    return new RetainedChunk(
+        remaining, endsMillis.isEmpty() ? 0 : endsMillis.getLong((endsMillis.size() - 1) / 2));
+  }
+
+  public void setMaxSnapshotBytes(long byteCount) {
+    maxSnapshotBytes = byteCount;
+  }
+
+  /** Discards the chunks that are too old, and the oldest of those that exceed the byte limit. */
+  public void expireChunks(long timeMillis) {
+    long byteCount = chunks.stream().mapToLong(EventChunk::getSnapshotBytes).sum();
+    while (!chunks.isEmpty()
+        && (chunks.getFirst().getLastTimeMillis() < timeMillis - RETENTION_MILLIS
+            || byteCount > maxSnapshotBytes)) {
+      EventChunk expired = chunks.removeFirst();
+      byteCount -= expired.getSnapshotBytes();
+      expiredIndex = expired.getLastIndex();
+      markIncompleteUntil(expired.getLastTimeMillis());
+      retainedChunks.add(new RetainedChunk(expired, 0));
+    }
+    retainedChunks.replaceAll(this::dropEndedInstructions);
+    retainedChunks.removeIf(retained -> retained.chunk().getEventCount() == 0);
+  }
+}

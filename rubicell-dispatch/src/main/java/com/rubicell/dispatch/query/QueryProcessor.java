@@ -1,0 +1,337 @@
+package com.rubicell.dispatch.query;
+
+import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.EntryValidator;
+import com.rubicell.dispatch.LeaderLog;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
+import com.rubicell.dispatch.fleet.Battery;
+import com.rubicell.dispatch.fleet.PlannedTransfers;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.BatteryStatus;
+import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.MarketValues;
+import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.dispatch.schedule.BookingPlanner;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.dispatch.seal.SealCoordinator;
+import com.rubicell.dispatch.split.Direction;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Answers queries during one leadership. After each it pauses for about twenty times the query's
+ * estimated cost, so that no number of readers can take the node thread from instructions.
+ */
+public final class QueryProcessor {
+  private static final long PAUSE_NANOS_PER_ROW = 20_000;
+  private static final long PAUSE_NANOS_PER_BATTERY = 80;
+  private static final long PAUSE_NANOS_PER_PROJECTED_BATTERY = 400;
+
+  /** A page ends with the event that brings it to this many rows, which bounds the reply's size. */
+  private static final int MAX_PAGE_ROW_COUNT = 20_000;
+
+  private final LeaderLog log;
+  private final DispatchState state;
+  private final DeliveryCoordinator delivery;
+  private final SealCoordinator seals;
+  private final PlannedTransfers transfers;
+
+  private final FairQueryQueue queue = new FairQueryQueue();
+  private boolean isPausing;
+
+  public QueryProcessor(
+      LeaderLog log,
+      DispatchState state,
+      DeliveryCoordinator delivery,
+      SealCoordinator seals,
+      PlannedTransfers transfers) {
+    this.transfers = transfers;
+    this.log = log;
+    this.state = state;
+    this.delivery = delivery;
+    this.seals = seals;
+  }
+
+  /** Calls {@code discardHandler} instead of {@code responder} if the query waits too long. */
+  public void addQuery(
+      String caller,
+      DispatchRequest.Query query,
+      Consumer<DispatchReply> responder,
+      Runnable discardHandler) {
+    log.awaitCurrentState(
+        () -> {
+          queue.addWaiter(
+              caller,
+              new FairQueryQueue.Waiter(query, log.getTimeMillis(), responder, discardHandler));
+          if (!isPausing) {
+            answerNextQuery();
+          }
+        });
+  }
+
+  private void answerNextQuery() {
+    isPausing = false;
+    queue.serveNextQuery(log.getTimeMillis(), this::answerQuery);
+  }
+
+  /** Returns the length of the pause that follows. */
+  private long answerQuery(DispatchRequest.Query query, List<Consumer<DispatchReply>> responders) {
+    isPausing = true;
+    DispatchReply reply = createReply(query);
+    awaitBarriers(reply, () -> responders.forEach(responder -> responder.accept(reply)));
+    long pauseNanos = computePauseNanos(query, reply);
+    log.schedule(pauseNanos, this::answerNextQuery);
+    return pauseNanos;
+  }
+
+  /** A reply that says "accepted" is an acknowledgement, so it waits for the same barrier. */
+  private void awaitBarriers(DispatchReply reply, Runnable onPassed) {
+    List<EventStatus> acceptances =
+        reply instanceof DispatchReply.Events events
+            ? events.events().stream()
+                .filter(status -> status.event() instanceof DispatchEvent.Acceptance)
+                .toList()
+            : List.of();
+    if (acceptances.isEmpty()) {
+      onPassed.run();
+    }
+    int[] remainingCount = {acceptances.size()};
+    for (EventStatus status : acceptances) {
+      delivery.awaitBarrier(
+          status.index(),
+          ((DispatchEvent.Acceptance) status.event()).getBarrierRegions(status.timeMillis()),
+          _ -> {
+            if (--remainingCount[0] == 0) {
+              onPassed.run();
+            }
+          });
+    }
+  }
+
+  private long computePauseNanos(DispatchRequest.Query query, DispatchReply reply) {
+    return 5 * PAUSE_NANOS_PER_ROW
+        + switch (reply) {
+          case DispatchReply.FleetStatus _ ->
+              state.getFleet().getBatteryCount()
+                  * (((DispatchRequest.GetFleet) query).startMillis().isPresent()
+                      ? PAUSE_NANOS_PER_PROJECTED_BATTERY
+                      : PAUSE_NANOS_PER_BATTERY);
+          case DispatchReply.RegionSchedule schedule ->
+              schedule.spans().size() * PAUSE_NANOS_PER_ROW;
+          case DispatchReply.Events events ->
+              events.events().stream().mapToLong(QueryProcessor::countRows).sum()
+                  * PAUSE_NANOS_PER_ROW;
+          case MarketValues values ->
+              values.periods().stream().mapToLong(period -> 1L + period.baseline().size()).sum()
+                  * PAUSE_NANOS_PER_ROW;
+          case DispatchReply.Batteries batteries ->
+              batteries.batteries().size() * PAUSE_NANOS_PER_ROW;
+          case DispatchReply.Rejected _ -> FleetImportPart.MAX_ROW_COUNT * PAUSE_NANOS_PER_ROW;
+          default -> 0;
+        };
+  }
+
+  private MarketValues listMarketValues(DispatchRequest.ListMarketValues query) {
+    int regionIndex = state.getFleet().findRegionIndex(query.regionId());
+    long currentPeriod = state.getPeriod(log.getTimeMillis());
+    return new MarketValues(
+        regionIndex < 0
+            ? List.of()
+            : state
+                .getMarket()
+                .listValues(
+                    regionIndex,
+                    Math.max(currentPeriod, query.firstPeriod()),
+                    query.periodCount(),
+                    currentPeriod));
+  }
+
+  private DispatchReply createReply(DispatchRequest.Query query) {
+    EventStore events = state.getEvents();
+    return switch (query) {
+      case DispatchRequest.FindOutcome(String instructionId) ->
+          describeEvents(events.findDecision(instructionId).stream().toList());
+      case DispatchRequest.ListEvents(Optional<Long> afterIndex, int limit) ->
+          describeEvents(
+              afterIndex.isPresent()
+                  ? events.listEventsAfter(afterIndex.get(), limit)
+                  : events.listLatestEvents(limit));
+      case DispatchRequest.GetFleet fleetQuery -> describeFleet(fleetQuery);
+      case DispatchRequest.GetSchedule(String regionId) -> describeSchedule(regionId);
+      case DispatchRequest.FindBatteries(List<String> batteryIds) ->
+          new DispatchReply.Batteries(
+              batteryIds.stream()
+                  .mapToInt(state.getFleet()::findBatteryIndex)
+                  .filter(index -> index >= 0)
+                  .mapToObj(this::describeBattery)
+                  .toList());
+      case DispatchRequest.ListBatteries(int offset, int limit) ->
+          new DispatchReply.Batteries(
+              IntStream.range(offset, state.getFleet().getBatteryCount())
+                  .limit(limit)
+                  .mapToObj(this::describeBattery)
+                  .toList());
+      case DispatchRequest.FindImportConflicts(FleetImportPart part) ->
+          EntryValidator.findImportError(state, part)
+              .orElse(new DispatchReply.Rejected("", List.of()));
+      case DispatchRequest.ListMarketValues marketQuery -> listMarketValues(marketQuery);
+      case DispatchRequest.ListRulesets _ ->
+          new DispatchReply.Rulesets(
+              List.copyOf(state.getMarket().getRulesets()), state.getPeriod(log.getTimeMillis()));
+    };
+  }
+
+  private DispatchReply.Events describeEvents(List<EventStatus> events) {
+    List<EventStatus> page = new ArrayList<>();
+    int rowCount = 0;
+    for (int i = 0; i < events.size() && rowCount < MAX_PAGE_ROW_COUNT; i++) {
+      EventStatus status = events.get(i);
+      rowCount += countRows(status);
+      page.add(
+          new EventStatus(
+              status.index(),
+              status.timeMillis(),
+              status.event(),
+              status.delivery().add(delivery.getOpenDelivery(status.index())),
+              status.maxShortfallWatts(),
+              status.spans()));
+    }
+    return new DispatchReply.Events(
+        page,
+        state.getEvents().getExpiredIndex(),
+        log.getAppliedIndex(),
+        log.getTimeMillis(),
+        state.createIdTable(
+            page.stream()
+                .flatMapToLong(
+                    status ->
+                        LongStream.concat(
+                            status.getChange().streamInstructionIndexes(),
+                            status.spans().stream().mapToLong(SpanInForce::cutIndex)))));
+  }
+
+  private static int countRows(EventStatus status) {
+    return Math.max(1, status.spans().size())
+        + status.getChange().displaced().size()
+        + status.getChange().atRisk().size();
+  }
+
+  public DispatchReply.FleetStatus describeFleet(DispatchRequest.GetFleet query) {
+    long timeMillis = log.getTimeMillis();
+    return new DispatchReply.FleetStatus(
+        log.getAppliedIndex(),
+        timeMillis,
+        state.getShardCount(),
+        seals.getLastSealNumber(),
+        delivery.getRegionTelemetry().stream()
+            .map(telemetry -> describeRegion(telemetry, query, timeMillis))
+            .toList());
+  }
+
+  private RegionStatus describeRegion(
+      RegionTelemetry telemetry, DispatchRequest.GetFleet query, long timeMillis) {
+    int regionIndex = telemetry.regionIndex();
+    Region region = state.getFleet().getRegion(regionIndex);
+    int[] counts = region.countByState();
+    Optional<Schedule.Level> level = state.getSchedule().findLevelInForce(regionIndex, timeMillis);
+    long instructionIndex = level.map(Schedule.Level::instructionIndex).orElse(0L);
+    long instructedWatts =
+        level.map(current -> current.profile().computeWatts(timeMillis)).orElse(0L);
+    long shortfallWatts =
+        Math.clamp(
+            instructedWatts - telemetry.output().deliveredWatts(),
+            Math.min(0, instructedWatts),
+            Math.max(0, instructedWatts));
+    return new RegionStatus(
+        region.getRegionId(),
+        counts[RegionAvailability.AVAILABLE],
+        counts[RegionAvailability.OFFLINE],
+        counts[RegionAvailability.SLOW_LINK],
+        counts[RegionAvailability.NOT_DELIVERING],
+        counts[RegionAvailability.CLOCK_SKEW],
+        counts[RegionAvailability.IDENTITY_CONFLICT],
+        region.countExcluded(),
+        computeCapacityWatts(regionIndex, Direction.EXPORT, query, timeMillis),
+        computeCapacityWatts(regionIndex, Direction.IMPORT, query, timeMillis),
+        instructionIndex,
+        instructedWatts,
+        shortfallWatts,
+        telemetry.meteredWatts(),
+        telemetry.reportingBatteryCount());
+  }
+
+  private long computeCapacityWatts(
+      int regionIndex, Direction direction, DispatchRequest.GetFleet query, long timeMillis) {
+    long startMillis = query.startMillis().orElse(timeMillis);
+    long durationMillis = query.durationSeconds() * 1000L;
+    return startMillis > timeMillis
+        ? createPlanner(timeMillis)
+            .computeCapacityWatts(
+                regionIndex, direction, new Span(startMillis, startMillis + durationMillis))
+        : state
+            .getFleet()
+            .getRegion(regionIndex)
+            .computeCapacity(direction, durationMillis)
+            .totalWatts();
+  }
+
+  private DispatchReply.RegionSchedule describeSchedule(String regionId) {
+    long timeMillis = log.getTimeMillis();
+    int regionIndex = state.getFleet().findRegionIndex(regionId);
+    List<DispatchReply.ScheduledSpan> spans = new ArrayList<>();
+    if (regionIndex >= 0) {
+      List<Schedule.Level> levels = state.getSchedule().getLevels(regionIndex);
+      long[] missingWattHours =
+          createPlanner(timeMillis).getProjection().computeMissingWattHours(regionIndex, levels);
+      for (int i = Schedule.findPosition(levels, timeMillis); i < levels.size(); i++) {
+        Schedule.Level level = levels.get(i);
+
+        spans.add(
+            new DispatchReply.ScheduledSpan(
+                level.instructionIndex(),
+                level.span(),
+                level.profile().extractPoints(level.span()),
+                missingWattHours[i]));
+      }
+    }
+    return new DispatchReply.RegionSchedule(
+        regionIndex >= 0,
+        log.getAppliedIndex(),
+        timeMillis,
+        spans,
+        state.createIdTable(
+            spans.stream().mapToLong(DispatchReply.ScheduledSpan::instructionIndex)));
+  }
+
+  private BookingPlanner createPlanner(long timeMillis) {
+    return new BookingPlanner(state, state.getSchedule(), transfers, timeMillis);
+  }
+
+  private BatteryStatus describeBattery(int batteryIndex) {
+    Battery battery = state.getFleet().getBattery(batteryIndex);
+    Region region = state.getFleet().getRegion(battery.regionIndex());
+    return new BatteryStatus(
+        battery.batteryId(),
+        region.getRegionId(),
+        battery.shard(),
+        battery.rating(),
+        battery.enrolledFromSecond(),
+        region.getCategory(battery.regionOffset()),
+        battery.excluded(),
+        battery.retired(),
+        state.getFleet().getReserveWattHours(batteryIndex),
+        state.getFleet().getExclusionTimers().findEndMillis(batteryIndex));
+  }
+}

@@ -1,0 +1,178 @@
+package com.rubicell.dispatch.schedule;
+
+import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.PlannedTransfers;
+import com.rubicell.dispatch.schedule.Schedule.Level;
+import com.rubicell.dispatch.split.Direction;
+import com.rubicell.dispatch.split.Proportions;
+import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.Span;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Follows the usable energy of regions through their levels, from the state at one journal time. It
+ * reads only sums over regions, so its cost does not depend on the number of batteries.
+ */
+public final class EnergyProjection {
+  /** The share of imported energy that cannot be exported again: 90% round-trip efficiency. */
+  private static final long LOSS_PERCENT = 10;
+
+  private static final long JOULES_PER_WATT_HOUR = 3600;
+
+  private final Fleet fleet;
+  private final Schedule schedule;
+  private final PlannedTransfers transfers;
+  private final long timeMillis;
+
+  /** A region's energy at one time of a projection. */
+  private static final class Balance {
+    private Storage storage;
+
+    /**
+     * Losses are deducted at the next export, so that they never make capacity free for an import.
+     */
+    private long pendingLossJoules;
+
+    Balance(Storage storage) {
+      this.storage = storage;
+    }
+
+    /** Moves as much of {@code joules} as fits, where export is positive, and returns the rest. */
+    long moveEnergy(long joules) {
+      if (joules > 0) {
+        deductLosses();
+      }
+      long movedJoules = -storage.limitChange(-joules);
+      storage = storage.addStored(-movedJoules);
+      pendingLossJoules += Math.max(0, -movedJoules) * LOSS_PERCENT / 100;
+      return Math.abs(joules - movedJoules);
+    }
+
+    void deductLosses() {
+      storage = storage.addStored(-Math.min(pendingLossJoules, storage.storedJoules()));
+      pendingLossJoules = 0;
+    }
+  }
+
+  /** {@code transfers} must be up to date. */
+  EnergyProjection(Fleet fleet, Schedule schedule, PlannedTransfers transfers, long timeMillis) {
+    this.fleet = fleet;
+    this.schedule = schedule;
+    this.transfers = transfers;
+    this.timeMillis = timeMillis;
+  }
+
+  /** Returns the energy that each of the region's {@code levels} would lack. */
+  public long[] computeMissingWattHours(int regionIndex, List<Level> levels) {
+    long[] missingJoules = new long[levels.size()];
+    projectBalance(regionIndex, levels, Span.INFINITE_MILLIS - 1, missingJoules);
+    long[] missingWattHours = new long[levels.size()];
+    for (int i = 0; i < missingWattHours.length; i++) {
+      missingWattHours[i] = Math.ceilDiv(missingJoules[i], JOULES_PER_WATT_HOUR);
+    }
+    return missingWattHours;
+  }
+
+  /**
+   * Returns the scheduled bookings that would lack more energy if the region had {@code newLevels},
+   * with what each would then lack.
+   */
+  public List<EnergyDeficit> findIncreasedDeficits(int regionIndex, List<Level> newLevels) {
+    long[] newMissing = computeMissingWattHours(regionIndex, newLevels);
+    List<Level> oldLevels = schedule.getLevels(regionIndex);
+    long[] oldMissing = null;
+    List<EnergyDeficit> deficits = new ArrayList<>();
+    for (int i = 0; i < newMissing.length; i++) {
+      Level level = newLevels.get(i);
+      if (newMissing[i] > 0 && level.span().startMillis() > timeMillis) {
+        if (oldMissing == null) {
+          oldMissing = computeMissingWattHours(regionIndex, oldLevels);
+        }
+        int oldPosition = Schedule.findPosition(oldLevels, level.span().startMillis());
+        if (oldPosition < oldLevels.size()
+            && oldLevels.get(oldPosition).instructionIndex() == level.instructionIndex()
+            && newMissing[i] > oldMissing[oldPosition]) {
+          deficits.add(new EnergyDeficit(level.instructionIndex(), regionIndex, newMissing[i]));
+        }
+      }
+    }
+    return deficits;
+  }
+
+  /** Returns the region's storage at {@code untilMillis}, for a flow in {@code direction}. */
+  Storage projectStorage(int regionIndex, long untilMillis, Direction direction) {
+    List<Level> levels = schedule.getLevels(regionIndex);
+    Balance balance = projectBalance(regionIndex, levels, untilMillis, new long[levels.size()]);
+    if (direction == Direction.EXPORT) {
+      balance.deductLosses();
+    }
+    return balance.storage;
+  }
+
+  private Balance projectBalance(
+      int regionIndex, List<Level> levels, long untilMillis, long[] missingJoules) {
+    Storage present = Storage.ofRegion(fleet.getRegion(regionIndex));
+    var balance = new Balance(present);
+    long transferMillis = Math.max(timeMillis, transfers.getEffectiveMillis());
+    followLevels(balance, levels, timeMillis, Math.min(untilMillis, transferMillis), missingJoules);
+    if (transferMillis <= untilMillis) {
+      Storage.ChargeShift shift = present.computeShiftTo(balance.storage);
+      for (PlannedTransfers.Transfer departure : transfers.listDepartures(regionIndex)) {
+        balance.storage = balance.storage.subtract(shift.applyTo(departure.getStorage()));
+      }
+      for (PlannedTransfers.Transfer arrival : transfers.listArrivals(regionIndex)) {
+        int sourceIndex = arrival.getSourceIndex();
+        Storage.ChargeShift sourceShift =
+            Storage.ofRegion(fleet.getRegion(sourceIndex))
+                .computeShiftTo(projectStorage(sourceIndex, transferMillis - 1, Direction.EXPORT));
+        balance.storage = balance.storage.add(sourceShift.applyTo(arrival.getStorage()));
+      }
+      followLevels(balance, levels, transferMillis, untilMillis, missingJoules);
+    }
+    return balance;
+  }
+
+  private static void followLevels(
+      Balance balance, List<Level> levels, long fromMillis, long toMillis, long[] missingJoules) {
+    for (int i = 0; i < levels.size() && levels.get(i).span().startMillis() < toMillis; i++) {
+      Level level = levels.get(i);
+      missingJoules[i] +=
+          followProfile(
+              balance,
+              level.profile(),
+              Math.max(fromMillis, level.span().startMillis()),
+              Math.min(toMillis, level.span().endMillis()));
+    }
+  }
+
+  /** Returns the energy that the profile lacks in {@code [fromMillis, toMillis)}. */
+  private static long followProfile(
+      Balance balance, Profile profile, long fromMillis, long toMillis) {
+    int[] offsetsMillis = profile.offsetsMillis();
+    long[] watts = profile.watts();
+    long missingJoules = 0;
+    for (int point = 0; point + 1 < watts.length; point++) {
+      long lowerMillis = Math.max(fromMillis - profile.startMillis(), offsetsMillis[point]);
+      long upperMillis = Math.min(toMillis - profile.startMillis(), offsetsMillis[point + 1]);
+      if (lowerMillis >= upperMillis) {
+        continue;
+      }
+      long lowerWatts = profile.interpolateWatts(point, profile.startMillis() + lowerMillis);
+      long upperWatts = profile.interpolateWatts(point, profile.startMillis() + upperMillis);
+      // A ramp through zero is two triangles, one in each direction.
+      if (Long.signum(lowerWatts) * Long.signum(upperWatts) < 0) {
+        long firstMillis =
+            Proportions.scaleValue(upperMillis - lowerMillis, lowerWatts, lowerWatts - upperWatts);
+        missingJoules += balance.moveEnergy(Proportions.scaleValue(lowerWatts, firstMillis, 2000));
+        lowerMillis += firstMillis;
+        lowerWatts = 0;
+      }
+      missingJoules +=
+          balance.moveEnergy(
+              Proportions.scaleValue(lowerWatts + upperWatts, upperMillis - lowerMillis, 2000));
+    }
+    return missingJoules;
+  }
+}

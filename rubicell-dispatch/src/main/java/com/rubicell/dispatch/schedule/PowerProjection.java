@@ -1,0 +1,17 @@
+package com.rubicell.dispatch.schedule;
+
+import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.split.Direction;
+
+/** The power that a battery can hold for {@code durationMillis}, once its charge has shifted. */
+public record PowerProjection(Storage.ChargeShift shift, Direction direction, long durationMillis) {
+  public long computeWatts(int limitWatts, Storage present) {
+    return Math.min(
+        limitWatts, shift.applyTo(present).getUsableJoules(direction) * 1000 / durationMillis);
+  }
+
+  long computeWatts(Region region, int offset) {
+    return computeWatts(region.getLimitWatts(offset, direction), Storage.ofBattery(region, offset));
+  }
+}

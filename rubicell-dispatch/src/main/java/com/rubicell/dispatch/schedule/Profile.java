@@ -1,0 +1,174 @@
+package com.rubicell.dispatch.schedule;
+
+import com.rubicell.dispatch.split.Direction;
+import com.rubicell.dispatch.split.Proportions;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Span;
+import java.util.Arrays;
+
+/** Power that is linear between points, whose offsets count from {@code startMillis}. */
+public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
+
+  public static Profile createConstant(long startMillis, int durationMillis, long watts) {
+    return new Profile(startMillis, new int[] {0, durationMillis}, new long[] {watts, watts});
+  }
+
+  /** Creates the profile of setpoints that stop older ones. */
+  public static Profile createStop(long startMillis) {
+    return createConstant(startMillis, InstructionRequest.CEASE_DURATION_MILLIS, 0);
+  }
+
+  public static Profile ofRegion(Instruction instruction, RegionSplit split) {
+    return new Profile(
+        instruction.startMillis(), instruction.pointOffsetsMillis(), split.levelWatts());
+  }
+
+  public Span getSpan() {
+    return new Span(startMillis, getEndMillis());
+  }
+
+  /** Returns the part of the profile in a span that is not empty, with offsets from its start. */
+  public ProfilePoints extractPoints(Span span) {
+    ProfilePoints tail =
+        new ProfilePoints(offsetsMillis, watts)
+            .dropBefore((int) (span.startMillis() - startMillis));
+    int last = findSegment(span.endMillis() - 1);
+    int pointCount = last - findSegment(span.startMillis()) + 2;
+    int[] spanOffsetsMillis = Arrays.copyOf(tail.offsetsMillis(), pointCount);
+    long[] spanWatts = Arrays.copyOf(tail.watts(), pointCount);
+    spanOffsetsMillis[pointCount - 1] = (int) (span.endMillis() - span.startMillis());
+    spanWatts[pointCount - 1] = interpolateWatts(last, span.endMillis());
+    return new ProfilePoints(spanOffsetsMillis, spanWatts);
+  }
+
+  public boolean hasPowerAfter(long timeMillis) {
+    return timeMillis < getEndMillis()
+        && Arrays.stream(watts, findSegment(timeMillis), watts.length)
+            .anyMatch(value -> value != 0);
+  }
+
+  /**
+   * Returns a profile that holds this one's last power until {@code endMillis}. Returns this one if
+   * it lasts that long, or if a setpoint has no room for the point that it would need.
+   */
+  Profile extendTo(long endMillis) {
+    if (endMillis <= getEndMillis()) {
+      return this;
+    }
+    int last = findSegment(getEndMillis() - 1) + 1;
+    int pointCount = watts[last] == watts[last - 1] ? last + 1 : last + 2;
+    if (pointCount > InstructionRequest.MAX_POINT_COUNT) {
+      return this;
+    }
+    int[] newOffsetsMillis = Arrays.copyOf(offsetsMillis, pointCount);
+    long[] newWatts = Arrays.copyOf(watts, pointCount);
+    newOffsetsMillis[pointCount - 1] = (int) (endMillis - startMillis);
+    newWatts[pointCount - 1] = watts[last];
+    return new Profile(startMillis, newOffsetsMillis, newWatts);
+  }
+
+  public long getEndMillis() {
+    return startMillis + offsetsMillis[offsetsMillis.length - 1];
+  }
+
+  /** Returns the power at a time, rounded towards the earlier point, or 0 outside the profile. */
+  public long computeWatts(long timeMillis) {
+    if (timeMillis < startMillis || timeMillis >= getEndMillis()) {
+      return 0;
+    }
+    return interpolateWatts(findSegment(timeMillis), timeMillis);
+  }
+
+  /** Returns the power at a time in the segment from point {@code index}, its end included. */
+  long interpolateWatts(int index, long timeMillis) {
+    int segmentMillis = offsetsMillis[index + 1] - offsetsMillis[index];
+    return watts[index]
+        + Proportions.scaleValue(
+            watts[index + 1] - watts[index],
+            timeMillis - startMillis - offsetsMillis[index],
+            segmentMillis);
+  }
+
+  /**
+   * Returns the profile without the segments that ended by {@code timeMillis}. The last segment
+   * always remains.
+   */
+  Profile dropSegmentsBefore(long timeMillis) {
+    int first = findSegment(timeMillis);
+    int shiftMillis = offsetsMillis[first];
+    return new Profile(
+        startMillis + shiftMillis,
+        Arrays.stream(offsetsMillis, first, offsetsMillis.length)
+            .map(offset -> offset - shiftMillis)
+            .toArray(),
+        Arrays.copyOfRange(watts, first, watts.length));
+  }
+
+  public int findNearestPoint(long timeMillis) {
+    int index = findSegment(timeMillis);
+    return 2 * (timeMillis - startMillis) > (long) offsetsMillis[index] + offsetsMillis[index + 1]
+        ? index + 1
+        : index;
+  }
+
+  /** Returns this profile with each point raised by {@code thousandths} of its power. */
+  public Profile addTrim(int thousandths) {
+    return new Profile(
+        startMillis,
+        offsetsMillis,
+        Arrays.stream(watts).map(value -> value + value * thousandths / 1000).toArray());
+  }
+
+  /** Returns the point with the greatest power in a direction, or -1 if no point has any. */
+  public int findPeakIndex(Direction direction) {
+    int peakIndex = -1;
+    long peakWatts = 0;
+    for (int i = 0; i < watts.length; i++) {
+      if (direction.getMagnitude(watts[i]) > peakWatts) {
+        peakIndex = i;
+        peakWatts = direction.getMagnitude(watts[i]);
+      }
+    }
+    return peakIndex;
+  }
+
+  /**
+   * Returns how long the peak power in a direction takes to move the energy that the profile moves
+   * in that direction from {@code fromMillis}. It is an upper bound: flow in the other direction is
+   * not credited.
+   */
+  public long computeFullPowerMillis(Direction direction, long fromMillis) {
+    long peakWatts = direction.getMagnitude(watts[findPeakIndex(direction)]);
+    long totalMillis = 0;
+    for (int i = 0; i + 1 < watts.length; i++) {
+      long segmentStartMillis = startMillis + offsetsMillis[i];
+      long remainingMillis =
+          startMillis + offsetsMillis[i + 1] - Math.max(fromMillis, segmentStartMillis);
+      if (remainingMillis > 0) {
+        long firstWatts = fromMillis > segmentStartMillis ? computeWatts(fromMillis) : watts[i];
+        // Rounding the unused time down rounds the result up.
+        totalMillis +=
+            remainingMillis
+                - Proportions.scaleValue(
+                    remainingMillis,
+                    2 * peakWatts
+                        - direction.getMagnitude(firstWatts)
+                        - direction.getMagnitude(watts[i + 1]),
+                    2 * peakWatts);
+      }
+    }
+    return Math.max(1, totalMillis);
+  }
+
+  private int findSegment(long timeMillis) {
+    int index = 0;
+    while (index + 2 < offsetsMillis.length
+        && startMillis + offsetsMillis[index + 1] <= timeMillis) {
+      index++;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,219 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.schedule.PowerProjection;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.PowerLimits;
+import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Groups a region's batteries by rating, power limits, link class and charge level. The members of
+ * a class have equal capacity, so a split does its arithmetic once for each class. Class numbers
+ * depend on the order of changes since this replica started, and are not replicated state.
+ */
+public final class BatteryClasses {
+  /** The class of every offset that has no capacity, and the rating of one out of service. */
+  static final int NO_CAPACITY = 0;
+
+  private static final int LEVEL_COUNT = RegionAvailability.CHARGE_LEVEL_COUNT;
+  private static final int FRACTION_BITS = 20;
+  private static final long MILLIS_PER_HOUR = 3_600_000;
+
+  private record Rating(int exportLimitWatts, int importLimitWatts, int capacityWattHours) {}
+
+  private final List<Rating> ratings = new ArrayList<>(List.of(new Rating(0, 0, 0)));
+  private final Object2IntOpenHashMap<Rating> indexByRating = new Object2IntOpenHashMap<>();
+  private final IntArrayList ratingByOffset = new IntArrayList();
+  private final IntArrayList classByOffset = new IntArrayList();
+
+  /** A key is the rating's index, followed by one byte each for the power limits and the state. */
+  private final Long2IntOpenHashMap classByKey = new Long2IntOpenHashMap();
+
+  private final LongArrayList keyByClass = LongArrayList.of(0);
+  private final IntArrayList memberCounts = IntArrayList.of(0);
+  private final IntArrayList emptyClasses = new IntArrayList();
+
+  // By class, so that a fleet in which every rating differs is still read sequentially.
+  private final IntArrayList exportLimitWatts = IntArrayList.of(0);
+  private final IntArrayList importLimitWatts = IntArrayList.of(0);
+  private final IntArrayList capacityWattHours = IntArrayList.of(0);
+  private final IntArrayList linkClasses = IntArrayList.of(0);
+
+  /** The sums of {@link #getUsableJoules} over all offsets. */
+  private long exportableJoules;
+
+  private long importableJoules;
+
+  /** Adds offsets that are out of service until there are {@code offsetCount}. */
+  public void extendTo(int offsetCount) {
+    while (classByOffset.size() < offsetCount) {
+      ratingByOffset.add(NO_CAPACITY);
+      classByOffset.add(NO_CAPACITY);
+    }
+  }
+
+  public void setRating(int offset, BatteryRating batteryRating, byte state, byte limits) {
+    var rating =
+        new Rating(
+            batteryRating.maxDischargeWatts(),
+            batteryRating.maxChargeWatts(),
+            batteryRating.capacityWattHours());
+    int ratingIndex = indexByRating.getOrDefault(rating, ratings.size());
+    if (ratingIndex == ratings.size()) {
+      indexByRating.put(rating, ratingIndex);
+      ratings.add(rating);
+    }
+    ratingByOffset.set(offset, ratingIndex);
+    setState(offset, state, limits);
+  }
+
+  public void removeFromService(int offset) {
+    ratingByOffset.set(offset, NO_CAPACITY);
+    setState(offset, RegionAvailability.OFFLINE, PowerLimits.NONE);
+  }
+
+  public void setState(int offset, byte state, byte limits) {
+    int ratingIndex = ratingByOffset.getInt(offset);
+    int classIndex =
+        ratingIndex == NO_CAPACITY || !RegionAvailability.isAvailable(state)
+            ? NO_CAPACITY
+            : addMember(
+                ((long) ratingIndex << Short.SIZE)
+                    | (Byte.toUnsignedLong(limits) << Byte.SIZE)
+                    | Byte.toUnsignedLong(state));
+    addToEnergySums(offset, -1);
+    int previousClass = classByOffset.set(offset, classIndex);
+    addToEnergySums(offset, 1);
+    if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
+      classByKey.remove(keyByClass.getLong(previousClass));
+      capacityWattHours.set(previousClass, 0);
+      emptyClasses.add(previousClass);
+    }
+  }
+
+  /**
+   * Returns the power that each battery can hold for a duration, from the unfavourable end of its
+   * charge level. The result is valid until the next change.
+   */
+  public Capacity computeCapacity(Direction direction, long durationMillis) {
+    long[] wattsPerWattHour = new long[LEVEL_COUNT];
+    for (int level = 0; level < LEVEL_COUNT; level++) {
+      long usableLevels = direction == Direction.EXPORT ? level : LEVEL_COUNT - 1 - level;
+      long factor =
+          ((usableLevels * MILLIS_PER_HOUR) << FRACTION_BITS) / (LEVEL_COUNT * durationMillis);
+      // The bound keeps the product with a capacity below 2^63.
+      wattsPerWattHour[level] = Math.min(factor, 1L << 32);
+    }
+    int[] wattsByClass = new int[keyByClass.size()];
+    long totalWatts = 0;
+    int[] limits = (direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts).elements();
+    int[] energies = capacityWattHours.elements();
+    long[] keys = keyByClass.elements();
+    int[] counts = memberCounts.elements();
+    for (int i = 0; i < wattsByClass.length; i++) {
+      long watts =
+          Math.min(
+              limits[i],
+              (energies[i] * wattsPerWattHour[RegionAvailability.getChargeLevel((byte) keys[i])])
+                  >>> FRACTION_BITS);
+      wattsByClass[i] = (int) watts;
+      totalWatts += watts * counts[i];
+    }
+    return new Capacity(
+        direction,
+        wattsByClass,
+        linkClasses.elements(),
+        counts,
+        classByOffset.elements(),
+        classByOffset.size(),
+        totalWatts);
+  }
+
+  /** Returns the battery's power limit, or 0 if it has no capacity. */
+  public int getLimitWatts(int offset, Direction direction) {
+    return getClassLimitWatts(classByOffset.getInt(offset), direction);
+  }
+
+  /**
+   * Returns the energy that the battery can move, from the unfavourable end of its charge level.
+   */
+  public long getUsableJoules(int offset, Direction direction) {
+    return getClassJoules(classByOffset.getInt(offset), direction);
+  }
+
+  /** Returns the sum of {@code projection} over all offsets, evaluating it once for each class. */
+  public long sumProjectedWatts(PowerProjection projection) {
+    long totalWatts = 0;
+    for (int i = 0; i < memberCounts.size(); i++) {
+      var storage =
+          new Storage(getClassJoules(i, Direction.EXPORT), getClassJoules(i, Direction.IMPORT));
+      totalWatts +=
+          memberCounts.getInt(i)
+              * projection.computeWatts(getClassLimitWatts(i, projection.direction()), storage);
+    }
+    return totalWatts;
+  }
+
+  private int getClassLimitWatts(int classIndex, Direction direction) {
+    return (direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts).getInt(classIndex);
+  }
+
+  private long getClassJoules(int classIndex, Direction direction) {
+    int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
+    long usableLevels = direction == Direction.EXPORT ? level : LEVEL_COUNT - 1 - level;
+    return getClassLimitWatts(classIndex, direction) == 0
+        ? 0
+        : usableLevels * capacityWattHours.getInt(classIndex) * 3600 / LEVEL_COUNT;
+  }
+
+  /** Returns the battery's rated energy, or 0 if it has no capacity. */
+  public int getCapacityWattHours(int offset) {
+    return capacityWattHours.getInt(classByOffset.getInt(offset));
+  }
+
+  /** Returns the rating of a battery that is in service, whatever its state, and otherwise 0. */
+  public int getRatedWatts(int offset, Direction direction) {
+    Rating rating = ratings.get(ratingByOffset.getInt(offset));
+    return direction == Direction.EXPORT ? rating.exportLimitWatts() : rating.importLimitWatts();
+  }
+
+  public long sumUsableJoules(Direction direction) {
+    return direction == Direction.EXPORT ? exportableJoules : importableJoules;
+  }
+
+  private void addToEnergySums(int offset, int sign) {
+    exportableJoules += sign * getUsableJoules(offset, Direction.EXPORT);
+    importableJoules += sign * getUsableJoules(offset, Direction.IMPORT);
+  }
+
+  private int addMember(long key) {
+    int classIndex = classByKey.getOrDefault(key, NO_CAPACITY);
+    if (classIndex == NO_CAPACITY) {
+      if (emptyClasses.isEmpty()) {
+        emptyClasses.add(keyByClass.size());
+        keyByClass.add(0);
+        List.of(linkClasses, memberCounts, exportLimitWatts, importLimitWatts, capacityWattHours)
+            .forEach(column -> column.add(0));
+      }
+      classIndex = emptyClasses.popInt();
+      keyByClass.set(classIndex, key);
+      classByKey.put(key, classIndex);
+      Rating rating = ratings.get((int) (key >> Short.SIZE));
+      byte limits = (byte) (key >> Byte.SIZE);
+      exportLimitWatts.set(
+          classIndex, PowerLimits.applyLimit(limits, 1, rating.exportLimitWatts()));
+      importLimitWatts.set(
+          classIndex, PowerLimits.applyLimit(limits, -1, rating.importLimitWatts()));
+      linkClasses.set(classIndex, RegionAvailability.getLinkClass((byte) key));
+      capacityWattHours.set(classIndex, rating.capacityWattHours());
+    }
+    memberCounts.elements()[classIndex]++;
+    return classIndex;
+  }
+}

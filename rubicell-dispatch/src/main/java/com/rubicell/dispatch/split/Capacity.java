@@ -1,0 +1,63 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.Arrays;
+
+/**
+ * What each battery of a region can deliver in one direction, as magnitudes.
+ *
+ * @param memberCounts the batteries of each class that has capacity
+ * @param classByOffset indexes of {@code wattsByClass}; the first {@code offsetCount} are in use
+ */
+public record Capacity(
+    Direction direction,
+    int[] wattsByClass,
+    int[] linkClassByClass,
+    int[] memberCounts,
+    int[] classByOffset,
+    int offsetCount,
+    long totalWatts) {
+
+  int getWatts(int offset) {
+    return wattsByClass[classByOffset[offset]];
+  }
+
+  int getLinkClass(int offset) {
+    return linkClassByClass[classByOffset[offset]];
+  }
+
+  /** Returns a copy in which the distinct {@code offsets} have no capacity. */
+  public Capacity removeOffsets(int[] offsets) {
+    int[] classes = Arrays.copyOf(classByOffset, offsetCount);
+    int[] counts = memberCounts.clone();
+    long remainingWatts = totalWatts;
+    for (int offset : offsets) {
+      remainingWatts -= getWatts(offset);
+      counts[classes[offset]]--;
+      classes[offset] = BatteryClasses.NO_CAPACITY;
+    }
+    return new Capacity(
+        direction, wattsByClass, linkClassByClass, counts, classes, offsetCount, remainingWatts);
+  }
+
+  /** Returns the sum of the capacities in each link class. */
+  long[] sumByLinkClass() {
+    long[] sums = new long[RegionAvailability.LINK_CLASS_COUNT];
+    for (int i = 0; i < wattsByClass.length; i++) {
+      sums[linkClassByClass[i]] += (long) wattsByClass[i] * memberCounts[i];
+    }
+    return sums;
+  }
+
+  /** Returns a fraction of each class's capacity, rounded up, and 0 below {@code minLinkClass}. */
+  int[] computeTargets(int minLinkClass, int thousandths) {
+    int[] targets = new int[wattsByClass.length];
+    for (int i = 0; i < targets.length; i++) {
+      targets[i] =
+          linkClassByClass[i] < minLinkClass
+              ? 0
+              : (int) Math.ceilDiv((long) wattsByClass[i] * thousandths, 1000);
+    }
+    return targets;
+  }
+}

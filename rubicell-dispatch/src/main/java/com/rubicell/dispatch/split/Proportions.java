@@ -1,0 +1,42 @@
+package com.rubicell.dispatch.split;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+
+/** Exact integer arithmetic for pro rata shares. */
+public final class Proportions {
+  private Proportions() {}
+
+  /**
+   * Returns {@code value * numerator / denominator} rounded towards zero. The product may exceed 64
+   * bits.
+   */
+  public static long scaleValue(long value, long numerator, long denominator) {
+    long product = value * numerator;
+    if (Math.multiplyHigh(value, numerator) == product >> 63) {
+      return product / denominator;
+    }
+    return BigInteger.valueOf(value)
+        .multiply(BigInteger.valueOf(numerator))
+        .divide(BigInteger.valueOf(denominator))
+        .longValueExact();
+  }
+
+  /**
+   * Divides {@code total}, which is positive and at most the sum of the weights. Rounding the
+   * running sum makes the shares add up exactly, and keeps each within 1 of its exact value and at
+   * most its weight.
+   */
+  public static long[] divideTotal(long total, long[] weights) {
+    long weightSum = Arrays.stream(weights).sum();
+    long[] shares = new long[weights.length];
+    long cumulativeWeight = 0;
+    long assigned = 0;
+    for (int i = 0; i < weights.length; i++) {
+      cumulativeWeight += weights[i];
+      shares[i] = scaleValue(total, cumulativeWeight, weightSum) - assigned;
+      assigned += shares[i];
+    }
+    return shares;
+  }
+}

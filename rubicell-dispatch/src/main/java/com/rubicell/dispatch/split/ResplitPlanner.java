@@ -1,0 +1,273 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.LeaderLog;
+import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.schedule.BookingStarter;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.TrimmedResplit;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/**
+ * Journals a re-split when a region's setpoints no longer fit its batteries or its metered power,
+ * when its batteries are due for rotation, or when {@link BookingStarter} needs one.
+ */
+public final class ResplitPlanner {
+  /**
+   * An error above 1/200 of the level is corrected at once. Settlement's default tolerance is 1/50.
+   */
+  private static final long MATERIAL_ERROR_DIVISOR = 200;
+
+  /** A re-split journals a whole column, so smaller errors wait this long. */
+  private static final long MINOR_ERROR_DELAY_MILLIS = 2_000;
+
+  private static final long CHECK_INTERVAL_MILLIS = 250;
+  private static final int BATTERIES_PER_TURN = 200_000;
+
+  private final LeaderLog log;
+  private final DispatchState state;
+  private final BookingStarter starter;
+  private final Splitter splitter;
+  private final IntFunction<RegionOutput> outputByRegion;
+  private final TrimController trims;
+  private final Map<Integer, SteadyRun> runByRegion = new TreeMap<>();
+  private final Map<Integer, Check> lastCheckByRegion = new TreeMap<>();
+
+  /**
+   * The first checks wait one interval, so that they follow the instructions that clients resend.
+   */
+  private final long startMillis;
+
+  private int nextRegionIndex;
+
+  private record Check(
+      long timeMillis, long changeCount, long setpointIndex, int trimThousandths, Misfit misfit) {}
+
+  /** A region has kept the direction {@code sign} without a rotation since {@code startMillis}. */
+  private record SteadyRun(int sign, long startMillis) {}
+
+  private enum Misfit {
+    NONE,
+    MINOR,
+    MATERIAL
+  }
+
+  public ResplitPlanner(
+      LeaderLog log,
+      DispatchState state,
+      Splitter splitter,
+      IntFunction<RegionOutput> outputByRegion) {
+    this.log = log;
+    this.splitter = splitter;
+    this.outputByRegion = outputByRegion;
+    this.state = state;
+    starter = new BookingStarter(state, this);
+    startMillis = log.getTimeMillis();
+    trims = new TrimController(startMillis);
+  }
+
+  /**
+   * Examines regions in rotation, until all are done or the turn's share of the node thread is
+   * used.
+   */
+  public void planResplits() {
+    int regionCount = state.getRegionCount();
+    long timeMillis = log.getTimeMillis();
+    long batteryCount = 0;
+    for (int i = 0;
+        i < regionCount && batteryCount < BATTERIES_PER_TURN && log.canUseReserve();
+        i++) {
+      int regionIndex = nextRegionIndex % regionCount;
+      nextRegionIndex = regionIndex + 1;
+      // A re-split after an unapplied instruction would bring back the level that it replaces.
+      if (!log.hasUnappliedSplit(regionIndex)
+          && (starter.followSchedule(regionIndex, timeMillis)
+              || (log.isOpen() && planRegion(regionIndex, timeMillis)))) {
+        batteryCount += state.getBatteryCount(regionIndex);
+      }
+    }
+  }
+
+  /** Returns whether the region's batteries had to be read. */
+  private boolean planRegion(int regionIndex, long timeMillis) {
+    Schedule schedule = state.getSchedule();
+    Schedule.Level accepted = schedule.findLevelInForce(regionIndex, timeMillis).orElse(null);
+    if (accepted == null || !schedule.isAssigned(accepted)) {
+      return false;
+    }
+    Schedule.Assignment assignment = schedule.findAssignment(regionIndex).orElseThrow();
+    Check check = lastCheckByRegion.get(regionIndex);
+    if (timeMillis
+            - Math.max(assignment.timeMillis(), check == null ? startMillis : check.timeMillis())
+        < CHECK_INTERVAL_MILLIS) {
+      return false;
+    }
+    Schedule.Level level = accepted.getRemainder(timeMillis, assignment.profile().getEndMillis());
+    Region region = state.getFleet().getRegion(regionIndex);
+    long levelWatts = level.profile().computeWatts(timeMillis);
+    int trimThousandths =
+        trims.updateTrim(assignment, levelWatts, outputByRegion.apply(regionIndex), timeMillis);
+    if (startRotationIfDue(regionIndex, Long.signum(levelWatts), timeMillis)
+        && rotateBatteries(level, assignment, trimThousandths, timeMillis)) {
+      return true;
+    }
+    boolean hasReadBatteries = false;
+    if (check == null
+        || check.trimThousandths() != trimThousandths
+        || check.changeCount() != region.getChangeCount()
+        || check.setpointIndex() != assignment.setpointIndex()) {
+      check =
+          new Check(
+              timeMillis,
+              region.getChangeCount(),
+              assignment.setpointIndex(),
+              trimThousandths,
+              assessMisfit(region, level.profile().addTrim(trimThousandths), assignment));
+      lastCheckByRegion.put(regionIndex, check);
+      hasReadBatteries = true;
+    }
+    if (check.misfit() == Misfit.MATERIAL
+        || (check.misfit() == Misfit.MINOR
+            && timeMillis - assignment.timeMillis() >= MINOR_ERROR_DELAY_MILLIS)) {
+      appendSplit(
+          level,
+          splitter.splitLevel(
+              regionIndex,
+              assignment.startIndex(),
+              level.profile().addTrim(trimThousandths),
+              Splitter.Cause.CORRECTION,
+              timeMillis),
+          trimThousandths,
+          timeMillis);
+      return true;
+    }
+    return hasReadBatteries;
+  }
+
+  /**
+   * Compares setpoints with capacities at the remaining peak in each direction. The error is the
+   * power that is assigned but cannot be delivered, or is not needed, or that could be delivered in
+   * addition, whichever is greater.
+   */
+  private static Misfit assessMisfit(
+      Region region, Profile remaining, Schedule.Assignment assignment) {
+    int droppedPointCount = assignment.profile().watts().length - remaining.watts().length;
+    Misfit misfit = Misfit.NONE;
+    for (Direction direction : Direction.values()) {
+      int peakIndex = remaining.findPeakIndex(direction);
+      if (peakIndex < 0) {
+        continue;
+      }
+      int[] setpoints = assignment.split().decodeSetpoints(droppedPointCount + peakIndex);
+      Capacity capacity =
+          region.computeResplitCapacity(
+              direction, Splitter.MIN_HORIZON_MILLIS, assignment.startIndex());
+      long deliverableWatts = 0;
+      for (int i = 0; i < setpoints.length; i++) {
+        deliverableWatts += Math.min(Math.abs(setpoints[i]), capacity.getWatts(i));
+      }
+      long peakWatts = Math.abs(remaining.watts()[peakIndex]);
+      long assignedWatts = Math.abs(assignment.profile().watts()[droppedPointCount + peakIndex]);
+      long errorWatts =
+          Math.max(assignedWatts, Math.min(peakWatts, capacity.totalWatts()))
+              - Math.min(peakWatts, deliverableWatts);
+      if (errorWatts * MATERIAL_ERROR_DIVISOR > peakWatts
+          || region.hasSetpointOutOfService(setpoints)) {
+        return Misfit.MATERIAL;
+      }
+      misfit = errorWatts > 0 ? Misfit.MINOR : misfit;
+    }
+    return misfit;
+  }
+
+  /**
+   * Appends setpoints for a level from {@link Schedule.Level#getRemainder}. They leave out the
+   * batteries that moved into the region after the entry {@code startIndex}.
+   */
+  public void appendResplit(Schedule.Level level, long startIndex, long timeMillis) {
+    boolean isAssigned =
+        state
+            .getSchedule()
+            .findAssignment(level.regionIndex())
+            .filter(assignment -> assignment.instructionIndex() == level.instructionIndex())
+            .isPresent();
+    Splitter.Cause cause = isAssigned ? Splitter.Cause.CORRECTION : Splitter.Cause.NEW_LEVEL;
+    int trimThousandths = trims.getTrim(level.regionIndex(), level.instructionIndex());
+    appendSplit(
+        level,
+        splitter.splitLevel(
+            level.regionIndex(),
+            startIndex,
+            level.profile().addTrim(trimThousandths),
+            cause,
+            timeMillis),
+        trimThousandths,
+        timeMillis);
+  }
+
+  private boolean startRotationIfDue(int regionIndex, int sign, long timeMillis) {
+    SteadyRun run = runByRegion.get(regionIndex);
+    boolean isSteady = run != null && run.sign() == sign;
+    boolean isDue = run != null && timeMillis - run.startMillis() >= Rotation.INTERVAL_MILLIS;
+    if (isDue || !isSteady) {
+      runByRegion.put(regionIndex, new SteadyRun(sign, timeMillis));
+    }
+    return isDue && isSteady;
+  }
+
+  /** Returns whether any battery changed. */
+  private boolean rotateBatteries(
+      Schedule.Level level, Schedule.Assignment assignment, int trimThousandths, long timeMillis) {
+    RegionSplit split =
+        splitter.splitLevel(
+            level.regionIndex(),
+            assignment.startIndex(),
+            level.profile().addTrim(trimThousandths),
+            Splitter.Cause.ROTATION,
+            timeMillis);
+    boolean isChanged =
+        !Arrays.deepEquals(split.columns().toArray(), assignment.split().columns().toArray());
+    if (isChanged) {
+      appendSplit(level, split, trimThousandths, timeMillis);
+    }
+    return isChanged;
+  }
+
+  /**
+   * Records as a trim what exceeds the level or was left out on purpose, and the rest as shortfall.
+   */
+  private void appendSplit(
+      Schedule.Level level, RegionSplit split, int trimThousandths, long timeMillis) {
+    Profile remaining = level.profile();
+    long[] requiredWatts = remaining.addTrim(Math.min(0, trimThousandths)).watts();
+    long[] shortfallWatts = new long[requiredWatts.length];
+    long[] trimWatts = new long[requiredWatts.length];
+    for (int point = 0; point < requiredWatts.length; point++) {
+      long splitWatts = split.levelWatts()[point];
+      shortfallWatts[point] =
+          Math.abs(splitWatts) < Math.abs(requiredWatts[point])
+              ? requiredWatts[point] - splitWatts
+              : 0;
+      trimWatts[point] = splitWatts + shortfallWatts[point] - remaining.watts()[point];
+    }
+    var resplit =
+        new Resplit(
+            level.instructionIndex(),
+            remaining.startMillis(),
+            remaining.offsetsMillis(),
+            shortfallWatts,
+            split);
+    log.appendEntry(
+        Arrays.stream(trimWatts).allMatch(watts -> watts == 0)
+            ? resplit
+            : new TrimmedResplit(resplit, trimWatts),
+        timeMillis);
+  }
+}

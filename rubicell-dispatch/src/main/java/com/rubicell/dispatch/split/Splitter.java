@@ -1,0 +1,300 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.model.column.DictionaryEncoder;
+import com.rubicell.model.dispatch.RegionSplit;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/**
+ * Divides profiles among regions, pro rata to capacity, and among their batteries, during one
+ * leadership.
+ */
+public final class Splitter {
+  /** The shortest time for which a re-split requires a battery to hold its setpoint. */
+  static final long MIN_HORIZON_MILLIS = 10_000;
+
+  /** Below this, waking other threads costs more than it saves. */
+  private static final int MIN_PARALLEL_SETPOINT_COUNT = 150_000;
+
+  /**
+   * Batteries take about this long to respond, so a level that follows sooner need not be reached
+   * fast.
+   */
+  private static final long FREQUENT_INTERVAL_MILLIS = 10_000;
+
+  private final DispatchState state;
+  private final ParallelLoop parallelLoop;
+  private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
+
+  /** A region's latest split, which may not be applied yet, and when its last two levels began. */
+  private static final class RegionHistory {
+    private long splitMillis = Long.MIN_VALUE;
+    private Profile profile = new Profile(0, new int[2], new long[2]);
+    private int[][] setpointsByPoint = {};
+    private long levelMillis = -FREQUENT_INTERVAL_MILLIS;
+    private long previousLevelMillis = -FREQUENT_INTERVAL_MILLIS;
+  }
+
+  public Splitter(DispatchState state, ParallelLoop parallelLoop) {
+    this.state = state;
+    this.parallelLoop = parallelLoop;
+  }
+
+  enum Cause {
+    NEW_LEVEL,
+    CORRECTION,
+    ROTATION
+  }
+
+  public sealed interface Result permits Feasible, Infeasible {}
+
+  public record Feasible(List<RegionSplit> regions) implements Result {}
+
+  /**
+   * The signed peak power that was requested, and the most that is available for {@code
+   * durationMillis}.
+   */
+  public record Infeasible(long requestedWatts, long availableWatts, long durationMillis)
+      implements Result {}
+
+  /** Splits an instruction that starts now, and must be feasible for its whole duration. */
+  public Result splitInstruction(int[] regionIndexes, Profile profile) {
+    Fleet fleet = state.getFleet();
+    int regionCount = regionIndexes.length;
+    ParallelLoop loop = selectLoop(regionIndexes, profile);
+    Capacity[][] capacities = new Capacity[regionCount][Direction.values().length];
+    long[][] levelWatts = new long[regionCount][profile.watts().length];
+    for (Direction direction : Direction.values()) {
+      int peakIndex = profile.findPeakIndex(direction);
+      if (peakIndex < 0) {
+        continue;
+      }
+      long peakWatts = profile.watts()[peakIndex];
+      long durationMillis = profile.computeFullPowerMillis(direction, profile.startMillis());
+      long[] regionWatts = new long[regionCount];
+      loop.runIterations(
+          regionCount,
+          i -> {
+            Capacity capacity =
+                fleet.getRegion(regionIndexes[i]).computeCapacity(direction, durationMillis);
+            capacities[i][getCapacityIndex(peakWatts)] = capacity;
+            regionWatts[i] = capacity.totalWatts();
+          });
+      Optional<Infeasible> infeasible =
+          divideAmongRegions(profile, direction, regionWatts, levelWatts);
+      if (infeasible.isPresent()) {
+        return infeasible.get();
+      }
+    }
+    RegionSplit[] splits = new RegionSplit[regionCount];
+    List<RegionHistory> histories =
+        Arrays.stream(regionIndexes).mapToObj(this::getHistory).toList();
+    loop.runIterations(
+        regionCount,
+        i ->
+            splits[i] =
+                splitRegion(
+                    regionIndexes[i],
+                    histories.get(i),
+                    new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[i]),
+                    capacities[i],
+                    Cause.NEW_LEVEL,
+                    profile.startMillis()));
+    return new Feasible(List.of(splits));
+  }
+
+  /**
+   * Splits a region's accepted level again, up to what is available. If the batteries cannot hold
+   * the level to its end, they hold it for as long as they can: capacity may return before they are
+   * empty.
+   */
+  RegionSplit splitLevel(
+      int regionIndex, long startIndex, Profile level, Cause cause, long timeMillis) {
+    Region region = state.getFleet().getRegion(regionIndex);
+    Capacity[] capacities = new Capacity[Direction.values().length];
+    long[] levelWatts = level.watts().clone();
+    for (Direction direction : Direction.values()) {
+      int peakIndex = level.findPeakIndex(direction);
+      if (peakIndex < 0) {
+        continue;
+      }
+      long peakWatts = level.watts()[peakIndex];
+      long horizonMillis =
+          Math.max(MIN_HORIZON_MILLIS, level.computeFullPowerMillis(direction, timeMillis));
+      Capacity capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
+      while (capacity.totalWatts() < Math.abs(peakWatts) && horizonMillis > MIN_HORIZON_MILLIS) {
+        horizonMillis = Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4);
+        capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
+      }
+      capacities[getCapacityIndex(peakWatts)] = capacity;
+      for (int point = 0; point < levelWatts.length; point++) {
+        if (direction.getMagnitude(levelWatts[point]) > capacity.totalWatts()) {
+          levelWatts[point] = direction.getSign() * capacity.totalWatts();
+        }
+      }
+    }
+    return splitRegion(
+        regionIndex,
+        getHistory(regionIndex),
+        new Profile(level.startMillis(), level.offsetsMillis(), levelWatts),
+        capacities,
+        cause,
+        timeMillis);
+  }
+
+  private static int getCapacityIndex(long watts) {
+    return watts > 0 ? 0 : 1;
+  }
+
+  private RegionHistory getHistory(int regionIndex) {
+    return historyByRegion.computeIfAbsent(regionIndex, _ -> new RegionHistory());
+  }
+
+  /**
+   * Chooses the batteries at the peak of each direction, and scales their setpoints to the other
+   * points. No battery then moves more energy than its capacity allows for.
+   */
+  private RegionSplit splitRegion(
+      int regionIndex,
+      RegionHistory history,
+      Profile level,
+      Capacity[] capacities,
+      Cause cause,
+      long timeMillis) {
+    if (cause == Cause.NEW_LEVEL) {
+      history.previousLevelMillis = history.levelMillis;
+      history.levelMillis = timeMillis;
+    }
+    var policy =
+        new SplitPolicy(
+            cause == Cause.NEW_LEVEL,
+            timeMillis - history.previousLevelMillis < FREQUENT_INTERVAL_MILLIS);
+    SetpointColumn[] peakColumns = new SetpointColumn[capacities.length];
+    for (Direction direction : Direction.values()) {
+      int peakIndex = level.findPeakIndex(direction);
+      if (peakIndex >= 0) {
+        long peakWatts = level.watts()[peakIndex];
+        Capacity capacity = capacities[getCapacityIndex(peakWatts)];
+        long basisMillis =
+            cause == Cause.NEW_LEVEL
+                ? timeMillis
+                : level.startMillis() + level.offsetsMillis()[peakIndex];
+        SetpointColumn column =
+            policy.keepSetpoints(capacity, getSetpoints(regionIndex, history, basisMillis));
+        if (cause == Cause.ROTATION) {
+          Rotation.exchangeBatteries(
+              column,
+              capacity,
+              state.getAvailability(regionIndex),
+              state.getWear().getWear(regionIndex),
+              timeMillis);
+        }
+        policy.reachLevel(column, capacity, Math.abs(peakWatts));
+        peakColumns[getCapacityIndex(peakWatts)] = column;
+      }
+    }
+    Map<Long, int[]> setpointsByLevel = new TreeMap<>();
+    history.setpointsByPoint = new int[level.watts().length][];
+    Arrays.setAll(
+        history.setpointsByPoint,
+        point ->
+            setpointsByLevel.computeIfAbsent(
+                level.watts()[point],
+                watts ->
+                    watts == 0
+                        ? new int[state.getBatteryCount(regionIndex)]
+                        : peakColumns[getCapacityIndex(watts)].scaleTo(Math.abs(watts))));
+    history.profile = level;
+    history.splitMillis = timeMillis;
+    return createSplit(
+        regionIndex,
+        level.watts(),
+        watts ->
+            DictionaryEncoder.encodeValues(Objects.requireNonNull(setpointsByLevel.get(watts))));
+  }
+
+  /**
+   * Returns the region's latest setpoints at the point nearest to a time, or none after their end.
+   */
+  private int[] getSetpoints(int regionIndex, RegionHistory history, long timeMillis) {
+    Optional<Schedule.Assignment> newer =
+        state
+            .getSchedule()
+            .findAssignment(regionIndex)
+            .filter(assignment -> assignment.timeMillis() > history.splitMillis);
+    Profile profile = newer.map(Schedule.Assignment::profile).orElse(history.profile);
+    if (timeMillis > profile.getEndMillis()
+        || (newer.isEmpty() && history.setpointsByPoint.length == 0)) {
+      return new int[0];
+    }
+    int point = profile.findNearestPoint(timeMillis);
+    return newer.isPresent()
+        ? newer.get().split().decodeSetpoints(point)
+        : history.setpointsByPoint[point];
+  }
+
+  /**
+   * Divides the profile's points in one direction pro rata to the capacities {@code regionWatts},
+   * into {@code levelWatts[region][point]}, unless its peak exceeds their sum.
+   */
+  public static Optional<Infeasible> divideAmongRegions(
+      Profile profile, Direction direction, long[] regionWatts, long[][] levelWatts) {
+    long peakWatts = profile.watts()[profile.findPeakIndex(direction)];
+    long availableWatts = Arrays.stream(regionWatts).sum();
+    if (availableWatts < Math.abs(peakWatts)) {
+      return Optional.of(
+          new Infeasible(
+              peakWatts,
+              direction.getSign() * availableWatts,
+              profile.computeFullPowerMillis(direction, profile.startMillis())));
+    }
+    for (int point = 0; point < profile.watts().length; point++) {
+      long watts = direction.getMagnitude(profile.watts()[point]);
+      if (watts > 0) {
+        long[] shares = Proportions.divideTotal(watts, regionWatts);
+        for (int i = 0; i < shares.length; i++) {
+          levelWatts[i][point] = direction.getSign() * shares[i];
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Creates a split with one column, from {@code columnEncoder}, for each distinct level. */
+  public static RegionSplit createSplit(
+      int regionIndex, long[] levelWatts, LongFunction<byte[]> columnEncoder) {
+    var distinctLevels = new LongArrayList();
+    List<byte[]> columns = new ArrayList<>();
+    byte[] columnIndexes = new byte[levelWatts.length];
+    for (int point = 0; point < levelWatts.length; point++) {
+      long watts = levelWatts[point];
+      if (!distinctLevels.contains(watts)) {
+        distinctLevels.add(watts);
+        columns.add(columnEncoder.apply(watts));
+      }
+      columnIndexes[point] = (byte) distinctLevels.indexOf(watts);
+    }
+    return new RegionSplit(regionIndex, levelWatts, columnIndexes, columns);
+  }
+
+  /** Returns the loop over the regions of a split. */
+  public ParallelLoop selectLoop(int[] regionIndexes, Profile profile) {
+    int batteryCount = Arrays.stream(regionIndexes).map(state::getBatteryCount).sum();
+    return batteryCount * Arrays.stream(profile.watts()).distinct().count()
+            >= MIN_PARALLEL_SETPOINT_COUNT
+        ? parallelLoop
+        : ParallelLoop.SEQUENTIAL;
+  }
+}

@@ -1,0 +1,92 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.model.dispatch.TrimmedResplit;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides by how much each region's setpoints exceed its level, from the losses that the gateways
+ * expect of its batteries. Nothing is integrated, so lost energy is never made up, and a new leader
+ * reaches the same trim from the same reports. See journal/control-loop.md.
+ */
+final class TrimController {
+  /**
+   * Gateways examine each battery once a second, so after this time their reports describe a split.
+   */
+  private static final long REPORT_DELAY_MILLIS = 2000;
+
+  /** A smaller change is not worth an entry. Settlement's default tolerance is 20. */
+  private static final int DEADBAND_THOUSANDTHS = 2;
+
+  /**
+   * A larger provisional loss means that the region as a whole responds late, and counts ever less.
+   */
+  private static final int MAX_PROVISIONAL_THOUSANDTHS = 100;
+
+  private final Map<Integer, Trim> trimByRegion = new TreeMap<>();
+  private final long startMillis;
+
+  private record Trim(long instructionIndex, int thousandths, long decisionMillis) {}
+
+  TrimController(long startMillis) {
+    this.startMillis = startMillis;
+  }
+
+  /**
+   * Returns the trim that the region should have now, in thousandths of its level.
+   *
+   * @param levelWatts the accepted level at {@code timeMillis}
+   */
+  int updateTrim(
+      Schedule.Assignment assignment, long levelWatts, RegionOutput output, long timeMillis) {
+    int regionIndex = assignment.split().regionIndex();
+    Trim trim = trimByRegion.get(regionIndex);
+    if (trim == null || trim.instructionIndex() != assignment.instructionIndex()) {
+      // An earlier leader may have trimmed the level.
+      int excess =
+          computeExcess(
+              Math.abs(assignment.profile().computeWatts(timeMillis)), Math.abs(levelWatts));
+      trim =
+          new Trim(
+              assignment.instructionIndex(),
+              Math.max(0, excess),
+              Math.max(startMillis, assignment.timeMillis()));
+    }
+    int required = computeRequiredTrim(output);
+    if (timeMillis - trim.decisionMillis() >= REPORT_DELAY_MILLIS
+        && output.commandedWatts() > 0
+        && Math.abs(required - trim.thousandths()) > DEADBAND_THOUSANDTHS) {
+      trim = new Trim(assignment.instructionIndex(), required, timeMillis);
+    }
+    trimByRegion.put(regionIndex, trim);
+    return trim.thousandths();
+  }
+
+  /** Returns the last trim of the instruction in the region, or 0. */
+  int getTrim(int regionIndex, long instructionIndex) {
+    Trim trim = trimByRegion.get(regionIndex);
+    return trim != null && trim.instructionIndex() == instructionIndex ? trim.thousandths() : 0;
+  }
+
+  private static int computeRequiredTrim(RegionOutput output) {
+    long limitWatts = output.commandedWatts() * MAX_PROVISIONAL_THOUSANDTHS / 1000;
+    long provisionalWatts =
+        Math.min(
+            output.provisionalLossWatts(),
+            Math.max(0, 2 * limitWatts - output.provisionalLossWatts()));
+    return computeExcess(
+        output.commandedWatts(),
+        Math.max(1, output.commandedWatts() - output.lossWatts() - provisionalWatts));
+  }
+
+  private static int computeExcess(long commandedWatts, long deliveredWatts) {
+    return deliveredWatts == 0
+        ? 0
+        : Math.clamp(
+            (1000 * commandedWatts + deliveredWatts / 2) / deliveredWatts - 1000,
+            TrimmedResplit.MIN_TRIM_THOUSANDTHS,
+            TrimmedResplit.MAX_TRIM_THOUSANDTHS);
+  }
+}

@@ -1,0 +1,2 @@
+/** Fuzz targets for the parsers and decoders. No distribution contains them. */
+package com.rubicell.fuzz;

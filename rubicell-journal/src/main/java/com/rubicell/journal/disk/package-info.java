@@ -1,0 +1,2 @@
+/** The storage interface of deterministic code. */
+package com.rubicell.journal.disk;

@@ -1,0 +1,2 @@
+/** The entry format and its hash chain. */
+package com.rubicell.journal;

@@ -1,0 +1,45 @@
+package com.rubicell.loadtest.check;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The dispatch journal as an auditor receives it in bundles.
+ *
+ * @param offsetsByRow each fleet row's offset within the columns of its region
+ */
+public record PublishedJournal(
+    List<Decision> decisions, List<SetpointColumn> columns, int[] offsetsByRow) {
+
+  /** An entry that accepts or finally refuses an instruction. */
+  public record Decision(String instructionId, long index, String entryHash, boolean isAccepted) {}
+
+  /**
+   * The setpoints of one entry, an instruction or a re-split, for one region.
+   *
+   * @param initialWatts each battery's power at the first profile point
+   * @param lastSegmentWatts each battery's power at the last point but one, which every re-split of
+   *     an instruction has in common
+   * @param totalWatts the sum of the region's setpoints at each profile point
+   * @param nonZero the offsets whose power is not 0 W at some point
+   * @param varying the offsets whose power differs between points
+   * @param applied the offsets that the journal records as applied
+   * @param notApplied the offsets that the journal records as certainly not applied
+   */
+  public record SetpointColumn(
+      long entryIndex,
+      long instructionIndex,
+      long timeMillis,
+      String regionId,
+      int[] initialWatts,
+      int[] lastSegmentWatts,
+      long[] totalWatts,
+      BitSet nonZero,
+      BitSet varying,
+      BitSet applied,
+      BitSet notApplied) {
+    boolean hasPower() {
+      return !nonZero.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Checks client histories against the promises, and computes the report. */
+package com.rubicell.loadtest.check;

@@ -1,0 +1,2 @@
+/** Tests a device against the battery protocol with a scripted gateway. */
+package com.rubicell.loadtest.conformance;

@@ -1,0 +1,2 @@
+/** Seeded models of field links and inverters. */
+package com.rubicell.loadtest.field;

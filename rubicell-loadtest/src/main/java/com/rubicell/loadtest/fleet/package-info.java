@@ -1,0 +1,2 @@
+/** Simulated batteries on real connections. */
+package com.rubicell.loadtest.fleet;

@@ -1,0 +1,2 @@
+/** Records of what simulated clients sent and received. */
+package com.rubicell.loadtest.history;

@@ -1,0 +1,2 @@
+/** Generates, reads and writes workloads. */
+package com.rubicell.loadtest.workload;

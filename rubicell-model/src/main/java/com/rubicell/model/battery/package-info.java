@@ -1,0 +1,2 @@
+/** The battery protocol's payloads, and the rules that a battery follows. */
+package com.rubicell.model.battery;

@@ -1,0 +1,2 @@
+/** Packed integer columns. */
+package com.rubicell.model.column;

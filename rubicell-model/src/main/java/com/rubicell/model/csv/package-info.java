@@ -1,0 +1,2 @@
+/** Parsers of the files that users import. */
+package com.rubicell.model.csv;

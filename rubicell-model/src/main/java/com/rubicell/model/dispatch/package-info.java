@@ -1,0 +1,2 @@
+/** Payloads of the dispatch journal's entries. */
+package com.rubicell.model.dispatch;

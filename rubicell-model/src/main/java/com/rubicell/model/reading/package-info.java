@@ -1,0 +1,2 @@
+/** Payloads of the metering journals' entries. */
+package com.rubicell.model.reading;

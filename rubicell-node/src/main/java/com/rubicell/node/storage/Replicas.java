@@ -1,0 +1,148 @@
+package com.rubicell.node.storage;
+
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.ReplicaOptions;
+import com.rubicell.consensus.ReplicaRole;
+import com.rubicell.consensus.ReplicaStatus;
+import com.rubicell.consensus.ResumeResult;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.transport.NodeContext;
+import com.rubicell.transport.NodeStatus;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+
+/** Creates and opens journal replicas on real disks. */
+public final class Replicas {
+  /** The directory of a replica's files within its node's data directory. */
+  public static final String JOURNAL_DIRECTORY = "journal";
+
+  private static final long METRICS_INTERVAL_NANOS = 500_000_000;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 3;
+  private static final Map<String, ToLongFunction<ReplicaStatus>> STATUS_FIELDS =
+      Map.of(
+          "term", ReplicaStatus::term,
+          "first_index", ReplicaStatus::firstIndex,
+          "last_index", ReplicaStatus::lastIndex,
+          "commit_index", ReplicaStatus::commitIndex,
+          "applied_index", ReplicaStatus::appliedIndex,
+          "snapshot_index", ReplicaStatus::snapshotIndex,
+          "election_count", ReplicaStatus::electionCount);
+
+  private Replicas() {}
+
+  /** Creates an empty member of a new cluster. A replacement machine needs no such call. */
+  public static void format(Path dataDirectory, ClusterSettings settings, NodeId nodeId) {
+    JournalReplica.format(openDisk(dataDirectory), settings, nodeId);
+  }
+
+  /**
+   * Opens a replica's directory for blocking calls outside a node, creating it if necessary. Such
+   * calls start no thread, so the disk needs no closing.
+   */
+  public static FileDisk openDisk(Path dataDirectory) {
+    return new FileDisk(createJournalDirectory(dataDirectory), Runnable::run);
+  }
+
+  /**
+   * Loads the node's replica and registers its status, its metrics and its leadership transfer at
+   * shutdown. The caller must call {@link JournalReplica#start} before the current input ends.
+   */
+  public static JournalReplica open(NodeContext context) {
+    ReplicaOptions options =
+        context
+            .getSection(JournalConfiguration.TABLE_NAME, JournalConfiguration.class)
+            .applyTo(
+                ReplicaOptions.createDefault(
+                    context.getSettings(), JournalIds.forReplica(context.getNodeId())));
+    Environment environment = context.getEnvironment();
+    FileDisk disk =
+        new FileDisk(createJournalDirectory(context.getDataDirectory()), environment::execute);
+    JournalReplica replica = new JournalReplica(environment, context.getSettings(), options, disk);
+    if (!context.getClusterMarker().isWritten()) {
+      replica.verifyChain(context.getClusterMarker()::writeFile);
+    }
+    context.setStatusSource(() -> describeStatus(replica.getStatus()));
+    context.setResumeHandler(
+        (caller, reason) -> {
+          ResumeResult result = replica.resumeFromDisk(caller, reason);
+          return result.refusal().isPresent()
+              ? Map.of("refusal", result.refusal().get())
+              : Map.of("entry_index", result.entryIndex());
+        });
+    registerMetrics(environment, context.getMeterRegistry(), replica);
+    context.addShutdownTask(
+        () -> {
+          CompletableFuture<Boolean> retired = new CompletableFuture<>();
+          environment.execute(() -> replica.retire(() -> retired.complete(true)));
+          retired.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+        });
+    return replica;
+  }
+
+  /** Returns the node status of a replica. */
+  public static NodeStatus describeStatus(ReplicaStatus status) {
+    Map<String, Object> details = new TreeMap<>();
+    details.put("role", status.role().name().toLowerCase(Locale.ROOT));
+    status.leader().ifPresent(leader -> details.put("leader", leader.toString()));
+    STATUS_FIELDS.forEach((name, field) -> details.put(name, field.applyAsLong(status)));
+    details.put("lagging", status.isLagging());
+    details.put("disk_exhausted", status.isDiskExhausted());
+    return new NodeStatus(status.isReady(), details);
+  }
+
+  private static Path createJournalDirectory(Path dataDirectory) {
+    Path directory = dataDirectory.resolve(JOURNAL_DIRECTORY);
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot create " + directory, e);
+    }
+    for (Path parent : List.of(dataDirectory, dataDirectory.resolve(".."))) {
+      try (FileDisk parentDisk = new FileDisk(parent, Runnable::run)) {
+        parentDisk.syncDirectory();
+      }
+    }
+    return directory;
+  }
+
+  private static void registerMetrics(
+      Environment environment, MeterRegistry registry, JournalReplica replica) {
+    Map<String, ToLongFunction<ReplicaStatus>> fields = new TreeMap<>(STATUS_FIELDS);
+    fields.put("is_leader", status -> status.role() == ReplicaRole.LEADER ? 1 : 0);
+    fields.put("is_recovering", status -> status.role() == ReplicaRole.RECOVERING ? 1 : 0);
+    fields.put("is_lagging", status -> status.isLagging() ? 1 : 0);
+    fields.put("has_leader", status -> status.leader().isPresent() ? 1 : 0);
+    fields.put("clock_offset_seconds", _ -> replica.getClockOffsetMillis() / 1000);
+    fields.put("clock_steps", _ -> replica.getClockStepCount());
+    Map<String, Long> values = new ConcurrentHashMap<>();
+    fields
+        .keySet()
+        .forEach(
+            name ->
+                Gauge.builder(
+                        "rubicell.journal." + name.replace('_', '.'),
+                        () -> values.getOrDefault(name, 0L))
+                    .register(registry));
+    environment.scheduleRepeating(
+        METRICS_INTERVAL_NANOS,
+        () -> {
+          ReplicaStatus status = replica.getStatus();
+          fields.forEach((name, field) -> values.put(name, field.applyAsLong(status)));
+        });
+  }
+}

@@ -1,0 +1,2 @@
+/** The frozen pricing algorithms that rulesets name. */
+package com.rubicell.settlement.algorithm;

@@ -1,0 +1,2 @@
+/** Parsers of price, baseline and acceptance files. */
+package com.rubicell.settlement.market;

@@ -1,0 +1,2 @@
+/** Instructed spans under the {@code /2} algorithms. */
+package com.rubicell.settlement.span;

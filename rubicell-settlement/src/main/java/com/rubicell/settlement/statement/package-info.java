@@ -1,0 +1,2 @@
+/** The bytes of a statement. */
+package com.rubicell.settlement.statement;

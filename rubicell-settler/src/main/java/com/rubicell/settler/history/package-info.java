@@ -1,0 +1,2 @@
+/** Reads sealed journal history from the archive. */
+package com.rubicell.settler.history;

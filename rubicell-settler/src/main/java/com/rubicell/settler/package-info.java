@@ -1,0 +1,2 @@
+/** The settler node: replays each seal and publishes its statements. */
+package com.rubicell.settler;

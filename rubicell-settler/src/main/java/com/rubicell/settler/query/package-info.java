@@ -1,0 +1,2 @@
+/** Serves a settler's statements and files to api nodes. */
+package com.rubicell.settler.query;

@@ -1,0 +1,2 @@
+/** Archives journal snapshots for restore. */
+package com.rubicell.settler.snapshot;

@@ -1,0 +1,2 @@
+/** The cluster's configuration file and topology. */
+package com.rubicell.configuration;

@@ -1,0 +1,44 @@
+package com.rubicell.mqtt;
+
+/** An established connection, as plaintext bytes. Use it only on its event loop. */
+public interface ByteStream {
+  /**
+   * Returns an upper bound of the time for which received bytes have waited for the calling event
+   * loop. It is 0 without epoll.
+   */
+  static long getInputLagMillis() {
+    return StreamPoller.getCurrentLagNanos() / 1_000_000;
+  }
+
+  /** Receives a stream's input. */
+  interface Receiver {
+    /** {@code bytes} is valid only during the call. An exception goes to {@link #handleFailure}. */
+    void receiveBytes(byte[] bytes, int length);
+
+    /** Must close the stream. */
+    void handleFailure(Throwable cause);
+
+    /**
+     * Called once, and never from within {@link ByteStream#sendBytes} or {@link ByteStream#close}.
+     */
+    void handleStreamClosed();
+  }
+
+  /** Call it once, in the task that supplied the stream. */
+  void startReceiving(Receiver receiver);
+
+  /** Sends at once what the socket takes, and copies the rest. Does nothing on a closed stream. */
+  void sendBytes(byte[] bytes, int length);
+
+  /**
+   * Asks TCP to acknowledge the next input in the segment of its answer, where the platform allows.
+   * Linux reverts this after any input that gets no answer.
+   */
+  default void delayAcknowledgements() {}
+
+  /** Returns the bytes that the socket has not taken yet. */
+  long getUnsentByteCount();
+
+  /** Closes the connection and discards unsent bytes. */
+  void close();
+}

@@ -1,0 +1,254 @@
+package com.rubicell.mqtt;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.epoll.Native;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.channels.ClosedChannelException;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The epoll set of one event loop's {@link EpollStream}s. It is nested in the loop's own set, where
+ * it counts as one socket, so the loop's other sockets never wait for more than one batch.
+ *
+ * <p>Waking a thread costs the sender as much as the packet. So above 4,000 events a second the set
+ * stops waking the loop and is polled by a timer, as a network driver does. See {@code
+ * journal/gateway-io.md}.
+ */
+final class StreamPoller implements EpollIoHandle {
+  private static final int MAX_BATCH_EVENT_COUNT = 48;
+
+  /** One hub's input can take as long as a whole batch of single batteries. */
+  private static final long MAX_TURN_NANOS = 700_000;
+
+  private static final long MAX_EVENT_INTERVAL_NANOS = 250_000;
+
+  /** A burst must have about 16 events before polling starts. */
+  private static final long POLLING_LEVEL_NANOS = 16 * MAX_EVENT_INTERVAL_NANOS;
+
+  private static final long POLL_INTERVAL_NANOS = 1_000_000;
+
+  private static final long YIELD_INTERVAL_NANOS = 1_000_000;
+
+  /** This many writes between two polls are a full slice, so more are likely to follow. */
+  private static final int MIN_BUSY_WRITE_COUNT = 24;
+
+  private static final int EVENT_BYTES = Native.sizeofEpollEvent();
+  private static final int DESCRIPTOR_OFFSET = Native.offsetofEpollData();
+  private static final MethodHandle EPOLL_WAIT = linkEpollWait();
+  private static final FastThreadLocal<StreamPoller> POLLERS = new FastThreadLocal<>();
+
+  private final IoEventLoop eventLoop;
+  private final FileDescriptor epoll = Native.newEpollCreate();
+  private final MemorySegment events =
+      Arena.ofAuto().allocate((long) MAX_BATCH_EVENT_COUNT * EVENT_BYTES, Long.BYTES);
+  private final IoRegistration registration;
+  private @Nullable EpollStream[] streamsByDescriptor = new EpollStream[0];
+
+  /** A leaky bucket: each event adds {@link #MAX_EVENT_INTERVAL_NANOS}, and time drains it. */
+  private long levelNanos;
+
+  private long lastPollNanos = System.nanoTime();
+  private int eventCount;
+  private int nextEventIndex;
+  private int writeCount;
+  private long nextYieldNanos = lastPollNanos;
+  private boolean isPolling;
+
+  private int streamCount;
+
+  /** Every stream that had input at this time has since been read. */
+  private long drainedNanos = lastPollNanos;
+
+  // The kernel returns ready sockets in rotation, so a pass has at most one event for each stream.
+  private long passStartNanos;
+  private int passEventCount;
+  private long batchStartNanos;
+
+  private StreamPoller(IoEventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+    // On the loop's own thread, registration completes before it returns.
+    registration = eventLoop.register(this).syncUninterruptibly().getNow();
+    registration.submit(EpollIoOps.EPOLLIN);
+  }
+
+  /** Returns the poller of {@code eventLoop}. Call it on that loop. */
+  static StreamPoller getPoller(IoEventLoop eventLoop) {
+    if (!POLLERS.isSet()) {
+      POLLERS.set(new StreamPoller(eventLoop));
+    }
+    return POLLERS.get();
+  }
+
+  /** Returns an upper bound of the time for which input has waited on the calling thread. */
+  static long getCurrentLagNanos() {
+    StreamPoller poller = POLLERS.getIfExists();
+    return poller == null ? 0 : poller.lastPollNanos - poller.drainedNanos;
+  }
+
+  void addStream(int descriptor, EpollStream stream) throws IOException {
+    if (!epoll.isOpen()) {
+      throw new ClosedChannelException();
+    }
+    Native.epollCtlAdd(epoll.intValue(), descriptor, Native.EPOLLIN);
+    if (descriptor >= streamsByDescriptor.length) {
+      streamsByDescriptor = Arrays.copyOf(streamsByDescriptor, 2 * descriptor + 1);
+    }
+    streamsByDescriptor[descriptor] = stream;
+    streamCount++;
+  }
+
+  void setWriteInterest(int descriptor, boolean isEnabled) throws IOException {
+    Native.epollCtlMod(
+        epoll.intValue(), descriptor, Native.EPOLLIN | (isEnabled ? Native.EPOLLOUT : 0));
+  }
+
+  /** Does nothing if {@code descriptor} was not added. */
+  void removeStream(int descriptor) throws IOException {
+    if (descriptor < streamsByDescriptor.length && streamsByDescriptor[descriptor] != null) {
+      streamsByDescriptor[descriptor] = null;
+      streamCount--;
+      Native.epollCtlDel(epoll.intValue(), descriptor);
+    }
+  }
+
+  void recordWrite() {
+    writeCount++;
+  }
+
+  @Override
+  public FileDescriptor fd() {
+    return epoll;
+  }
+
+  @Override
+  public void handle(IoRegistration source, IoEvent event) {
+    if (!isPolling) {
+      pollStreams();
+    }
+  }
+
+  /** Called when the event loop shuts down. */
+  @Override
+  public void close() throws IOException {
+    for (EpollStream stream : streamsByDescriptor) {
+      if (stream != null) {
+        stream.close();
+      }
+    }
+    epoll.close();
+  }
+
+  private void pollStreams() {
+    if (!epoll.isOpen()) {
+      return;
+    }
+    if (nextEventIndex == eventCount) {
+      batchStartNanos = System.nanoTime();
+      eventCount = readEvents();
+      nextEventIndex = 0;
+    }
+    int handledCount = handleEvents();
+
+    long nowNanos = System.nanoTime();
+    levelNanos = Math.max(0, levelNanos - (nowNanos - lastPollNanos));
+    levelNanos =
+        Math.min(levelNanos + handledCount * MAX_EVENT_INTERVAL_NANOS, 2 * POLLING_LEVEL_NANOS);
+    lastPollNanos = nowNanos;
+    if (nextEventIndex == eventCount) {
+      recordFinishedBatch();
+    }
+    if (isPolling != (levelNanos > POLLING_LEVEL_NANOS)) {
+      isPolling = !isPolling;
+      // With NONE Netty would remove the set, and adding it again visits each of its sockets.
+      registration.submit(isPolling ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN);
+    }
+    boolean hasInput = eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount;
+    if (isPolling) {
+      yieldIfBusy(hasInput, nowNanos);
+      var _ =
+          eventLoop.schedule(
+              this::pollStreams, hasInput ? 0 : POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /**
+   * Returns the number of events handled. The sockets of any others stay ready for the next turn.
+   */
+  private int handleEvents() {
+    long startNanos = System.nanoTime();
+    int firstIndex = nextEventIndex;
+    for (boolean hasTime = true;
+        hasTime && nextEventIndex < eventCount;
+        hasTime = System.nanoTime() - startNanos < MAX_TURN_NANOS) {
+      long offset = (long) nextEventIndex++ * EVENT_BYTES;
+      // The stream may have been closed or replaced since the event, and a read never blocks.
+      EpollStream stream = streamsByDescriptor[events.get(JAVA_INT, offset + DESCRIPTOR_OFFSET)];
+      if (stream != null) {
+        stream.handleEvent((events.get(JAVA_INT, offset) & Native.EPOLLOUT) != 0);
+      }
+    }
+    return nextEventIndex - firstIndex;
+  }
+
+  /**
+   * Without a yield, a thread that waits for this CPU gets it only at the next scheduler tick,
+   * which can be 4 ms away. But each yield forfeits a time slice, so a loop that is about to sleep
+   * must not yield. See journal/overload.md.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
+  private void yieldIfBusy(boolean hasInput, long nowNanos) {
+    if (!hasInput && writeCount < MIN_BUSY_WRITE_COUNT) {
+      nextYieldNanos = nowNanos + POLL_INTERVAL_NANOS / 2 + YIELD_INTERVAL_NANOS;
+    } else if (nowNanos - nextYieldNanos > 0) {
+      Thread.yield();
+      nextYieldNanos = System.nanoTime() + YIELD_INTERVAL_NANOS;
+    }
+    writeCount = 0;
+  }
+
+  private void recordFinishedBatch() {
+    boolean isFull = eventCount == MAX_BATCH_EVENT_COUNT;
+    if (passEventCount == 0 || !isFull) {
+      passStartNanos = batchStartNanos;
+    }
+    passEventCount += eventCount;
+    if (passEventCount >= streamCount || !isFull) {
+      drainedNanos = passStartNanos;
+      passEventCount = 0;
+    }
+  }
+
+  private int readEvents() {
+    try {
+      return Math.max(
+          0, (int) EPOLL_WAIT.invokeExact(epoll.intValue(), events, MAX_BATCH_EVENT_COUNT, 0));
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call epoll_wait on " + epoll, e);
+    }
+  }
+
+  /** Netty's own binding needs an event array that only its package can create. */
+  @SuppressWarnings("restricted")
+  private static MethodHandle linkEpollWait() {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("epoll_wait"),
+        FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT));
+  }
+}

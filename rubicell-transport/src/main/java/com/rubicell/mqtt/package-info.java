@@ -1,0 +1,2 @@
+/** MQTT framing over TLS, for gateways and clients. */
+package com.rubicell.mqtt;

@@ -1,0 +1,240 @@
+package com.rubicell.security;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
+import java.security.spec.ECGenParameterSpec;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1GeneralizedTime;
+import org.bouncycastle.asn1.DERSequence;
+import org.bouncycastle.asn1.DERTaggedObject;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.PrivateKeyUsagePeriod;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/**
+ * A cluster's certificate authority. Thread-safe. Only node certificates can authenticate a server.
+ */
+public final class CertificateAuthority {
+  public static final Duration DEFAULT_VALIDITY = Duration.ofDays(397);
+  static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
+  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
+
+  /**
+   * Client certificates start this far in the past, so that a peer with a slow clock accepts a new
+   * one.
+   */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofDays(2);
+
+  /** The start of the certificates that a battery checks, whose clock may boot in 1970. */
+  private static final Instant SERVER_CHAIN_START = Instant.EPOCH;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final X509Certificate certificate;
+  private final PrivateKey privateKey;
+
+  private CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) {
+    this.certificate = certificate;
+    this.privateKey = privateKey;
+  }
+
+  /** Creates an authority and stores it in {@code directory}. */
+  public static CertificateAuthority create(Path directory, String clusterId) throws IOException {
+    CertificateAuthority authority = createInMemory(clusterId);
+    PrivateFiles.write(
+        directory.resolve(Credentials.KEY_FILE), Pem.formatPrivateKey(authority.privateKey));
+    PrivateFiles.write(
+        directory.resolve(Credentials.AUTHORITY_FILE),
+        Pem.formatCertificate(authority.certificate));
+    return authority;
+  }
+
+  /** Creates an authority whose key is never stored. */
+  public static CertificateAuthority createInMemory(String clusterId) {
+    KeyPair keyPair = generateKeyPair();
+    X500Principal subject =
+        new X500Principal("CN=" + clusterId + ",O=Rubicell certificate authority");
+    X509Certificate certificate;
+    try {
+      certificate =
+          signCertificate(
+              createBuilder(
+                      subject, subject, keyPair.getPublic(), SERVER_CHAIN_START, AUTHORITY_VALIDITY)
+                  .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                  .addExtension(
+                      Extension.subjectKeyIdentifier,
+                      false,
+                      new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keyPair.getPublic()))
+                  .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
+              keyPair.getPrivate());
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot create the authority certificate", e);
+    }
+    return new CertificateAuthority(certificate, keyPair.getPrivate());
+  }
+
+  public static CertificateAuthority load(Path directory) throws IOException {
+    return new CertificateAuthority(
+        Pem.readCertificate(directory.resolve(Credentials.AUTHORITY_FILE)),
+        Pem.readPrivateKey(directory.resolve(Credentials.KEY_FILE)));
+  }
+
+  public static KeyPair generateKeyPair() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this Java runtime lacks the curve P-256", e);
+    }
+  }
+
+  static Instant getIssueTime(X509Certificate certificate) {
+    byte[] extension = certificate.getExtensionValue(Extension.privateKeyUsagePeriod.getId());
+    if (extension == null) {
+      return certificate.getNotBefore().toInstant().plus(CLOCK_TOLERANCE);
+    }
+    try {
+      return PrivateKeyUsagePeriod.getInstance(JcaX509ExtensionUtils.parseExtensionValue(extension))
+          .getNotBefore()
+          .getDate()
+          .toInstant();
+    } catch (IOException | ParseException e) {
+      throw new IllegalArgumentException("the certificate has an invalid privateKeyUsagePeriod", e);
+    }
+  }
+
+  public X509Certificate getCertificate() {
+    return certificate;
+  }
+
+  /** Issues a certificate for a new key. */
+  public Credentials issueCredentials(Identity identity, List<String> hosts) {
+    KeyPair keyPair = generateKeyPair();
+    return new Credentials(
+        certificate, issueCertificate(identity, keyPair.getPublic(), hosts), keyPair.getPrivate());
+  }
+
+  public X509Certificate issueCertificate(
+      Identity identity, PublicKey publicKey, List<String> hosts) {
+    return issueCertificate(identity, publicKey, hosts, DEFAULT_VALIDITY);
+  }
+
+  /**
+   * Issues a certificate. {@code hosts} are the names and addresses under which a node is reached.
+   */
+  public X509Certificate issueCertificate(
+      Identity identity, PublicKey publicKey, List<String> hosts, Duration validity) {
+    boolean isNode = identity.role() == AccessRole.NODE;
+    if (isNode == hosts.isEmpty()) {
+      throw new IllegalArgumentException(
+          "node certificates need hosts and others have none, but "
+              + identity
+              + " has hosts "
+              + hosts);
+    }
+    if (isNode && !(publicKey instanceof ECPublicKey)) {
+      throw new IllegalArgumentException(
+          identity + " needs an elliptic-curve key, but has " + publicKey.getAlgorithm());
+    }
+    Instant now = Instant.now();
+    try {
+      X509v3CertificateBuilder builder =
+          createBuilder(
+                  certificate.getSubjectX500Principal(),
+                  identity.toSubject(),
+                  publicKey,
+                  isNode ? SERVER_CHAIN_START : now.minus(CLOCK_TOLERANCE),
+                  validity)
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(certificate.getPublicKey()))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(
+                  Extension.extendedKeyUsage,
+                  false,
+                  isNode
+                      ? new ExtendedKeyUsage(
+                          new KeyPurposeId[] {
+                            KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth
+                          })
+                      : new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth));
+      if (isNode) {
+        // Holds the time of issue, which the revocation of an identity needs.
+        builder.addExtension(
+            Extension.privateKeyUsagePeriod,
+            false,
+            new DERSequence(
+                new DERTaggedObject(false, 0, new ASN1GeneralizedTime(Date.from(now)))));
+        builder.addExtension(
+            Extension.subjectAlternativeName,
+            false,
+            new GeneralNames(
+                hosts.stream()
+                    .map(
+                        host ->
+                            new GeneralName(
+                                IPAddress.isValid(host)
+                                    ? GeneralName.iPAddress
+                                    : GeneralName.dNSName,
+                                host))
+                    .toArray(GeneralName[]::new)));
+      }
+      return signCertificate(builder, privateKey);
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot issue a certificate for " + identity, e);
+    }
+  }
+
+  private static X509v3CertificateBuilder createBuilder(
+      X500Principal issuer,
+      X500Principal subject,
+      PublicKey publicKey,
+      Instant start,
+      Duration validity) {
+    // The top bit gives every serial number 32 hexadecimal digits.
+    return new JcaX509v3CertificateBuilder(
+        issuer,
+        new BigInteger(126, RANDOM).setBit(126),
+        Date.from(start),
+        Date.from(Instant.now().plus(validity)),
+        subject,
+        publicKey);
+  }
+
+  private static X509Certificate signCertificate(
+      X509v3CertificateBuilder builder, PrivateKey signingKey)
+      throws GeneralSecurityException, OperatorCreationException {
+    return new JcaX509CertificateConverter()
+        .getCertificate(
+            builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(signingKey)));
+  }
+}

@@ -1,0 +1,63 @@
+package com.rubicell.security;
+
+import com.rubicell.protocol.NodeId;
+import java.security.cert.X509Certificate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import javax.security.auth.x500.X500Principal;
+
+/** The role and name in a certificate whose subject is {@code CN=name,OU=role}. */
+public record Identity(AccessRole role, String name) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+  private static final Pattern SUBJECT = Pattern.compile("CN=([^,]+),OU=([a-z]+)");
+
+  public Identity {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("name must match " + NAME + ", but was '" + name + "'");
+    }
+  }
+
+  /** Parses {@code role:name}. */
+  public static Identity parse(String text) {
+    String[] parts = text.split(":", 2);
+    if (parts.length < 2) {
+      throw new IllegalArgumentException("identity must be ROLE:NAME, but was '" + text + "'");
+    }
+    return new Identity(AccessRole.parse(parts[0]), parts[1]);
+  }
+
+  public static Identity forNode(NodeId nodeId) {
+    return new Identity(AccessRole.NODE, nodeId.toString());
+  }
+
+  /** Reads the identity of a certificate that the caller has already validated. */
+  public static Identity fromCertificate(X509Certificate certificate) {
+    String subject = certificate.getSubjectX500Principal().getName();
+    Matcher matcher = SUBJECT.matcher(subject);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(
+          "certificate subject must be CN=name,OU=role, but was '" + subject + "'");
+    }
+    return new Identity(AccessRole.parse(matcher.group(2)), matcher.group(1));
+  }
+
+  /** Returns the certificate that the peer of a completed handshake presented. */
+  public static X509Certificate getPeerCertificate(SSLSession session) {
+    try {
+      return (X509Certificate) session.getPeerCertificates()[0];
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IllegalArgumentException("the peer presented no certificate", e);
+    }
+  }
+
+  X500Principal toSubject() {
+    return new X500Principal("CN=" + name + ",OU=" + role.getLabel());
+  }
+
+  @Override
+  public String toString() {
+    return role.getLabel() + ":" + name;
+  }
+}

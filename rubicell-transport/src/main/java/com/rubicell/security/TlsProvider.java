@@ -1,0 +1,129 @@
+package com.rubicell.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.GeneralSecurityException;
+import java.security.Signature;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Supplies a node's current credentials and TLS contexts, and picks up renewed certificates without
+ * a restart. Thread-safe.
+ */
+public final class TlsProvider {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsProvider.class);
+
+  private record Contexts(
+      Credentials credentials, SslContext server, SslContext client, SslContext admin) {}
+
+  private final Path directory;
+  private final List<Consumer<Credentials>> renewalListeners = new CopyOnWriteArrayList<>();
+  private volatile Contexts contexts;
+  private List<FileTime> changeTimes;
+
+  public TlsProvider(Path directory) throws IOException {
+    this.directory = directory;
+    this.changeTimes = readChangeTimes(directory);
+    this.contexts = loadContexts(directory);
+  }
+
+  public Credentials getCredentials() {
+    return contexts.credentials();
+  }
+
+  /** Returns the context for the next accepted connection. It requires a client certificate. */
+  public SslContext getServerContext() {
+    return contexts.server();
+  }
+
+  /** Returns a server context that validates a client certificate, but does not require one. */
+  public SslContext getAdminContext() {
+    return contexts.admin();
+  }
+
+  public SslContext getClientContext() {
+    return contexts.client();
+  }
+
+  public void addRenewalListener(Consumer<Credentials> listener) {
+    renewalListeners.add(listener);
+  }
+
+  /**
+   * Loads the files again if they changed. Unusable files leave the previous credentials in use.
+   */
+  public synchronized void reloadIfModified() {
+    try {
+      List<FileTime> currentTimes = readChangeTimes(directory);
+      if (currentTimes.equals(changeTimes)) {
+        return;
+      }
+      changeTimes = currentTimes;
+      Contexts renewed = loadContexts(directory);
+      Credentials credentials = renewed.credentials();
+      if (!credentials.getIdentity().equals(getCredentials().getIdentity())) {
+        throw new IOException(
+            "the certificate is for "
+                + credentials.getIdentity()
+                + ", not "
+                + getCredentials().getIdentity());
+      }
+      credentials.certificate().checkValidity();
+      credentials.certificate().verify(getCredentials().authorityCertificate().getPublicKey());
+      contexts = renewed;
+      renewalListeners.forEach(listener -> listener.accept(credentials));
+      LOGGER.info(
+          "loaded a renewed certificate, valid until {}",
+          credentials.certificate().getNotAfter().toInstant());
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      LOGGER.error(
+          "keeping the previous certificate, because the credentials in {} are unusable: {}",
+          directory,
+          e.toString());
+    }
+  }
+
+  private static Contexts loadContexts(Path directory) throws IOException {
+    Credentials credentials = Credentials.load(directory);
+    checkKeyMatchesCertificate(credentials, directory);
+    return new Contexts(
+        credentials,
+        credentials.createServerContext(),
+        credentials.createClientContext(),
+        credentials.createServerBuilder().clientAuth(ClientAuth.OPTIONAL).build());
+  }
+
+  private static void checkKeyMatchesCertificate(Credentials credentials, Path directory)
+      throws IOException {
+    try {
+      var signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
+      signature.initSign(credentials.privateKey());
+      byte[] proof = signature.sign();
+      signature.initVerify(credentials.certificate().getPublicKey());
+      if (!signature.verify(proof)) {
+        throw new IOException(
+            Credentials.KEY_FILE
+                + " does not belong to "
+                + Credentials.CERTIFICATE_FILE
+                + " in "
+                + directory);
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(
+          "the credentials in " + directory + " must use an elliptic-curve key", e);
+    }
+  }
+
+  private static List<FileTime> readChangeTimes(Path directory) throws IOException {
+    return List.of(
+        PrivateFiles.readChangeTime(directory.resolve(Credentials.CERTIFICATE_FILE)),
+        PrivateFiles.readChangeTime(directory.resolve(Credentials.KEY_FILE)));
+  }
+}

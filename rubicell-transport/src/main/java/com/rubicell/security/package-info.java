@@ -1,0 +1,2 @@
+/** Certificates, identities, revocations and TLS contexts. */
+package com.rubicell.security;

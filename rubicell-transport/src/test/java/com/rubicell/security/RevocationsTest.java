@@ -1,0 +1,51 @@
+package com.rubicell.security;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RevocationsTest {
+  private final CertificateAuthority authority = CertificateAuthority.createInMemory("test");
+  private final Revocations revocations = new Revocations();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"operator", "node"})
+  void revokesTheCertificatesThatAnIdentityWasIssuedUpToASecond(String role) {
+    long earlierSecond = Instant.now().getEpochSecond() - 1;
+    X509Certificate first = issueCertificate(role, "gateway-0");
+    X509Certificate renewed = issueCertificate(role, "gateway-0");
+    X509Certificate other = issueCertificate(role, "gateway-1");
+
+    revocations.revoke(role + ":gateway-0@" + earlierSecond);
+    assertEquals(Optional.empty(), revocations.findRefusal(first));
+
+    revocations.revoke(role + ":gateway-0@" + Instant.now().getEpochSecond());
+    revocations.revoke(role + ":gateway-0@" + earlierSecond);
+    assertEquals(
+        Optional.of("the certificate of " + role + ":gateway-0 is revoked"),
+        revocations.findRefusal(first));
+    assertTrue(revocations.findRefusal(renewed).isPresent());
+    assertEquals(Optional.empty(), revocations.findRefusal(other));
+  }
+
+  @Test
+  void aDeviceThatBootsIn1970AcceptsTheGatewaysChain() {
+    assertEquals(Instant.EPOCH, authority.getCertificate().getNotBefore().toInstant());
+    assertEquals(Instant.EPOCH, issueCertificate("node", "gateway-0").getNotBefore().toInstant());
+  }
+
+  private X509Certificate issueCertificate(String role, String name) {
+    return authority
+        .issueCredentials(
+            new Identity(AccessRole.parse(role), name),
+            role.equals("node") ? List.of("localhost") : List.of())
+        .certificate();
+  }
+}

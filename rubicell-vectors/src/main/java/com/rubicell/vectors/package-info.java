@@ -1,0 +1,2 @@
+/** Generates golden vectors and synthetic periods. No distribution contains it. */
+package com.rubicell.vectors;

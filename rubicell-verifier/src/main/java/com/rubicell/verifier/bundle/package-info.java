@@ -1,0 +1,2 @@
+/** A bundle's manifest and files. */
+package com.rubicell.verifier.bundle;

@@ -1,0 +1,2 @@
+/** The verifier's commands. */
+package com.rubicell.verifier.command;

@@ -1,0 +1,2 @@
+/** The offline verifier of statements. */
+package com.rubicell.verifier;

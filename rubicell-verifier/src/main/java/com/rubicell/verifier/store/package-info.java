@@ -1,0 +1,2 @@
+/** Files that hold sealed journal ranges. */
+package com.rubicell.verifier.store;

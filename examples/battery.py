@@ -20,13 +20,17 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 Record = dict[str, Any]
+Address = tuple[str, int]
 
 SILENCE_TIMEOUT_MS = 6_000
 PING_AFTER_SILENCE_MS = 3_250
 PING_TIMEOUT_MS = 1_000
 STABLE_AGE_MS = 30_000
 MAX_BACKOFF_S = 30.0
-MAX_REFUSAL_BACKOFF_S = 8.0
+MAX_REFUSAL_BACKOFF_S = 4.0
+PORT_CHECK_TIMEOUT_S = 0.5
+FAILOVER_FEATURE = 4
+NO_POWER_LIMIT_W = 2**31 - 1
 MAX_BACKWARD_STEP_MS = 75
 MAX_UNACKNOWLEDGED_COUNT = (
     16  # Paho queues the QoS 1 messages beyond 20, with any status in them.
@@ -56,6 +60,15 @@ def create_confirmation(command: Record, deadline_key: str, result: str) -> Reco
         "deadline_ms": command[deadline_key],
         "result": result,
     }
+
+
+def is_listening(address: Address) -> bool:
+    """A gateway that cannot serve batteries closes its port."""
+    try:
+        socket.create_connection(address, PORT_CHECK_TIMEOUT_S).close()
+    except OSError:
+        return False
+    return True
 
 
 class Battery:
@@ -158,10 +171,13 @@ class Battery:
 
     def create_status(self) -> Record:
         return {
-            "type": "status",
+            "type": "extended_status",
             "boot_id": self.boot_id,
             "uptime_ms": get_uptime_ms(),
             "soc_wh": round(self.charge_j / 3600),
+            "max_charge_w": NO_POWER_LIMIT_W,
+            "max_discharge_w": NO_POWER_LIMIT_W,
+            "features": FAILOVER_FEATURE,
         }
 
 
@@ -189,8 +205,14 @@ class ReasonCodeClient(mqtt.Client):
 class Session:
     """One connection to a gateway."""
 
-    def __init__(self, battery: Battery, credentials_directory: Path | None) -> None:
+    def __init__(
+        self,
+        battery: Battery,
+        credentials_directory: Path | None,
+        alternatives: list[Address],
+    ) -> None:
         self.battery = battery
+        self.alternatives = alternatives
         self.is_ready = False
         self.has_requested_credit = False
         self.was_refused = False
@@ -305,6 +327,9 @@ class Session:
         if record_type == "renewal":
             if not battery.renew_lease(record):
                 return create_confirmation(record, "hold_until_ms", "expired")
+        elif record_type == "failover":
+            if any(map(is_listening, self.alternatives)):
+                self.client.disconnect()
         elif record_type == "credit":
             self.has_requested_credit = False
             self.publish_records("backlog", battery.backlog[: record["reading_count"]])
@@ -328,19 +353,24 @@ def main() -> None:
     )
     arguments = parser.parse_args()
 
-    battery = Battery(arguments.charge_wh)
-    backoff_limit_s = 1.0
-    for gateway in itertools.cycle(arguments.gateways):
+    gateways: list[Address] = []
+    for gateway in arguments.gateways:
         host, _, port = gateway.rpartition(":")
         if not host or not port.isdigit():
             parser.error(f"a gateway must be HOST:PORT, but was {gateway!r}")
+        gateways.append((host, int(port)))
+
+    battery = Battery(arguments.charge_wh)
+    backoff_limit_s = 1.0
+    for index, (host, port_number) in itertools.cycle(enumerate(gateways)):
         connect_at_ms = get_uptime_ms() + random.uniform(0, backoff_limit_s) * 1000
         while get_uptime_ms() < connect_at_ms:
             time.sleep(0.02)
             while reading := battery.take_reading():
                 battery.backlog.append(reading)
-        session = Session(battery, arguments.credentials)
-        session.run_until_closed(host, int(port), arguments.battery_id)
+        next_gateways = (gateways[index + 1 :] + gateways[:index])[:2]
+        session = Session(battery, arguments.credentials, next_gateways)
+        session.run_until_closed(host, port_number, arguments.battery_id)
         max_backoff_s = MAX_REFUSAL_BACKOFF_S if session.was_refused else MAX_BACKOFF_S
         backoff_limit_s = (
             1.0 if session.is_ready else min(2 * backoff_limit_s, max_backoff_s)

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * Moves a gateway's clients to other gateways when it cannot serve them and those can.
  *
  * <p>A gateway cannot tell its own fault from one of the whole cluster, in which disconnecting
- * would only add a reconnect storm. So it asks its peers, and only a healthy one answers.
+ * would only add a reconnect storm. So it asks its peers, and only a healthy one answers. One that
+ * reaches no peer advises its clients to try another gateway, and they stay if that refuses them.
  */
 public final class ConnectionShedder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionShedder.class);
@@ -107,9 +108,16 @@ public final class ConnectionShedder {
     return isShedding;
   }
 
-  /** Returns false while the gateway sheds its clients, or has had no grant for seconds. */
+  /**
+   * Returns false while the gateway starts, sheds its clients, or has had no grant for seconds. A
+   * refused TCP connection costs neither end a handshake.
+   */
   public boolean acceptsConnections() {
-    return !isShedding && !(outages.hasFailed() && tickMillis - grantMillis >= FAILURE_MILLIS);
+    return gateway.hasStarted() && !isShedding && !lacksGrant(FAILURE_MILLIS);
+  }
+
+  private boolean lacksGrant(int durationMillis) {
+    return outages.hasFailed() && tickMillis - grantMillis >= durationMillis;
   }
 
   private boolean canServe(int maxGrantAgeMillis) {
@@ -151,6 +159,8 @@ public final class ConnectionShedder {
               ? "stalls or gets its grants late"
               : "cannot reach the leader of a journal");
     }
+    // In an outage of the whole cluster, every port has closed before the first client tries one.
+    gateway.advisesFailover = isShedding || lacksGrant(FAILURE_MILLIS + PROBE_INTERVAL_MILLIS);
     if (isShedding) {
       gateway.disconnectPart((int) Math.max(1, (sheddingEndMillis - nowMillis) / TICK_MILLIS));
     }

@@ -41,6 +41,7 @@ final class DeviceConnection extends MqttConnection {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int TIME_INTERVAL_MILLIS = 60_000;
   private static final int MIN_TIME_INTERVAL_MILLIS = 1000;
+  private static final int FAILOVER_INTERVAL_MILLIS = 5000;
 
   /** A client that leaves this much output unread is disconnected. */
   private static final int MAX_BATTERY_UNSENT_BYTES = 512 * 1024;
@@ -84,6 +85,7 @@ final class DeviceConnection extends MqttConnection {
   private long publishCount;
   private long inputMillis;
   private long timeSentMillis;
+  private long nextFailoverMillis;
   private long subscriberSeenMillis;
 
   DeviceConnection(
@@ -155,6 +157,16 @@ final class DeviceConnection extends MqttConnection {
     prepareCommand().writeCredit(readingCount);
     limiter.addAllowance((long) SOLICITED_BYTES * readingCount);
     scheduleFlush();
+  }
+
+  /** Sends the device's subscriber a {@code failover} record, unless it has had one recently. */
+  void adviseFailover() {
+    DeviceConnection subscriber = getDevice().findSubscriber();
+    if (subscriber != null && gateway.getTickMillis() >= nextFailoverMillis) {
+      nextFailoverMillis = gateway.getTickMillis() + FAILOVER_INTERVAL_MILLIS;
+      subscriber.prepareCommand().writeFailover();
+      subscriber.scheduleFlush();
+    }
   }
 
   /** Sends the time {@code recordCount} times, unless it was sent in the last second. */
@@ -372,7 +384,7 @@ final class DeviceConnection extends MqttConnection {
     if (isClosed()) {
       return;
     }
-    if (!gateway.delivery.isReady() || !gateway.revocationFollower.hasLoaded()) {
+    if (!gateway.hasStarted()) {
       terminate(
           Disconnect.SERVER_BUSY, "the gateway has not registered with the dispatch journal yet");
     } else if (parsed.identity().role() == AccessRole.HUB) {

@@ -43,7 +43,7 @@ public final class Gateway {
 
   final RecoveryGate recoveryGate = new RecoveryGate(RECOVERY_HOLD_MILLIS);
   final Revocations revocations;
-  final RevocationFollower revocationFollower;
+
   final DeviceRegistry devices;
   final WriteScheduler writes;
   final CreditScheduler credits;
@@ -53,7 +53,11 @@ public final class Gateway {
   final GatewayDelivery delivery;
   final ReadingUploader uploader;
 
+  /** Set by {@link ConnectionShedder}. */
+  boolean advisesFailover;
+
   private final Environment environment;
+  private final RevocationFollower revocationFollower;
   private final LeaderTracker leaderTracker;
   private final long originNanos;
   private final Int2ObjectOpenHashMap<DeviceConnection> connectionsById =
@@ -143,6 +147,13 @@ public final class Gateway {
   /** Returns the monotonic time of the last tick, which is precise enough for timeouts. */
   long getTickMillis() {
     return tickMillis;
+  }
+
+  /**
+   * Returns whether this process has had a grant and knows the revocations, as a CONNECT requires.
+   */
+  boolean hasStarted() {
+    return delivery.isReady() && revocationFollower.hasLoaded();
   }
 
   void stopNode(Throwable cause) {

@@ -76,6 +76,9 @@ final class ReportProcessor implements ReportHandler {
       StatusExtension extension) {
     BatterySession session = findSession(slot);
     getSource().acceptsBatchedAcknowledgements = extension.acceptsBatchedAcknowledgements();
+    if (gateway.advisesFailover && extension.acceptsFailover()) {
+      getSource().adviseFailover();
+    }
     // A battery that cannot receive setpoints must not count as available.
     if (getSource().checkSubscription() && session != null) {
       gateway.delivery.recordStatus(

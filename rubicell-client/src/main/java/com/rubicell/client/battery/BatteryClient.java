@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -38,8 +39,8 @@ public final class BatteryClient {
 
   private static final int MOVE_TIMEOUT_SECONDS = 10;
 
-  /** A refused connection costs a gateway nothing, so its backoff stops doubling at 8 s. */
-  private static final int MAX_REFUSAL_FAILURE_COUNT = 3;
+  /** A refused connection costs a gateway nothing, so its backoff stops doubling at 4 s. */
+  private static final int MAX_REFUSAL_FAILURE_COUNT = 2;
 
   /** Bounds the handshakes that stalling gateways can cause. */
   private static final int MIN_FAILOVER_INTERVAL_SECONDS = 30;
@@ -81,7 +82,13 @@ public final class BatteryClient {
   private boolean isFailingOver;
   private int failoverDelaySeconds;
   private boolean isClosed;
+
+  /** The failed attempts since the last connection that worked, which set the backoff. */
   private int failureCount;
+
+  /** The sessions since the last stable one, which set the response timeout. */
+  private int unstableCount;
+
   private boolean hasJournalTime;
   private long journalOffsetMillis;
   private long reportedSecond;
@@ -213,7 +220,8 @@ public final class BatteryClient {
 
   /** Grows after failures, so that an overloaded cluster is not kept so by repeated handshakes. */
   int computeResponseTimeoutSeconds() {
-    return MIN_RESPONSE_TIMEOUT_SECONDS << Math.min(failureCount, 2);
+    return MIN_RESPONSE_TIMEOUT_SECONDS
+        << Math.min(options.usesFastFailover() ? unstableCount : failureCount, 2);
   }
 
   /**
@@ -270,7 +278,7 @@ public final class BatteryClient {
     }
   }
 
-  void handleConnectionClosed(GatewayConnection source, String reason, boolean wasStable) {
+  void handleConnectionClosed(GatewayConnection source, String reason) {
     if (source.equals(standby)) {
       standby = null;
     } else if (source.equals(connection)) {
@@ -279,7 +287,10 @@ public final class BatteryClient {
         standby.closeConnection();
       }
       if (!isFailingOver) {
-        scheduleReconnection(reason, wasStable ? 0 : failureCount + 1);
+        boolean hasWorked =
+            source.isStable() || (options.usesFastFailover() && source.hasAcknowledgement());
+        unstableCount = source.isStable() ? 0 : unstableCount + 1;
+        scheduleReconnection(reason, hasWorked ? 0 : failureCount + 1);
       }
     }
   }
@@ -344,24 +355,34 @@ public final class BatteryClient {
    * Connects to another gateway while keeping {@code source}, so that a wrong suspicion costs one
    * handshake and disconnects no battery.
    */
-  void startFailover(GatewayConnection source) {
+  void startFailover(GatewayConnection source, String reason) {
     if (isPrimary(source) && !isFailingOver && failoverDelaySeconds == 0) {
-      selector
-          .findAlternative()
-          .ifPresent(
-              address -> {
-                isFailingOver = true;
-                failoverDelaySeconds = MIN_FAILOVER_INTERVAL_SECONDS;
-                openSecondConnection(address, this::finishFailover);
-              });
+      isFailingOver = true;
+      failoverDelaySeconds = MIN_FAILOVER_INTERVAL_SECONDS;
+      openAlternative(selector.listAlternatives().iterator(), reason);
     }
   }
 
-  private void finishFailover(Optional<GatewayConnection> opened) {
+  private void openAlternative(Iterator<InetSocketAddress> alternatives, String reason) {
+    if (!isEnabled || !alternatives.hasNext()) {
+      finishFailover(Optional.empty(), reason);
+      return;
+    }
+    openSecondConnection(
+        alternatives.next(),
+        opened -> {
+          if (opened.isPresent()) {
+            finishFailover(opened, reason);
+          } else {
+            openAlternative(alternatives, reason);
+          }
+        });
+  }
+
+  private void finishFailover(Optional<GatewayConnection> opened, String reason) {
     isFailingOver = false;
-    String reason = "the gateway did not answer a PINGREQ";
     GatewayConnection previous = connection;
-    if (isEnabled && opened.isPresent() && (previous == null || previous.isUnresponsive())) {
+    if (isEnabled && opened.isPresent() && (previous == null || previous.needsFailover())) {
       reportFailure(reason);
       connection = opened.get();
       selector.selectGateway(opened.get().address);
@@ -438,7 +459,11 @@ public final class BatteryClient {
     if (isClosed) {
       return;
     }
+    failoverDelaySeconds = Math.max(0, failoverDelaySeconds - 1);
     if (connection != null) {
+      if (connection.isStable()) {
+        unstableCount = 0;
+      }
       if (options.usesFastFailover()) {
         connection.checkSilence();
       }

@@ -11,7 +11,7 @@ import java.util.List;
  * @param identity the battery or hub; with TLS, the identity in its certificate
  * @param preferredGateway the index in {@code gateways} of the one to try first
  * @param usesFastFailover whether to leave a silent gateway early, for another site, and to retry
- *     refused connections at least every 8 s. Gateways with one host name count as one site.
+ *     refused connections at least every 4 s. Gateways with one host name count as one site.
  *     Without it, the client behaves as version 0.1.0, which only comparisons need; see
  *     journal/site-loss.md.
  */

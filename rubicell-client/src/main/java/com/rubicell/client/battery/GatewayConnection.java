@@ -79,6 +79,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private boolean isEstablished;
   private boolean hasAttachedSlot;
   private boolean hasRequestedCredit;
+  private boolean hasAcknowledgement;
+  private boolean hasFailoverAdvice;
   private int unacknowledgedCount;
   private int silentSeconds;
   private int ageSeconds;
@@ -180,7 +182,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       return;
     }
     long remainingMillis =
-        silence.computeDeadlineMillis(getExcessRoundTripMillis())
+        silence.computeDeadlineMillis(roundTripMillis)
             + ByteStream.getInputLagMillis()
             - getTimerMillis();
     if (remainingMillis > 1000) {
@@ -189,7 +191,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     if (remainingMillis > 0) {
       client.scheduleTask(remainingMillis, this::checkSilence);
     } else if (silence.hasPinged()) {
-      client.startFailover(this);
+      client.startFailover(this, "the gateway did not answer a PINGREQ");
     } else {
       silence.recordPing(getTimerMillis());
       sendPing();
@@ -197,9 +199,17 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     }
   }
 
-  /** Returns whether nothing has arrived since the PINGREQ of {@link #checkSilence}. */
-  boolean isUnresponsive() {
-    return silence.hasPinged();
+  /** Returns whether the reason for a failover still holds. */
+  boolean needsFailover() {
+    return silence.hasPinged() || hasFailoverAdvice;
+  }
+
+  boolean hasAcknowledgement() {
+    return hasAcknowledgement;
+  }
+
+  boolean isStable() {
+    return isEstablished && ageSeconds > STABLE_AGE_SECONDS;
   }
 
   private void sendPing() {
@@ -230,7 +240,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   @Override
   public void handleSetpoint(int slot, SetpointView setpoint) {
-    silentSeconds = 0;
+    recordService();
     ConfirmationResult result = devices.get(slot).applySetpoint(setpoint);
     prepareRecord()
         .writeConfirmation(
@@ -259,7 +269,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       int slot, LeaseRenewal renewal, long setpointIndex, boolean isHonoured) {
     if (isHonoured) {
       // A probe or a time record is no response: a gateway that is cut off still sends those.
-      silentSeconds = 0;
+      recordService();
     } else {
       prepareRecord()
           .writeConfirmation(
@@ -269,6 +279,18 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
               renewal.holdUntilUptimeMillis(),
               ConfirmationResult.EXPIRED);
     }
+  }
+
+  /** Records a command that only a gateway with a grant sends. */
+  private void recordService() {
+    silentSeconds = 0;
+    hasFailoverAdvice = false;
+  }
+
+  @Override
+  public void handleFailover() {
+    hasFailoverAdvice = true;
+    client.startFailover(this, "the gateway advised a failover");
   }
 
   @Override
@@ -367,6 +389,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   @Override
   protected void handleAcknowledgement(int packetId, byte reasonCode) {
     silentSeconds = 0;
+    hasAcknowledgement = true;
     unacknowledgedCount--;
     store.completeMessage(packetId, reasonCode);
   }
@@ -398,8 +421,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       store.requeueMessages();
     }
     attachedSlots.stream().forEach(slot -> client.handleSlotDetached(this, slot));
-    client.handleConnectionClosed(
-        this, closeReason, isEstablished && ageSeconds > STABLE_AGE_SECONDS);
+    client.handleConnectionClosed(this, closeReason);
   }
 
   private void closeWithReason(String reason) {

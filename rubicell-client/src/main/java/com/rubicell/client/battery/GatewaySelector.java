@@ -1,6 +1,7 @@
 package com.rubicell.client.battery;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -69,9 +70,22 @@ final class GatewaySelector {
     current = findCandidate(untriedGateways, prefersOtherSite).orElse(current);
   }
 
-  /** Returns a gateway that could replace the current one, without selecting it. */
-  Optional<InetSocketAddress> findAlternative() {
-    return findCandidate(removeCurrent(gateways), true);
+  /**
+   * Returns gateways that could replace the current one, without selecting any: one of each other
+   * site or, if there is no other site, one of the same.
+   */
+  List<InetSocketAddress> listAlternatives() {
+    List<InetSocketAddress> alternatives = new ArrayList<>();
+    List<InetSocketAddress> remaining = new ArrayList<>(removeCurrent(gateways));
+    while (!remaining.isEmpty()) {
+      InetSocketAddress next = findCandidate(remaining, true).orElseThrow();
+      alternatives.add(next);
+      remaining.removeIf(
+          each ->
+              each.getHostString().equals(next.getHostString())
+                  || each.getHostString().equals(current.getHostString()));
+    }
+    return alternatives;
   }
 
   private Optional<InetSocketAddress> findCandidate(

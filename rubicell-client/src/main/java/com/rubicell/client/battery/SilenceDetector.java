@@ -30,8 +30,8 @@ final class SilenceDetector {
   }
 
   /** Returns when a PINGREQ is due or, after one, when its answer is overdue. */
-  long computeDeadlineMillis(long excessRoundTripMillis) {
+  long computeDeadlineMillis(long roundTripMillis) {
     return sinceMillis
-        + (hasPinged ? PING_TIMEOUT_MILLIS + 3 * excessRoundTripMillis : MAX_SILENCE_MILLIS);
+        + (hasPinged ? Math.max(PING_TIMEOUT_MILLIS, 2 * roundTripMillis) : MAX_SILENCE_MILLIS);
   }
 }

@@ -38,6 +38,7 @@ class BatteryClientTest {
   private static final String PROBE =
       "{'type':'renewal','boot_id':7,'epoch':1,'setpoint_index':0,'hold_until_ms':0}";
 
+  private static final String FAILOVER = "{'type':'failover'}";
   private static final String PING_REQUEST = (char) 0xC0 + "\0";
 
   private final EmbeddedChannel loop = new EmbeddedChannel();
@@ -208,6 +209,44 @@ class BatteryClientTest {
   }
 
   @Test
+  void failsOverAgainAfterThirtySeconds() {
+    sendCommand(FAILOVER);
+    sendTime();
+    sendCommand(FAILOVER);
+    assertEquals(GATEWAYS, attempts);
+    RecordingStream second = stream;
+    refusesConnections = true;
+    runSeconds(31);
+    refusesConnections = false;
+    sendCommand(FAILOVER);
+
+    assertTrue(second.isClosed);
+  }
+
+  @Test
+  void staysOnAGatewayThatAdvisesAFailoverIfTheOthersRefuse() {
+    refusesConnections = true;
+    sendCommand(FAILOVER);
+    runSeconds(10);
+
+    assertEquals(GATEWAYS, attempts);
+    assertFalse(stream.isClosed);
+    assertEquals(List.of(true), attachmentChanges);
+  }
+
+  @Test
+  void resetsTheBackoffAfterAnAcknowledgement() {
+    for (int round = 1; round <= 10; round++) {
+      reportReadings(round);
+      sendAcknowledgement(round, 0);
+      stream.close();
+      runMillis(1020);
+      assertEquals(round + 1, attempts.size());
+      sendTime();
+    }
+  }
+
+  @Test
   void keepsAFailoverWhoseHandshakeOutlastsTheResponseTimeout() {
     reportReadings(11);
     Promise<Boolean> pending = loop.eventLoop().newPromise();
@@ -220,12 +259,12 @@ class BatteryClientTest {
   }
 
   @Test
-  void retriesARefusedConnectionAtLeastEveryEightSeconds() {
+  void retriesARefusedConnectionAtLeastEveryFourSeconds() {
     refusesConnections = true;
     stream.close();
     for (int round = 0; round < 30; round++) {
       int attemptCount = attempts.size();
-      runMillis(8020);
+      runMillis(4020);
       assertTrue(attempts.size() > attemptCount);
     }
   }

@@ -20,7 +20,11 @@ class GatewaySelectorTest {
     Set<InetSocketAddress> alternatives = new HashSet<>();
     for (int seed = 0; seed < 200; seed++) {
       var selector = new GatewaySelector(gateways, 0, new SplittableRandom(seed));
-      alternatives.add(selector.findAlternative().orElseThrow());
+      List<InetSocketAddress> candidates = selector.listAlternatives();
+      assertEquals(
+          List.of("site-1", "site-2"),
+          candidates.stream().map(InetSocketAddress::getHostString).sorted().toList());
+      alternatives.add(candidates.getFirst());
       Set<String> sites = new HashSet<>();
       for (int attempt = 0; attempt < 3; attempt++) {
         sites.add(selector.getCurrent().getHostString());

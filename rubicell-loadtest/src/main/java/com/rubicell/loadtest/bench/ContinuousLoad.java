@@ -27,7 +27,7 @@ public final class ContinuousLoad {
         new FleetOptions(
             workload.fleet(),
             0,
-            cluster.getGatewayAddresses(),
+            FleetOptions.GatewayAddress.listGateways(cluster.getTopology()),
             Optional.of(cluster.getAuthorityDirectory()),
             FieldConditions.DEFAULT,
             1,

@@ -66,7 +66,7 @@ public final class FleetRun implements AutoCloseable {
             new FleetOptions(
                 workload.fleet().subList(firstRow, endRow),
                 firstRow,
-                cluster.getGatewayAddresses(),
+                FleetOptions.GatewayAddress.listGateways(cluster.getTopology()),
                 cluster.configuration().isPlaintext()
                     ? Optional.empty()
                     : Optional.of(cluster.getAuthorityDirectory()),

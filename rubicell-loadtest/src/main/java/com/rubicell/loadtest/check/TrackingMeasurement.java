@@ -11,15 +11,19 @@ import com.rubicell.loadtest.history.InstructionRecord;
 import com.rubicell.loadtest.workload.Workload;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Compares each region's metered power, as its batteries recorded it, with its accepted levels. */
 final class TrackingMeasurement {
+  private static final String POWER_FILE = "power.csv";
+  private static final int SAMPLES_PER_SECOND = 100;
   private static final int MIN_REGION_SIZE = 200;
   private static final int SETTLING_SECONDS = 30;
   private static final int WINDOW_SECONDS = 10;
@@ -87,8 +91,10 @@ final class TrackingMeasurement {
         }
       }
     }
-    listLevels(records, journal)
-        .forEach((regionId, levels) -> measureRegion(regionIds.indexOf(regionId), levels));
+    Map<String, List<Level>> levelsByRegion = listLevels(records, journal);
+    writePower(historyDirectory.resolve(POWER_FILE), levelsByRegion);
+    levelsByRegion.forEach(
+        (regionId, levels) -> measureRegion(regionIds.indexOf(regionId), levels));
     errorsPercent.sort(null);
     report
         .putObject("tracking_error_percent")
@@ -100,6 +106,34 @@ final class TrackingMeasurement {
         .putObject("tracking_samples")
         .put("windows", errorsPercent.size())
         .put("changes", responses.getSampleCount());
+  }
+
+  /** Writes each region's mean instructed and metered power in each second. */
+  private void writePower(Path file, Map<String, List<Level>> levelsByRegion) throws IOException {
+    List<String> lines = new ArrayList<>(List.of("unix_second,region_id,instructed_w,metered_w"));
+    for (int region = 0; region < regionIds.size(); region++) {
+      var levelsByStart = new TreeMap<Double, Level>();
+      levelsByRegion
+          .getOrDefault(regionIds.get(region), List.of())
+          .forEach(level -> levelsByStart.put(level.getStartSeconds(), level));
+      for (int second = 0; second < secondCount; second++) {
+        double sumWatts = 0;
+        for (int sample = 0; sample < SAMPLES_PER_SECOND; sample++) {
+          double seconds = second + (sample + 0.5) / SAMPLES_PER_SECOND;
+          Map.Entry<Double, Level> current = levelsByStart.floorEntry(seconds);
+          sumWatts += current == null ? 0 : current.getValue().interpolateWatts(seconds);
+        }
+        lines.add(
+            (NANOSECONDS.toSeconds(originNanos) + second)
+                + ","
+                + regionIds.get(region)
+                + ","
+                + Math.round(sumWatts / SAMPLES_PER_SECOND)
+                + ","
+                + meteredJoules[region][second]);
+      }
+    }
+    Files.write(file, lines);
   }
 
   private Map<String, List<Level>> listLevels(

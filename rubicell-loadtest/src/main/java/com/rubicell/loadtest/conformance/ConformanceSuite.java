@@ -10,6 +10,7 @@ import com.rubicell.loadtest.conformance.DeviceEvent.Status;
 import com.rubicell.loadtest.conformance.DeviceEvent.Subscription;
 import com.rubicell.loadtest.conformance.ScriptedConnection.Behavior;
 import com.rubicell.loadtest.conformance.ScriptedGateway.CheckFailure;
+import com.rubicell.model.battery.CommandWriter;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
@@ -86,6 +87,9 @@ public final class ConformanceSuite {
         new Check("counts uptime in milliseconds", this::checkUptime),
         new Check(
             "stays on a gateway that answers PINGREQ but holds PUBACKs", this::checkSlowGateway),
+        new Check(
+            "stays after a failover record if it declares those, since it has no other gateway",
+            this::checkFailoverAdvice),
         new Check(
             "discards a lower index",
             () -> sendSetpoint(createSetpoint(1, 9, 0, LONG_LEASE_MILLIS), STALE)),
@@ -237,6 +241,17 @@ public final class ConformanceSuite {
     connection.setBehavior(Behavior.ACKNOWLEDGE);
     if (!connection.isOpen()) {
       throw new CheckFailure("it disconnected within " + ACKNOWLEDGEMENT_HOLD.toSeconds() + " s");
+    }
+  }
+
+  private void checkFailoverAdvice() throws CheckFailure, InterruptedException {
+    if (status.extension().acceptsFailover()) {
+      ScriptedConnection connection = gateway.getSubscriber();
+      connection.sendCommand(CommandWriter::writeFailover);
+      waitForNewReading();
+      if (!connection.isOpen()) {
+        throw new CheckFailure("it disconnected without a connection to another gateway");
+      }
     }
   }
 

@@ -1,7 +1,9 @@
 package com.rubicell.loadtest.fleet;
 
+import com.rubicell.configuration.Topology;
 import com.rubicell.loadtest.field.FieldConditions;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.protocol.NodeRole;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,8 +21,27 @@ import java.util.Optional;
 public record FleetOptions(
     List<FleetRow> batteries,
     int firstRow,
-    List<InetSocketAddress> gateways,
+    List<FleetOptions.GatewayAddress> gateways,
     Optional<Path> authorityDirectory,
     FieldConditions conditions,
     int threadCount,
-    long seed) {}
+    long seed) {
+  /** A gateway's address, and the name that it shares with the other gateways of its site. */
+  public record GatewayAddress(String siteName, InetSocketAddress address) {
+    /** Without {@code [sites]}, each host counts as a site. */
+    public static List<GatewayAddress> listGateways(Topology topology) {
+      return topology.getNodes(NodeRole.GATEWAY).stream()
+          .map(
+              node ->
+                  new GatewayAddress(
+                      topology.findSite(node).orElse(topology.getHost(node)),
+                      topology.getServiceAddress(node)))
+          .toList();
+    }
+
+    /** Returns the address as a battery knows it, under the DNS name of the site. */
+    InetSocketAddress getSiteAddress() {
+      return InetSocketAddress.createUnresolved(siteName, address.getPort());
+    }
+  }
+}

@@ -14,6 +14,7 @@ import com.rubicell.security.Identity;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -38,6 +39,7 @@ public final class FleetSimulator implements AutoCloseable {
   private static final int BATCH_CONNECTION_COUNT = 16;
 
   private final FleetOptions options;
+  private final List<InetSocketAddress> siteAddresses;
   private final @Nullable FleetCredentials credentials;
   private final EventLoopGroup batteryGroup;
   private final EventLoopGroup handshakeGroup;
@@ -49,6 +51,8 @@ public final class FleetSimulator implements AutoCloseable {
   private FleetSimulator(FleetOptions options, Supplier<BatteryRecorder> recorders)
       throws IOException {
     this.options = options;
+    siteAddresses =
+        options.gateways().stream().map(FleetOptions.GatewayAddress::getSiteAddress).toList();
     // This comes first, because it installs the security provider that signs the certificates.
     handshakeGroup = HandshakeThreads.createGroup(options.threadCount());
     credentials =
@@ -168,13 +172,13 @@ public final class FleetSimulator implements AutoCloseable {
             thread.connectQueue.enqueueAttempt(
                 () ->
                     direct.openStream(
-                        gateway,
+                        options.gateways().get(siteAddresses.indexOf(gateway)).address(),
                         eventLoop,
                         addLinkDelay(receiverFactory, thread, roundTripMillis)));
     var clientOptions =
         new BatteryClientOptions(
             identity,
-            options.gateways(),
+            siteAddresses,
             connections.size() % gatewayCount,
             PayloadFormat.BINARY,
             delayed,

@@ -79,7 +79,10 @@ final class ConformanceTest {
             List.of(
                 new FleetRow("b1", "north", 5_000, 5_000, 13_500, 7_000, 0, Optional.of("hub"))),
             0,
-            List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), gateway.getPort())),
+            List.of(
+                new FleetOptions.GatewayAddress(
+                    "a",
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), gateway.getPort()))),
             Optional.empty(),
             FieldConditions.DEFAULT,
             1,

@@ -15,6 +15,9 @@ public interface CommandHandler {
   /** The receiver may send one backlog message of up to {@code readingCount} readings. */
   void handleCredit(int readingCount);
 
+  /** The gateway cannot send setpoints, and advises a connection to another. */
+  void handleFailover();
+
   void handleAttached(int slot);
 
   /** The gateway refused to attach the slot, or ended its attachment. */

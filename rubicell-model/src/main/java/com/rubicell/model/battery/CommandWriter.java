@@ -47,6 +47,11 @@ public final class CommandWriter extends PayloadWriter {
     fields.endRecord();
   }
 
+  public void writeFailover() {
+    fields.beginRecord(RecordType.FAILOVER);
+    fields.endRecord();
+  }
+
   public void writeAttached(int slot) {
     fields.beginRecordForSlot(RecordType.ATTACHED, slot);
     fields.endRecord();

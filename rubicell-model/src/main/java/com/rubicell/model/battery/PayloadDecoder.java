@@ -58,6 +58,7 @@ public final class PayloadDecoder {
           handler.handleTime(unixMillis);
         }
         case CREDIT -> handler.handleCredit(decodeReadingCount(fields));
+        case FAILOVER -> handler.handleFailover();
         case ATTACHED -> handler.handleAttached(decodeSlot(fields));
         case DETACHED -> handler.handleDetached(fields.readSlot(), readLastText(fields, "reason"));
         case READING_REFUSED ->

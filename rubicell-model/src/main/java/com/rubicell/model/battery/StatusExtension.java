@@ -14,6 +14,9 @@ public record StatusExtension(int maxChargeWatts, int maxDischargeWatts, int fea
   /** The feature bit of a battery that keeps sending while its PUBACKs wait for a few seconds. */
   public static final int BATCHED_ACKNOWLEDGEMENT_FEATURE = 2;
 
+  /** The feature bit of a client that accepts a {@code failover} record. */
+  public static final int FAILOVER_FEATURE = 4;
+
   /** What a status without the extension means. */
   public static final StatusExtension NONE =
       new StatusExtension(Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
@@ -27,10 +30,14 @@ public record StatusExtension(int maxChargeWatts, int maxDischargeWatts, int fea
       new StatusExtension(
           Integer.MAX_VALUE,
           Integer.MAX_VALUE,
-          CONTINUATION_FEATURE | BATCHED_ACKNOWLEDGEMENT_FEATURE);
+          CONTINUATION_FEATURE | BATCHED_ACKNOWLEDGEMENT_FEATURE | FAILOVER_FEATURE);
 
   public boolean acceptsContinuations() {
     return (features & CONTINUATION_FEATURE) != 0;
+  }
+
+  public boolean acceptsFailover() {
+    return (features & FAILOVER_FEATURE) != 0;
   }
 
   public boolean acceptsBatchedAcknowledgements() {

@@ -58,6 +58,7 @@ class PayloadTest {
     writer.writeContinuation(5, new Continuation(renewal, 44, 43, 70_000));
     writer.writeTime(1_800_000_000_123L);
     writer.writeCredit(2000);
+    writer.writeFailover();
     writer.writeAttached(2);
     writer.writeDetached(2, "retired");
     writer.writeReadingRefused(3, 17, "in_future");
@@ -78,6 +79,7 @@ class PayloadTest {
             "handleContinuation[5, " + new Continuation(renewal, 44, 43, 70_000) + "]",
             "handleTime[1800000000123]",
             "handleCredit[2000]",
+            "handleFailover[]",
             "handleAttached[2]",
             "handleDetached[2, retired]",
             "handleReadingRefused[3, 17, in_future]",
@@ -156,7 +158,10 @@ class PayloadTest {
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, arguments) -> calls.add(method.getName() + Arrays.toString(arguments))));
+            (_, method, arguments) ->
+                calls.add(
+                    method.getName()
+                        + Arrays.toString(arguments == null ? new Object[0] : arguments))));
   }
 
   private static MutableSetpoint createDocumentedSetpoint() {

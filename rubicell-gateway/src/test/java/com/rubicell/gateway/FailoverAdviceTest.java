@@ -1,0 +1,63 @@
+package com.rubicell.gateway;
+
+import static com.rubicell.model.battery.StatusExtension.FAILOVER_FEATURE;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.security.Revocations;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FailoverAdviceTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+  private final ConnectionShedder shedder =
+      createShedder(fixture.getEnvironment(GatewayFixture.GATEWAY), fixture.gateway);
+  private final JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+
+  @Test
+  void advisesAClientWithTheFeatureOnceItsPortHasClosed() {
+    fixture.simulation.getNetwork().isolateNodes(List.of(GatewayFixture.GATEWAY));
+    fixture.simulation.runFor(Duration.ofMillis(1500));
+    assertFalse(isAdvisedAfterStatus(FAILOVER_FEATURE));
+    assertTrue(shedder.acceptsConnections());
+
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    assertFalse(shedder.acceptsConnections());
+    assertFalse(isAdvisedAfterStatus(0));
+    assertTrue(isAdvisedAfterStatus(FAILOVER_FEATURE));
+    assertFalse(isAdvisedAfterStatus(FAILOVER_FEATURE));
+  }
+
+  @Test
+  void acceptsNoConnectionBeforeItsFirstGrant() {
+    Environment environment = fixture.simulation.startNode(NodeId.parse("gateway-1"));
+    ConnectionShedder starting =
+        createShedder(environment, new Gateway(environment, fixture.settings, new Revocations()));
+    assertFalse(starting.acceptsConnections());
+
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    assertTrue(starting.acceptsConnections());
+  }
+
+  private ConnectionShedder createShedder(Environment environment, Gateway gateway) {
+    return new ConnectionShedder(environment, fixture.settings, gateway, List::of, 100);
+  }
+
+  private boolean isAdvisedAfterStatus(int features) {
+    battery.sendReport(
+        """
+        {'type':'extended_status','boot_id':7,'uptime_ms':%d,'soc_wh':6000,
+         'max_charge_w':5000,'max_discharge_w':5000,'features':%d}
+        """
+            .formatted(fixture.simulation.getElapsedNanos() / 1_000_000, features));
+    fixture.simulation.runFor(Duration.ofMillis(50));
+    boolean isAdvised = battery.findEvent("failover").isPresent();
+    if (isAdvised) {
+      battery.awaitEvent("failover");
+    }
+    return isAdvised;
+  }
+}

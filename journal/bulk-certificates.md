@@ -18,10 +18,16 @@ certificate can be issued again. These changes were not timed separately.
 The nodes' TLS stack refuses Ed25519, P-521 and RSA-PSS keys (fault E5). Enabling them would add handshake types whose cost in a reconnect
 storm is unknown, so their requests are refused.
 
-## Renewal by EST is not built
+## Renewal by EST
 
-An online intermediate cannot be added under an existing authority: its certificate has a path length limit of 0. Either that certificate is
-issued again for the same key and installed on every node, or gateways get a second trust anchor that counts only for the battery role.
+The plan was an intermediate, but every existing authority has a path length limit of 0. Only the chosen options were built, and the rate of renewals has not been measured.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The online key | A second trust anchor that only the MQTT and EST ports load. `Identity.fromCertificate` refuses other roles on these two. | A true intermediate: the root must be issued again, and every port would then trust the key unless a check stopped it |
+| A renewal that races with a revocation | The successor keeps its predecessor's time of issue, so the identity's revocation always covers it | The current time, with which a holder that renews in a loop escapes |
+| The port | Its own. The released layout has two free ports, hence two nodes. | The operator's, where a fleet's handshakes would delay instructions; the console's, where browsers would ask for a certificate |
+| The record | One file for each device on the api node. Losing it causes a false alarm. | A journal entry, which adds a stored format and enlarges every snapshot |
 
 ## Installation (fault E9)
 

@@ -73,7 +73,7 @@ public final class ApiServer {
         node,
         vertx,
         node.getServiceAddress(),
-        ClientAuth.REQUIRED,
+        credentials -> HttpListeners.createOptions(credentials, ClientAuth.REQUIRED),
         server::addConnection,
         router.getRouter());
     server.endpoints = router.getEndpoints();
@@ -104,7 +104,9 @@ public final class ApiServer {
     limits.checkRequestRate(caller);
     // Any other POST goes to the leader, and has its own form of refusal without one.
     boolean mayBypassLeader =
-        endpoint.method().equals(HttpMethod.GET) || endpoint.path().equals(ConsoleLogin.LINK_PATH);
+        endpoint.method().equals(HttpMethod.GET)
+            || endpoint.path().equals(ConsoleLogin.LINK_PATH)
+            || endpoint.path().equals(RenewalServer.REENROLL_PATH);
     if (mayBypassLeader && !hasLoadedRevocations.getAsBoolean()) {
       throw new ApiException(
           503,

@@ -24,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Creates the HTTP/1.1 and HTTP/2 listeners of an api node. */
 public final class HttpListeners {
@@ -51,14 +52,14 @@ public final class HttpListeners {
       NodeContext node,
       Vertx vertx,
       InetSocketAddress address,
-      ClientAuth clientAuth,
+      Function<Optional<Credentials>, HttpServerOptions> optionsFactory,
       Handler<HttpConnection> connectionHandler,
       Handler<HttpServerRequest> requestHandler)
       throws IOException, InterruptedException {
     HttpServer server =
         vertx
             .createHttpServer(
-                createOptions(node.getTlsProvider().map(TlsProvider::getCredentials), clientAuth))
+                optionsFactory.apply(node.getTlsProvider().map(TlsProvider::getCredentials)))
             .connectionHandler(connectionHandler)
             .requestHandler(requestHandler);
     node.getTlsProvider()
@@ -67,7 +68,7 @@ public final class HttpListeners {
                 tls.addRenewalListener(
                     credentials ->
                         server.updateSSLOptions(
-                            createOptions(Optional.of(credentials), clientAuth).getSslOptions())));
+                            optionsFactory.apply(Optional.of(credentials)).getSslOptions())));
     try {
       server
           .listen(address.getPort(), address.getHostString())
@@ -89,7 +90,7 @@ public final class HttpListeners {
                 .join());
   }
 
-  static HttpServerOptions createOptions(
+  public static HttpServerOptions createOptions(
       Optional<Credentials> optionalCredentials, ClientAuth clientAuth) {
     var options =
         new HttpServerOptions()

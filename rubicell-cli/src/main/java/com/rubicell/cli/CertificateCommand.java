@@ -42,6 +42,7 @@ import picocli.CommandLine.Parameters;
       IssueBatchCommand.class,
       ListCertificatesCommand.class,
       CertificateCommand.Renew.class,
+      CertificateCommand.EnableRenewal.class,
       CertificateCommand.Revoke.class
     })
 public final class CertificateCommand {
@@ -50,9 +51,7 @@ public final class CertificateCommand {
   private static void writeCertificate(
       CertificateAuthority authority, X509Certificate certificate, Path outputDirectory)
       throws IOException {
-    PrivateFiles.write(
-        outputDirectory.resolve(Credentials.AUTHORITY_FILE),
-        Pem.formatCertificate(authority.getCertificate()));
+    authority.saveCertificate(outputDirectory);
     PrivateFiles.write(
         outputDirectory.resolve(Credentials.CERTIFICATE_FILE), Pem.formatCertificate(certificate));
     printCertificate(certificate, outputDirectory);
@@ -80,6 +79,30 @@ public final class CertificateCommand {
             + certificate.getNotAfter().toInstant()
             + ", in "
             + outputDirectory);
+  }
+
+  @Command(
+      name = "enable-renewal",
+      description = "Let batteries and hubs renew their own certificates by EST.")
+  static final class EnableRenewal implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterDirectory directory = cluster.open();
+      List<NodeId> nodes = directory.getTopology().getRenewalNodes();
+      if (nodes.isEmpty() || directory.configuration().isPlaintext()) {
+        throw new IllegalArgumentException("renewal needs TLS, and api-0 or api-1 in [hosts]");
+      }
+      ClusterInitializer.enableRenewal(directory);
+      System.out.println(
+          "Copy each node's 'renewal' directory to its host. Restart the gateways, then "
+              + nodes
+              + ", which will serve:");
+      nodes.forEach(
+          node -> System.out.println(directory.getRenewalEndpoint(node) + "/.well-known/est"));
+      return 0;
+    }
   }
 
   @Command(name = "issue", description = "Issue a certificate for a client, battery or hub.")

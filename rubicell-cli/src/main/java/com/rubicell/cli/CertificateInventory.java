@@ -1,8 +1,12 @@
 package com.rubicell.cli;
 
+import com.rubicell.api.RenewalServer;
+import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvReader;
+import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.csv.CsvWriter;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
@@ -13,25 +17,20 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The record of issued certificates: one CSV file for each command, beside the authority's key. */
 record CertificateInventory(ClusterDirectory cluster) {
-  private static final List<String> COLUMNS =
-      List.of("identity", "serial_number", "issued_at", "expires_at");
+  private static final List<String> COLUMNS = List.of(CertificateSummary.CSV_HEADER.split(",", -1));
 
   static String formatCsv(List<CertificateSummary> certificates) {
     var text = new StringBuilder();
     var writer = new CsvWriter(text, COLUMNS);
     for (CertificateSummary certificate : certificates) {
-      writer.writeRow(
-          certificate.identity(),
-          certificate.serialNumber().toString(16),
-          Instant.ofEpochSecond(certificate.issueSecond()),
-          Instant.ofEpochSecond(certificate.expirySecond()));
+      writer.writeRow(certificate.formatFields().toArray());
     }
     return text.toString();
   }
@@ -52,7 +51,7 @@ record CertificateInventory(ClusterDirectory cluster) {
     if (Files.isDirectory(getDirectory())) {
       try (var files = Files.newDirectoryStream(getDirectory(), "*.csv")) {
         for (Path file : files) {
-          certificates.addAll(readFile(file));
+          certificates.addAll(CsvReader.read(file, COLUMNS, CertificateInventory::parseRow));
         }
       }
     }
@@ -70,16 +69,25 @@ record CertificateInventory(ClusterDirectory cluster) {
     return certificates;
   }
 
-  private static List<CertificateSummary> readFile(Path file) throws IOException {
-    return CsvReader.read(
-        file,
-        COLUMNS,
-        row ->
-            new CertificateSummary(
-                Identity.parse(row.getText("identity")),
-                new BigInteger(row.getText("serial_number"), 16),
-                row.getInstant("issued_at").getEpochSecond(),
-                row.getInstant("expires_at").getEpochSecond()));
+  /** Returns the certificates that devices have renewed at {@code node}. */
+  List<CertificateSummary> fetchRenewals(NodeId node) throws IOException {
+    var credentials = Credentials.load(cluster.getCredentialsDirectory(AccessRole.VIEWER));
+    try (var client =
+        new ApiClient(List.of(cluster.getRenewalEndpoint(node)), Optional.of(credentials))) {
+      byte[] csv = client.get(RenewalServer.RECORDS_PATH).requireSuccess().body();
+      boolean hasRows = csv.length > CertificateSummary.CSV_HEADER.length() + 1;
+      return hasRows
+          ? CsvReader.parse(node.toString(), csv, COLUMNS, CertificateInventory::parseRow)
+          : List.of();
+    }
+  }
+
+  private static CertificateSummary parseRow(CsvRow row) {
+    return new CertificateSummary(
+        Identity.parse(row.getText("identity")),
+        new BigInteger(row.getText("serial_number"), 16),
+        row.getInstant("issued_at").getEpochSecond(),
+        row.getInstant("expires_at").getEpochSecond());
   }
 
   private Path getDirectory() {

@@ -1,11 +1,14 @@
 package com.rubicell.cli;
 
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -47,8 +50,7 @@ final class ListCertificatesCommand implements Callable<Integer> {
         BinaryOperator.maxBy(
             Comparator.comparingLong(CertificateSummary::issueSecond)
                 .thenComparingLong(CertificateSummary::expirySecond));
-    for (CertificateSummary certificate :
-        new CertificateInventory(cluster.open()).listCertificates()) {
+    for (CertificateSummary certificate : collectCertificates()) {
       newestByIdentity.merge(certificate.identity(), certificate, selectNewer);
     }
     long nowSecond = Instant.now().getEpochSecond();
@@ -65,5 +67,24 @@ final class ListCertificatesCommand implements Callable<Integer> {
             .toList();
     spec.commandLine().getOut().append(CertificateInventory.formatCsv(selected)).flush();
     return expiringDays == null || selected.isEmpty() ? 0 : 1;
+  }
+
+  /** An unreachable node can only make a device appear to expire earlier, so it is a warning. */
+  private List<CertificateSummary> collectCertificates() throws IOException {
+    ClusterDirectory directory = cluster.open();
+    var inventory = new CertificateInventory(directory);
+    var certificates = new ArrayList<>(inventory.listCertificates());
+    if (directory.isRenewalEnabled()) {
+      for (NodeId node : directory.getTopology().getRenewalNodes()) {
+        try {
+          certificates.addAll(inventory.fetchRenewals(node));
+        } catch (IOException e) {
+          spec.commandLine()
+              .getErr()
+              .println("warning: the list lacks the renewals of " + node + ": " + e.getMessage());
+        }
+      }
+    }
+    return certificates;
   }
 }

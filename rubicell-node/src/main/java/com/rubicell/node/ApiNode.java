@@ -4,6 +4,7 @@ import com.rubicell.api.ApiRouter;
 import com.rubicell.api.ApiServer;
 import com.rubicell.api.ApiWarmUp;
 import com.rubicell.api.DispatchAccess;
+import com.rubicell.api.RenewalServer;
 import com.rubicell.api.console.ConsoleServer;
 import com.rubicell.api.route.AdministrationRoutes;
 import com.rubicell.api.route.FleetRoutes;
@@ -57,6 +58,7 @@ public final class ApiNode {
         NodeMain.sharesFewCores(context)
             ? CompletableFuture.allOf()
             : ApiWarmUp.startWarmUp(context, access);
+    RenewalServer.startIfEnabled(context, access, revocations::hasLoaded);
     var console = new ConsoleServer(context);
     console.start(
         client,

@@ -59,7 +59,7 @@ final class GatewayNode {
         new MqttListener(
             gateway,
             context.getEventLoop(),
-            context.getTlsProvider().map(tls -> tls::getServerContext),
+            context.getTlsProvider().map(tls -> tls::getDeviceContext),
             options);
     listener.bindAddress(context.getServiceAddress());
 

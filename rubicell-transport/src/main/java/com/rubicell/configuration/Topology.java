@@ -35,6 +35,9 @@ public final class Topology {
   /** The console ports occupy the api slots above this count. */
   private static final int MAX_API_NODE_COUNT = 7;
 
+  /** The ports that remain in the api slots after the console ports. */
+  private static final int RENEWAL_PORT_COUNT = 2;
+
   private final NavigableMap<NodeId, String> hostsByNode = new TreeMap<>();
   private final Map<String, String> sitesByHost = new TreeMap<>();
   private final int basePort;
@@ -130,6 +133,19 @@ public final class Topology {
   public InetSocketAddress getConsoleAddress(NodeId node) {
     return new InetSocketAddress(
         getHost(node), basePort + PORTS_PER_NODE * MAX_API_NODE_COUNT + node.index());
+  }
+
+  /** Returns the api nodes that hold the renewal authority's key once renewal is enabled. */
+  public List<NodeId> getRenewalNodes() {
+    return getNodes(NodeRole.API).stream()
+        .filter(node -> node.index() < RENEWAL_PORT_COUNT)
+        .toList();
+  }
+
+  /** Returns the EST address of one of {@link #getRenewalNodes}. */
+  public InetSocketAddress getRenewalAddress(NodeId node) {
+    return new InetSocketAddress(
+        getHost(node), getConsoleAddress(node).getPort() + MAX_API_NODE_COUNT);
   }
 
   public boolean isLoopbackOnly() {

@@ -16,6 +16,10 @@ public enum AccessRole {
   HUB,
   NODE;
 
+  public boolean isDevice() {
+    return this == BATTERY || this == HUB;
+  }
+
   public String getLabel() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.ASN1GeneralizedTime;
 import org.bouncycastle.asn1.DERSequence;
@@ -42,6 +43,12 @@ import org.bouncycastle.util.IPAddress;
  */
 public final class CertificateAuthority {
   public static final Duration DEFAULT_VALIDITY = Duration.ofDays(397);
+
+  /** The renewal authority's subdirectory in the authority's directory and in a node's. */
+  public static final String RENEWAL_DIRECTORY = "renewal";
+
+  static final X500Principal RENEWAL_SUBJECT =
+      new X500Principal("CN=devices,O=Rubicell renewal authority");
   static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
 
@@ -67,19 +74,37 @@ public final class CertificateAuthority {
   /** Creates an authority and stores it in {@code directory}. */
   public static CertificateAuthority create(Path directory, String clusterId) throws IOException {
     CertificateAuthority authority = createInMemory(clusterId);
-    PrivateFiles.write(
-        directory.resolve(Credentials.KEY_FILE), Pem.formatPrivateKey(authority.privateKey));
-    PrivateFiles.write(
-        directory.resolve(Credentials.AUTHORITY_FILE),
-        Pem.formatCertificate(authority.certificate));
+    authority.save(directory);
     return authority;
+  }
+
+  /**
+   * Creates the online authority that renews device certificates. It is self-signed, so that only
+   * the ports that list it as a trust anchor accept its certificates.
+   */
+  public static CertificateAuthority createForRenewal() {
+    return createSelfSigned(RENEWAL_SUBJECT);
+  }
+
+  /** Writes the key, then the certificate, into {@code directory}. */
+  public void save(Path directory) throws IOException {
+    PrivateFiles.write(directory.resolve(Credentials.KEY_FILE), Pem.formatPrivateKey(privateKey));
+    saveCertificate(directory);
+  }
+
+  public void saveCertificate(Path directory) throws IOException {
+    PrivateFiles.write(
+        directory.resolve(Credentials.AUTHORITY_FILE), Pem.formatCertificate(certificate));
   }
 
   /** Creates an authority whose key is never stored. */
   public static CertificateAuthority createInMemory(String clusterId) {
+    return createSelfSigned(
+        new X500Principal("CN=" + clusterId + ",O=Rubicell certificate authority"));
+  }
+
+  private static CertificateAuthority createSelfSigned(X500Principal subject) {
     KeyPair keyPair = generateKeyPair();
-    X500Principal subject =
-        new X500Principal("CN=" + clusterId + ",O=Rubicell certificate authority");
     X509Certificate certificate;
     try {
       certificate =
@@ -151,6 +176,28 @@ public final class CertificateAuthority {
    */
   public X509Certificate issueCertificate(
       Identity identity, PublicKey publicKey, List<String> hosts, Duration validity) {
+    return buildCertificate(identity, publicKey, hosts, validity, Optional.empty());
+  }
+
+  /**
+   * Issues the successor of {@code previous}. It keeps that certificate's time of issue, so a
+   * revocation of the identity also covers a renewal that was signed concurrently.
+   */
+  public X509Certificate renewCertificate(CertificateSummary previous, PublicKey publicKey) {
+    return buildCertificate(
+        previous.identity(),
+        publicKey,
+        List.of(),
+        DEFAULT_VALIDITY,
+        Optional.of(Instant.ofEpochSecond(previous.issueSecond())));
+  }
+
+  private X509Certificate buildCertificate(
+      Identity identity,
+      PublicKey publicKey,
+      List<String> hosts,
+      Duration validity,
+      Optional<Instant> originalIssueTime) {
     boolean isNode = identity.role() == AccessRole.NODE;
     if (isNode == hosts.isEmpty()) {
       throw new IllegalArgumentException(
@@ -187,13 +234,16 @@ public final class CertificateAuthority {
                             KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth
                           })
                       : new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth));
-      if (isNode) {
+      if (isNode || originalIssueTime.isPresent()) {
         // Holds the time of issue, which the revocation of an identity needs.
         builder.addExtension(
             Extension.privateKeyUsagePeriod,
             false,
             new DERSequence(
-                new DERTaggedObject(false, 0, new ASN1GeneralizedTime(Date.from(now)))));
+                new DERTaggedObject(
+                    false, 0, new ASN1GeneralizedTime(Date.from(originalIssueTime.orElse(now))))));
+      }
+      if (isNode) {
         builder.addExtension(
             Extension.subjectAlternativeName,
             false,

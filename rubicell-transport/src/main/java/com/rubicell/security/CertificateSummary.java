@@ -2,16 +2,30 @@ package com.rubicell.security;
 
 import java.math.BigInteger;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
 
 /**
  * The fields that decide whether a validated certificate is still accepted. It is small enough to
  * keep for the life of each connection.
  *
- * @param issueSecond the Unix second in which the authority signed the certificate
+ * @param issueSecond the Unix second in which the authority signed the certificate, or the first of
+ *     its predecessors if a device renewed it
  * @param expirySecond the first Unix second in which the certificate is refused
  */
 public record CertificateSummary(
     Identity identity, BigInteger serialNumber, long issueSecond, long expirySecond) {
+  public static final String CSV_HEADER = "identity,serial_number,issued_at,expires_at";
+
+  /** Returns the values of {@link #CSV_HEADER}, none of which needs quoting. */
+  public List<String> formatFields() {
+    return List.of(
+        identity.toString(),
+        serialNumber.toString(16),
+        Instant.ofEpochSecond(issueSecond).toString(),
+        Instant.ofEpochSecond(expirySecond).toString());
+  }
+
   public static CertificateSummary fromCertificate(X509Certificate certificate) {
     return new CertificateSummary(
         Identity.fromCertificate(certificate),

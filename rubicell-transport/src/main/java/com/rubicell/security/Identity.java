@@ -40,7 +40,13 @@ public record Identity(AccessRole role, String name) {
       throw new IllegalArgumentException(
           "certificate subject must be CN=name,OU=role, but was '" + subject + "'");
     }
-    return new Identity(AccessRole.parse(matcher.group(2)), matcher.group(1));
+    var identity = new Identity(AccessRole.parse(matcher.group(2)), matcher.group(1));
+    if (!identity.role.isDevice()
+        && certificate.getIssuerX500Principal().equals(CertificateAuthority.RENEWAL_SUBJECT)) {
+      throw new IllegalArgumentException(
+          "the renewal authority certifies only batteries and hubs, but signed " + identity);
+    }
+    return identity;
   }
 
   /** Returns the certificate that the peer of a completed handshake presented. */

@@ -12,6 +12,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -41,6 +42,19 @@ public final class Pem {
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException(
           "cannot encode the certificate of " + certificate.getSubjectX500Principal(), e);
+    }
+  }
+
+  /** Returns a certs-only PKCS #7 message in base64 without boundary lines, as EST sends it. */
+  public static byte[] encodePkcs7(List<X509Certificate> certificates) {
+    try {
+      return Base64.getMimeEncoder(64, new byte[] {'\n'})
+          .encode(
+              CertificateFactory.getInstance("X.509")
+                  .generateCertPath(certificates)
+                  .getEncoded("PKCS7"));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("cannot encode the certificates as PKCS #7", e);
     }
   }
 

@@ -8,6 +8,8 @@ import java.security.Provider;
 import java.security.PublicKey;
 import java.security.interfaces.RSAPublicKey;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Optional;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.pkcs.PKCSObjectIdentifiers;
 import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
@@ -38,9 +40,31 @@ public final class SigningRequests {
    * @throws IOException also for a key with which no node would complete a handshake
    */
   public static PublicKey readPublicKey(Path file) throws IOException {
-    byte[] content = Pem.readBlock(file, "CERTIFICATE REQUEST");
+    return decodePublicKey(
+        file.toString(), Pem.readBlock(file, "CERTIFICATE REQUEST"), Optional.empty());
+  }
+
+  /** As {@link #readPublicKey}, for a DER request whose subject must be that of {@code holder}. */
+  public static PublicKey decodeRenewalKey(byte[] content, Identity holder) throws IOException {
+    return decodePublicKey("the body", content, Optional.of(holder.toSubject()));
+  }
+
+  private static PublicKey decodePublicKey(
+      String sourceName, byte[] content, Optional<X500Principal> expectedSubject)
+      throws IOException {
     try {
       var request = new PKCS10CertificationRequest(content);
+      if (expectedSubject.isPresent()) {
+        var subject = new X500Principal(request.getSubject().getEncoded());
+        if (!subject.equals(expectedSubject.get())) {
+          throw new IOException(
+              "the subject must be '"
+                  + expectedSubject.get().getName()
+                  + "', but was '"
+                  + subject.getName()
+                  + "'");
+        }
+      }
       PublicKey publicKey = decodeSupportedKey(request.getSubjectPublicKeyInfo());
       var verifier = new JcaContentVerifierProviderBuilder();
       if (publicKey instanceof RSAPublicKey) {
@@ -55,7 +79,7 @@ public final class SigningRequests {
         | OperatorCreationException
         | RuntimeOperatorException
         | PKCSException e) {
-      throw new IOException(file + " is not a usable signing request: " + e.getMessage(), e);
+      throw new IOException(sourceName + " is not a usable signing request: " + e.getMessage(), e);
     }
   }
 

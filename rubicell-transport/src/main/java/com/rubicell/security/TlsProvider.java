@@ -3,10 +3,12 @@ package com.rubicell.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -21,7 +23,11 @@ public final class TlsProvider {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsProvider.class);
 
   private record Contexts(
-      Credentials credentials, SslContext server, SslContext client, SslContext admin) {}
+      Credentials credentials,
+      SslContext server,
+      SslContext client,
+      SslContext admin,
+      SslContext device) {}
 
   private final Path directory;
   private final List<Consumer<Credentials>> renewalListeners = new CopyOnWriteArrayList<>();
@@ -46,6 +52,11 @@ public final class TlsProvider {
   /** Returns a server context that validates a client certificate, but does not require one. */
   public SslContext getAdminContext() {
     return contexts.admin();
+  }
+
+  /** As {@link #getServerContext}, but also trusts the renewal authority, if the node has one. */
+  public SslContext getDeviceContext() {
+    return contexts.device();
   }
 
   public SslContext getClientContext() {
@@ -97,7 +108,20 @@ public final class TlsProvider {
         credentials,
         credentials.createServerContext(),
         credentials.createClientContext(),
-        credentials.createServerBuilder().clientAuth(ClientAuth.OPTIONAL).build());
+        credentials.createServerBuilder().clientAuth(ClientAuth.OPTIONAL).build(),
+        credentials
+            .createServerBuilder()
+            .trustManager(listDeviceAuthorities(credentials, directory))
+            .build());
+  }
+
+  private static List<X509Certificate> listDeviceAuthorities(
+      Credentials credentials, Path directory) throws IOException {
+    Path file =
+        directory.resolve(CertificateAuthority.RENEWAL_DIRECTORY, Credentials.AUTHORITY_FILE);
+    return Files.exists(file)
+        ? List.of(credentials.authorityCertificate(), Pem.readCertificate(file))
+        : List.of(credentials.authorityCertificate());
   }
 
   private static void checkKeyMatchesCertificate(Credentials credentials, Path directory)

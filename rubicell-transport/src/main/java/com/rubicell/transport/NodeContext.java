@@ -257,6 +257,11 @@ public final class NodeContext implements AutoCloseable {
     return getListenAddress(configuration.getTopology().getConsoleAddress(nodeId));
   }
 
+  /** Returns the address on which an api node renews device certificates. */
+  public InetSocketAddress getRenewalAddress() {
+    return getListenAddress(configuration.getTopology().getRenewalAddress(nodeId));
+  }
+
   /** Returns the node's TLS material, which only a plaintext loopback cluster lacks. */
   public Optional<TlsProvider> getTlsProvider() {
     return tlsProvider;

@@ -117,7 +117,7 @@ public final class ConsoleServer {
         node,
         vertx,
         node.getConsoleAddress(),
-        ClientAuth.NONE,
+        credentials -> HttpListeners.createOptions(credentials, ClientAuth.NONE),
         this::addConnection,
         request -> {
           request.response().headers().addAll(SECURITY_HEADERS);

@@ -7,6 +7,7 @@ import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Credentials;
 import com.rubicell.transport.NodeContext;
 import io.netty.util.NetUtil;
@@ -44,6 +45,18 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
 
   public Path getAuthorityDirectory() {
     return root.resolve("authority");
+  }
+
+  public Path getRenewalDirectory() {
+    return getAuthorityDirectory().resolve(CertificateAuthority.RENEWAL_DIRECTORY);
+  }
+
+  public boolean isRenewalEnabled() {
+    return Files.exists(getRenewalDirectory().resolve(Credentials.AUTHORITY_FILE));
+  }
+
+  public URI getRenewalEndpoint(NodeId node) {
+    return createUri(getTopology().getRenewalAddress(node));
   }
 
   public Path getTrustFile() {

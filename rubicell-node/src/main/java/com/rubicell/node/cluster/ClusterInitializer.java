@@ -124,7 +124,33 @@ public final class ClusterInitializer {
         Files.copy(unit, hostDirectory.resolve(UNIT_FILE), StandardCopyOption.REPLACE_EXISTING);
       }
     }
+    if (directory.isRenewalEnabled()) {
+      enableRenewal(directory);
+    }
     return newNodes;
+  }
+
+  /**
+   * Creates the renewal authority unless it exists, and writes its key for the renewal nodes and
+   * its certificate for the gateways.
+   */
+  public static void enableRenewal(ClusterDirectory directory) throws IOException {
+    if (!directory.isRenewalEnabled()) {
+      CertificateAuthority.createForRenewal().save(directory.getRenewalDirectory());
+    }
+    var authority = CertificateAuthority.load(directory.getRenewalDirectory());
+    for (NodeId node : directory.getTopology().getNodes()) {
+      Path nodeDirectory = directory.getNodeDirectory(node);
+      if (!Files.exists(nodeDirectory)) {
+        throw new IOException(nodeDirectory + " does not exist; run 'rubicell cluster update'");
+      }
+      Path outputDirectory = nodeDirectory.resolve(CertificateAuthority.RENEWAL_DIRECTORY);
+      if (node.role() == NodeRole.GATEWAY) {
+        authority.saveCertificate(outputDirectory);
+      } else if (directory.getTopology().getRenewalNodes().contains(node)) {
+        authority.save(outputDirectory);
+      }
+    }
   }
 
   /** Returns the host names that the certificate of {@code node} covers. */

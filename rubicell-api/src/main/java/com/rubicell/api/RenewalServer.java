@@ -1,0 +1,178 @@
+package com.rubicell.api;
+
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.CertificateSummary;
+import com.rubicell.security.Credentials;
+import com.rubicell.security.Identity;
+import com.rubicell.security.Pem;
+import com.rubicell.security.SigningRequests;
+import com.rubicell.transport.NodeContext;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.ClientAuth;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemTrustOptions;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Renews the certificates of batteries and hubs by EST (RFC 7030). It has its own port and threads,
+ * so the operator's port never trusts the renewal authority.
+ */
+public final class RenewalServer {
+  public static final String RECORDS_PATH = "/renewals";
+  static final String REENROLL_PATH = "/.well-known/est/simplereenroll";
+  private static final String CONTENT_TYPE = "application/pkcs7-mime; smime-type=certs-only";
+  private static final int MAX_REQUEST_BYTES = 8 << 10;
+  private static final int MAX_CONNECTION_COUNT = 4096;
+  private static final long MAX_CONNECTION_AGE_MILLIS = 60_000;
+
+  private final DispatchAccess access;
+  private final CertificateAuthority authority;
+  private final RenewalRecords records;
+  private final Vertx vertx = HttpListeners.createVertx();
+  private final ApiServer authenticator;
+  private int connectionCount;
+
+  private RenewalServer(
+      NodeContext node, Path directory, DispatchAccess access, BooleanSupplier hasLoadedRevocations)
+      throws IOException {
+    this.access = access;
+    authority = CertificateAuthority.load(directory);
+    records = new RenewalRecords(Files.createDirectories(directory.resolve("issued")));
+    authenticator = new ApiServer(node, new CallerLimits(vertx), hasLoadedRevocations);
+  }
+
+  /**
+   * Listens if the node has the renewal authority's key. It has none by default, because an online
+   * key can impersonate any device. Run {@code certificate enable-renewal} when devices are to
+   * renew without an administrator; see journal/bulk-certificates.md.
+   */
+  public static void startIfEnabled(
+      NodeContext node, DispatchAccess access, BooleanSupplier hasLoadedRevocations)
+      throws IOException, InterruptedException {
+    Path directory = node.getNodeDirectory().resolve(CertificateAuthority.RENEWAL_DIRECTORY);
+    if (node.getTlsProvider().isPresent() && Files.exists(directory)) {
+      new RenewalServer(node, directory, access, hasLoadedRevocations).startListener(node);
+    }
+  }
+
+  private void startListener(NodeContext node) throws IOException, InterruptedException {
+    byte[] authorities =
+        Pem.encodePkcs7(
+            List.of(
+                node.getTlsProvider().orElseThrow().getCredentials().authorityCertificate(),
+                authority.getCertificate()));
+    var router = new ApiRouter(vertx, this::authenticateCaller);
+    router.addAnonymous(
+        HttpMethod.GET,
+        "/.well-known/est/cacerts",
+        routing -> ApiRequest.writeBytes(routing, 200, CONTENT_TYPE, authorities));
+    router.addPost(
+        REENROLL_PATH,
+        Set.of(AccessRole.BATTERY, AccessRole.HUB),
+        MAX_REQUEST_BYTES,
+        this::handleRenewal);
+    router.addGet(
+        RECORDS_PATH,
+        ApiRouter.READERS,
+        request ->
+            vertx
+                .executeBlocking(records::readCsv, false)
+                .onSuccess(csv -> request.sendBytes(200, "text/csv", csv))
+                .onFailure(request.getRouting()::fail));
+    HttpListeners.startListener(
+        node,
+        vertx,
+        node.getRenewalAddress(),
+        this::createOptions,
+        this::addConnection,
+        router.getRouter());
+  }
+
+  private HttpServerOptions createOptions(Optional<Credentials> credentials) {
+    HttpServerOptions options = HttpListeners.createOptions(credentials, ClientAuth.REQUEST);
+    ((PemTrustOptions) options.getTrustOptions())
+        .addCertValue(Buffer.buffer(Pem.formatCertificate(authority.getCertificate())));
+    return options;
+  }
+
+  private void addConnection(HttpConnection connection) {
+    long timerId = vertx.setTimer(MAX_CONNECTION_AGE_MILLIS, _ -> connection.close());
+    connection.closeHandler(
+        _ -> {
+          connectionCount--;
+          vertx.cancelTimer(timerId);
+        });
+    if (++connectionCount > MAX_CONNECTION_COUNT) {
+      connection.close();
+    }
+  }
+
+  private Identity authenticateCaller(RoutingContext routing, ApiRouter.Endpoint endpoint) {
+    try {
+      return authenticator.authenticateCaller(routing, endpoint);
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(403, "forbidden", String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void handleRenewal(ApiRequest request) {
+    Identity caller = request.getCaller();
+    // A hub is not enrolled, but the reply shows that this node reaches the source of revocations.
+    access.fetchReply(
+        request,
+        new DispatchRequest.FindBatteries(List.of(caller.name())),
+        DispatchReply.Batteries.class,
+        reply -> {
+          if (caller.role() == AccessRole.BATTERY
+              && reply.batteries().stream().allMatch(DispatchReply.BatteryStatus::retired)) {
+            throw new ApiException(403, "forbidden", caller + " is retired or not enrolled");
+          }
+          vertx
+              .executeBlocking(() -> renewCertificate(request))
+              .onSuccess(body -> request.sendBytes(200, CONTENT_TYPE, body))
+              .onFailure(request.getRouting()::fail);
+        });
+  }
+
+  private byte[] renewCertificate(ApiRequest request) throws IOException {
+    var previous =
+        CertificateSummary.fromCertificate(
+            Identity.getPeerCertificate(request.getRouting().request().sslSession()));
+    X509Certificate renewed = authority.renewCertificate(previous, parsePublicKey(request));
+    records.addCertificate(CertificateSummary.fromCertificate(renewed));
+    return Pem.encodePkcs7(List.of(renewed));
+  }
+
+  /** Accepts base64 with or without PEM's boundary lines. */
+  private static PublicKey parsePublicKey(ApiRequest request) {
+    String text =
+        new String(request.getBody(), StandardCharsets.US_ASCII)
+            .replaceAll("-----[A-Z ]+-----|\\s", "");
+    try {
+      return SigningRequests.decodeRenewalKey(
+          Base64.getDecoder().decode(text), request.getCaller());
+    } catch (IOException e) {
+      throw ApiException.createInvalid(String.valueOf(e.getMessage()));
+    } catch (IllegalArgumentException e) {
+      throw ApiException.createInvalid(
+          "the body must be a PKCS #10 request in base64: " + e.getMessage());
+    }
+  }
+}

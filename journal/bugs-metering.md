@@ -26,11 +26,18 @@ seed passes. Raising the simulation's threshold would have hidden a real wait, s
 They now have their own disk queue, and read a file from memory until it is written. The seed passes with its threshold and timeout unchanged, but takes minutes
 of CPU time. Test: `findsDuplicatesInFilesThatAwaitTheirWrite`.
 
-## Open: seed 5678 journals a reading twice
+## A shard forgot its oldest interval files
 
-With `00b8a63`, 19,999 of the first 20,000 seeds pass. Seed 5678 fails `P3_READING` after 10 to 25 minutes of CPU time, during the
-shuffled backlog of an outage of 72 hours.
+Seed 5678 failed `P3_READING` during the shuffled backlog of an outage of 72 hours. Beyond 16,384 files a shard forgot the oldest, and
+the simulation writes a file for every 2 gaps. Production would have reached the limit at about 4 billion gaps.
 
-The cause is the limit of 16,384 interval files, beyond which a shard forgets the oldest. At the simulation's 2 gaps for each file, the
-run reaches it 3.5 simulated seconds before the failure. Production reaches it at about 4 billion gaps, and settlement then counts only the first copy.
-The seed passes in a trial with a limit of 1,048,576. Neither the limit nor the check was changed. Merging small files would remove both the failure and the run's quadratic time.
+The limit is gone: only the horizon removes a file, and a full disk stops appends as it does for the log. Merging small files was not built.
+Production writes at most one small file for each page-out, and a merged file's digest would make applying an entry wait for the disk.
+
+The quadratic time had other causes. Each page-out copied the list of files and added all uncommitted readings again, and the simulated disk copied its
+directory at each sync. Without those, the seed took 2.7 minutes instead of 10 to 25, with its threshold and check unchanged.
+
+Two mistakes on the way:
+
+- The seed first passed in 2 s. One more disk task had changed the random sequence, and the outage was no longer the same.
+- Adding the uncommitted readings lazily lost those of a batch that committed first. Both long seeds and the unit tests passed; 11 of 400 ordinary seeds failed.

@@ -37,7 +37,7 @@ final class IntervalFileFetcher {
   private final SequencedMap<IntervalFile, Set<NodeId>> queue = new LinkedHashMap<>();
 
   private final Set<IntervalFile> lostFiles = new HashSet<>();
-  private Set<IntervalFile> listedFiles = Set.of();
+  private Set<IntervalFile> listedFiles = new HashSet<>();
   private @Nullable Cancellable responseTimer;
   private int peerPosition;
 
@@ -53,6 +53,10 @@ final class IntervalFileFetcher {
     listedFiles = new HashSet<>(files);
     queue.keySet().retainAll(listedFiles);
     lostFiles.retainAll(listedFiles);
+  }
+
+  void addListedFile(IntervalFile file) {
+    listedFiles.add(file);
   }
 
   boolean hasMissingFiles() {

@@ -3,6 +3,7 @@ package com.rubicell.metering;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * The {@link IntervalFile}s of one replica. Their list is replicated state, and their content is
@@ -23,12 +23,6 @@ import java.util.stream.Stream;
  * it. Searches do not wait for that queue, and read a file from memory until it is written.
  */
 final class IntervalStore {
-  /**
-   * Bounds the disk space at about 24 GB, which holds 4 billion gaps: 19 times those of 90,000
-   * batteries with three a day over the correction horizon.
-   */
-  private static final int MAX_FILE_COUNT = 1 << 14;
-
   /** One file a second is about the rate at which the log is scrubbed. */
   private static final long SCRUB_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -36,8 +30,11 @@ final class IntervalStore {
   private final Disk disk;
   private final IntervalFileFetcher fetcher;
 
-  /** Immutable, and ascending by entry index. */
-  private List<IntervalFile> files = List.of();
+  /** Ascending by entry index. A file leaves only once it is past the correction horizon. */
+  private final List<IntervalFile> files = new ArrayList<>();
+
+  /** The least {@code endSecond} of {@code files}. */
+  private long firstExpirySecond = Long.MAX_VALUE;
 
   private final Map<IntervalFile, IntervalFile.Source> unwrittenFiles = new ConcurrentHashMap<>();
 
@@ -55,7 +52,7 @@ final class IntervalStore {
   }
 
   List<IntervalFile> getFiles() {
-    return files;
+    return List.copyOf(files);
   }
 
   /** Returns whether this replica has every file that a peer could give it. */
@@ -69,7 +66,7 @@ final class IntervalStore {
 
   /** Adopts the list of a snapshot, and fetches the files that this disk lacks, newest first. */
   void restoreFiles(List<IntervalFile> snapshotFiles) {
-    setFiles(List.copyOf(snapshotFiles));
+    setFiles(snapshotFiles);
     mayHaveUnlistedFiles = true;
     pendingCheckCount++;
     disk.submit(
@@ -86,31 +83,32 @@ final class IntervalStore {
 
   /** Writes {@code newFiles}, and deletes those that hold only seconds below {@code minSecond}. */
   void addFiles(List<IntervalFile.Encoded> newFiles, long minSecond) {
-    List<IntervalFile> previousFiles = files;
-    List<IntervalFile> unexpired =
-        Stream.concat(
-                files.stream().filter(file -> file.endSecond() > minSecond),
-                newFiles.stream().map(IntervalFile.Encoded::file))
-            .toList();
-    List<IntervalFile> retained =
-        unexpired.subList(Math.max(0, unexpired.size() - MAX_FILE_COUNT), unexpired.size());
-    setFiles(retained);
-    boolean needsDeletion =
-        mayHaveUnlistedFiles || retained.size() < previousFiles.size() + newFiles.size();
+    boolean needsDeletion = mayHaveUnlistedFiles || firstExpirySecond <= minSecond;
     mayHaveUnlistedFiles = false;
-    newFiles.forEach(encoded -> unwrittenFiles.put(encoded.file(), encoded::readBytes));
+    if (needsDeletion) {
+      setFiles(files.stream().filter(file -> file.endSecond() > minSecond).toList());
+    }
+    newFiles.forEach(this::addUnwrittenFile);
+    Optional<List<IntervalFile>> retainedFiles =
+        needsDeletion ? Optional.of(getFiles()) : Optional.empty();
     disk.execute(
         Disk.Queue.BACKGROUND,
         () -> {
-          if (needsDeletion) {
-            deleteOtherFiles(retained);
-          }
+          retainedFiles.ifPresent(this::deleteOtherFiles);
           for (IntervalFile.Encoded encoded : newFiles) {
             encoded.file().writeContent(disk, encoded.content());
             unwrittenFiles.remove(encoded.file());
           }
         },
         () -> {});
+  }
+
+  private void addUnwrittenFile(IntervalFile.Encoded encoded) {
+    IntervalFile file = encoded.file();
+    files.add(file);
+    firstExpirySecond = Math.min(firstExpirySecond, file.endSecond());
+    fetcher.addListedFile(file);
+    unwrittenFiles.put(file, encoded::readBytes);
   }
 
   /**
@@ -142,7 +140,7 @@ final class IntervalStore {
 
   /** Passes the content of a listed and intact file to {@code callback}, or else no bytes. */
   void readFile(String name, Consumer<byte[]> callback) {
-    List<IntervalFile> listedFiles = files;
+    List<IntervalFile> listedFiles = getFiles();
     disk.submit(
         Disk.Queue.BACKGROUND,
         () ->
@@ -159,7 +157,10 @@ final class IntervalStore {
   }
 
   private void setFiles(List<IntervalFile> newFiles) {
-    files = newFiles;
+    files.clear();
+    files.addAll(newFiles);
+    firstExpirySecond =
+        files.stream().mapToLong(IntervalFile::endSecond).min().orElse(Long.MAX_VALUE);
     fetcher.setListedFiles(newFiles);
   }
 

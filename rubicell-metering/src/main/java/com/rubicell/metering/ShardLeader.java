@@ -72,6 +72,10 @@ final class ShardLeader {
   private final LongArrayList openKeys = new LongArrayList();
   private final Set<UploadKey> uploadsInSearch = new HashSet<>();
   private ReadingSet acceptedReadings;
+
+  /** Whether a page-out has reset {@code acceptedReadings} to the committed readings. */
+  private boolean lacksUncommittedReadings;
+
   private long pageOutIndex;
   private long uncommittedReadingCount;
   private long appliedIndex;
@@ -107,6 +111,7 @@ final class ShardLeader {
       environment.send(gateway, new UploadRejected(upload.uploadId(), admission));
       return;
     }
+    restoreUncommittedReadings();
     var duplicateRows = new BitSet();
     var pagedRows = new IntArrayList();
     for (int row : upload.listRowsInProcessingOrder()) {
@@ -132,6 +137,18 @@ final class ShardLeader {
   void handlePageOut(long entryIndex, ReadingSet committedReadings) {
     pageOutIndex = entryIndex;
     acceptedReadings = committedReadings;
+    lacksUncommittedReadings = true;
+  }
+
+  /**
+   * Call it before using {@code acceptedReadings} or removing a batch. Consecutive page-outs share
+   * one pass.
+   */
+  private void restoreUncommittedReadings() {
+    if (!lacksUncommittedReadings) {
+      return;
+    }
+    lacksUncommittedReadings = false;
     LongStream.concat(
             appendedBatches.stream().flatMapToLong(batch -> LongStream.of(batch.readingKeys())),
             openKeys.longStream())
@@ -177,6 +194,7 @@ final class ShardLeader {
       searchStore(search, searchedIndex);
       return;
     }
+    restoreUncommittedReadings();
     for (int row : search.rows()) {
       if (!duplicateRows.get(row) && !acceptReading(search.upload(), row)) {
         duplicateRows.set(row);
@@ -252,6 +270,7 @@ final class ShardLeader {
 
   private void sendCommittedResponses() {
     while (!appendedBatches.isEmpty() && appendedBatches.element().lastIndex() <= appliedIndex) {
+      restoreUncommittedReadings();
       AppendedBatch batch = appendedBatches.remove();
       uncommittedReadingCount -= batch.readingKeys().length;
       batch

@@ -19,6 +19,7 @@ import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,7 @@ final class ReplicaNode extends SimulatedNode {
 
   /** Returns whether an entry would survive a power loss, or a disk fault may have removed it. */
   boolean mayHaveSyncedEntry(EntryHeader header) {
-    SimulatedDisk image = disk.copyImage();
+    SimulatedDisk image = disk.copyImage(List.of("segment", "snapshot"));
     var headerBytes = new String(header.encode(), StandardCharsets.ISO_8859_1);
     return hasLostState
         || image.listFiles().stream()

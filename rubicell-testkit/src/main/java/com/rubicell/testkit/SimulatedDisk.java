@@ -9,7 +9,9 @@ import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -39,7 +41,11 @@ public final class SimulatedDisk implements Disk {
   private final Map<Queue, ArrayDeque<Supplier<Runnable>>> tasksByQueue =
       new EnumMap<>(Queue.class);
   private Map<String, SimulatedFile> files = new TreeMap<>();
-  private Map<String, SimulatedFile> durableFiles = new TreeMap<>();
+  private final NavigableMap<String, SimulatedFile> durableFiles = new TreeMap<>();
+
+  /** The names that may differ between {@code files} and {@code durableFiles}. */
+  private final Set<String> unsyncedNames = new TreeSet<>();
+
   private @Nullable Environment environment;
   private long minLatencyNanos = 100_000;
   private long maxLatencyNanos = 1_000_000;
@@ -79,14 +85,24 @@ public final class SimulatedDisk implements Disk {
       }
     }
     files = survivingFiles;
+    unsyncedNames.addAll(names);
     syncDirectory();
   }
 
   /** Returns a new disk with the content that is durable now. */
   public SimulatedDisk copyImage() {
+    return copyImage(List.of(""));
+  }
+
+  /** As {@link #copyImage()}, with only the files whose name has one of {@code prefixes}. */
+  public SimulatedDisk copyImage(List<String> prefixes) {
     SimulatedDisk image = new SimulatedDisk(simulation);
-    durableFiles.forEach((name, file) -> image.files.put(name, file.copyDurableContent()));
-    image.syncDirectory();
+    for (String prefix : prefixes) {
+      durableFiles
+          .subMap(prefix, prefix + Character.MAX_VALUE)
+          .forEach((name, file) -> image.files.put(name, file.copyDurableContent()));
+    }
+    image.durableFiles.putAll(image.files);
     return image;
   }
 
@@ -203,6 +219,7 @@ public final class SimulatedDisk implements Disk {
   public void write(String name, long offset, List<byte[]> buffers) {
     countOperation();
     SimulatedFile file = files.computeIfAbsent(name, _ -> new SimulatedFile());
+    unsyncedNames.add(name);
     int position = Math.toIntExact(offset);
     for (byte[] buffer : buffers) {
       if (freeBytes == 0 && !tasksByQueue.isEmpty() && position + buffer.length > file.getSize()) {
@@ -234,18 +251,22 @@ public final class SimulatedDisk implements Disk {
     countOperation();
     files.put(targetName, getFile(sourceName));
     files.remove(sourceName);
+    unsyncedNames.add(sourceName);
+    unsyncedNames.add(targetName);
   }
 
   @Override
   public void delete(String name) {
     countOperation();
     files.remove(name);
+    unsyncedNames.add(name);
   }
 
   @Override
   public void syncDirectory() {
     countOperation();
-    durableFiles = new TreeMap<>(files);
+    unsyncedNames.forEach(name -> durableFiles.compute(name, (_, _) -> files.get(name)));
+    unsyncedNames.clear();
   }
 
   @Override

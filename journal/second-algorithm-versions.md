@@ -37,6 +37,11 @@ Under `gb-balancing/2` a displaced span still counts until its own end, because 
 would need the baseline and work for every second on the leader. Billing only spans displaced within two hours of their
 period would bound it, but changes the agreed rule.
 
+So displaced spans were made cheap instead. They never reach a statement, so statement and state now have separate bounds, and a large state file stores an
+instruction once for all its regions: 24 bytes a span instead of 117. A displaced span counts as 80 bytes, for a verifier's memory. Fleet-wide instructions of
+30 minutes at 2,000 a minute now never reach the limit; they did within a period. An hour of them (the vector `peak-120200-1800`) has state files of up to
+74 MB, and its largest bundle verified in 13 and 28 s on 6 shared CPUs, the first in a heap of 2 GB. Longer fleet-wide instructions at that rate can still reach the limit.
+
 ## Rounding
 
 | Option | Outcome |

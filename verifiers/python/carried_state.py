@@ -9,10 +9,12 @@ from itertools import pairwise
 from encoding import ZERO_HASH, RecordReader, check_range, compute_hash, encode_integers
 from entries import INFINITE_MS, EntryType, Header, Instruction, InstructionEntry, RegionProfile, Seal
 from errors import require
-from spans import OpenSpans, Replacement, Span, SpanCut, read_cut, read_span
+from spans import OpenSpans, Replacement, Span, SpanCut, read_cut, read_span, read_span_group
 
 RETENTION_SECONDS = 120
 SPAN_LAYOUT_MARKER = -2
+GROUPED_LAYOUT_MARKER = -3
+MIN_GROUPED_SPAN_COUNT = 4096
 
 
 @dataclass(frozen=True)
@@ -179,6 +181,8 @@ def decode_carried_state(content: bytes) -> CarriedState:
         return RegionProfile(reader.read_i32(), reader.read_i64(), reader.read_list(reader.read_i64))
 
     def read_spans() -> list[Span]:
+        if first_value == GROUPED_LAYOUT_MARKER:
+            return [span for group in reader.read_list(lambda: read_span_group(reader)) for span in group]
         return reader.read_list(lambda: read_span(reader))
 
     def read_content() -> Instruction | EarlyRange | SpanChanges:
@@ -192,7 +196,7 @@ def decode_carried_state(content: bytes) -> CarriedState:
         return Instruction(instruction_id, price, start_ms, offsets_ms, reader.read_list(read_region))
 
     first_value = reader.read_i32()
-    has_spans = first_value == SPAN_LAYOUT_MARKER
+    has_spans = first_value in (SPAN_LAYOUT_MARKER, GROUPED_LAYOUT_MARKER)
     period_seconds = check_range("period_seconds", reader.read_i32(), 1, 2**31 - 1) if has_spans else first_value
     state = CarriedState(period_seconds, reader.read_hash(), reader.read_list(reader.read_i64))
     state.inputs = reader.read_list(lambda: CarriedInput(reader.read_i64(), reader.read_i64(), read_content()))
@@ -205,13 +209,18 @@ def decode_carried_state(content: bytes) -> CarriedState:
             rulesets and all(lower[0] < upper[0] for lower, upper in pairwise(rulesets)),
             "rulesets is empty or does not ascend",
         )
-        state.span_rulesets, state.last_cut_ms, spans = dict(rulesets), reader.read_i64(), read_spans()
+        state.span_rulesets, state.last_cut_ms = dict(rulesets), reader.read_i64()
+        spans = reader.read_list(lambda: read_span(reader))
         for first, second in pairwise(spans):
             require(
                 (first.region_index, first.end_ms) <= (second.region_index, second.start_ms), "open_spans do not ascend"
             )
         state.open_spans = OpenSpans(spans)
     reader.require_end()
+    if first_value == GROUPED_LAYOUT_MARKER:
+        changes = (item.content for item in state.inputs if isinstance(item.content, SpanChanges))
+        span_count = sum(len(change.ended) + len(change.displaced) for change in changes)
+        check_range("count of grouped spans", span_count, MIN_GROUPED_SPAN_COUNT, 2**31 - 1)
     for lower, upper in pairwise((item.entry_index, item.last_period) for item in state.inputs):
         require(lower < upper, f"inputs do not ascend: {upper} follows {lower}")
     return state

@@ -66,6 +66,18 @@ def read_span(reader: RecordReader) -> Span:
     return span
 
 
+def read_span_group(reader: RecordReader) -> list[Span]:
+    first = read_span(reader)
+
+    def read_member() -> Span:
+        region_index = check_range("region_index", reader.read_i32(), 0, 2**20 - 1)
+        level_w = reader.read_list(reader.read_i64)
+        require_equal("count of level_w", len(level_w), len(first.offsets_ms))
+        return replace(first, region_index=region_index, level_w=level_w)
+
+    return [first, *reader.read_list(read_member)]
+
+
 @dataclass(frozen=True)
 class Replacement:
     time_ms: int

@@ -23,7 +23,10 @@ public record CarriedInputs(
   public static final CarriedInputs EMPTY =
       new CarriedInputs(0, Digest.ZERO, new long[0], List.of(), SpanState.EMPTY);
 
-  /** Starts a file that has a {@link SpanState}. Any other starts with its period length. */
+  /**
+   * Starts a small file that has a {@link SpanState}. A file without one starts with its period
+   * length.
+   */
   private static final int SPAN_LAYOUT_MARKER = -2;
 
   private record FirstLayout(
@@ -55,8 +58,14 @@ public record CarriedInputs(
   }
 
   public static CarriedInputs decode(byte[] bytes) {
-    if (bytes.length >= Integer.BYTES
-        && ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt() == SPAN_LAYOUT_MARKER) {
+    int marker =
+        bytes.length < Integer.BYTES
+            ? 0
+            : ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt();
+    if (marker == GroupedLayout.MARKER) {
+      return GroupedLayout.decodeInputs(bytes);
+    }
+    if (marker == SPAN_LAYOUT_MARKER) {
       return RecordCodec.of(SpanLayout.class).decode(bytes).carried();
     }
     FirstLayout file = RecordCodec.of(FirstLayout.class).decode(bytes);
@@ -69,6 +78,9 @@ public record CarriedInputs(
   }
 
   public byte[] encode() {
+    if (GroupedLayout.isUsedFor(this)) {
+      return GroupedLayout.encodeInputs(this);
+    }
     return spans.isPresent()
         ? RecordCodec.of(SpanLayout.class).encode(new SpanLayout(SPAN_LAYOUT_MARKER, this))
         : RecordCodec.of(FirstLayout.class)

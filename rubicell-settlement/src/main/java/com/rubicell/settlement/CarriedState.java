@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Computes the digest, held by each seal, of what one dispatch range carries into the next.
@@ -52,18 +53,15 @@ public final class CarriedState {
   /** The rest is reserved for short instructions. */
   private static final long MAX_SIZE_BYTES_FOR_LONG_INSTRUCTIONS = MAX_SIZE_BYTES / 2;
 
-  /** Bounds what {@link InstructionLevels} take in either file, for each region and point. */
-  private static final long BYTES_PER_LEVEL = 130;
-
   private static final long MAX_SHORT_INSTRUCTION_SECONDS = 1800;
 
   private final NavigableMap<Long, Digest> chainByLastPeriod = new TreeMap<>();
-  private final NavigableMap<Long, Long> sizeBoundByLastPeriod = new TreeMap<>();
+  private final NavigableMap<Long, SizeBound> sizeBoundByLastPeriod = new TreeMap<>();
   private final LongArrayList lastInstructionIndexes;
   private int periodSeconds;
   private Digest registryDigest;
   private SpanTracker spans;
-  private long inputsSizeBound;
+  private SizeBound inputsSizeBound = SizeBound.ZERO;
 
   /** The greatest last period of any {@link InstructionLevels}, or -1. */
   private long lastLevelsPeriod = -1;
@@ -76,7 +74,10 @@ public final class CarriedState {
       long[] lastInstructionIndexes,
       List<Chain> chains) {}
 
-  /** {@code levelCounts} and {@code sizeBounds} have one value for each chain. */
+  /**
+   * {@code levelCounts} has one value for each chain. {@code sizeBounds} has the statement bytes of
+   * each, and then the state bytes of each, which are equal to them if absent.
+   */
   private record Snapshot(
       Summary summary,
       @RemovedIn(2) List<Long> levelCounts,
@@ -110,16 +111,20 @@ public final class CarriedState {
                 snapshot.spans()));
     boolean isFirstVersion = VersionedCodec.readVersion(bytes) == FormatVersion.FIRST;
     state.lastLevelsPeriod = isFirstVersion ? -1 : snapshot.lastLevelsPeriod();
-    for (int i = 0; i < summary.chains().size(); i++) {
+    List<Long> sizeBounds = snapshot.sizeBounds();
+    int chainCount = summary.chains().size();
+    for (int i = 0; i < chainCount; i++) {
       Chain chain = summary.chains().get(i);
-      long sizeBound =
+      long statementBytes =
           isFirstVersion
-              ? snapshot.levelCounts().get(i) * BYTES_PER_LEVEL
-              : snapshot.sizeBounds().get(i);
-      if (isFirstVersion && sizeBound > 0) {
+              ? snapshot.levelCounts().get(i) * SizeBound.BYTES_PER_LEVEL
+              : sizeBounds.get(i);
+      long stateBytes =
+          sizeBounds.size() > chainCount ? sizeBounds.get(chainCount + i) : statementBytes;
+      if (isFirstVersion && statementBytes > 0) {
         state.lastLevelsPeriod = chain.lastPeriod();
       }
-      state.addSizeBound(chain.lastPeriod(), sizeBound);
+      state.addSizeBound(chain.lastPeriod(), new SizeBound(statementBytes, stateBytes));
       state.chainByLastPeriod.put(chain.lastPeriod(), chain.digest());
     }
     return state;
@@ -162,7 +167,10 @@ public final class CarriedState {
             new Snapshot(
                 createSummary(Long.MIN_VALUE),
                 List.of(),
-                List.copyOf(sizeBoundByLastPeriod.values()),
+                Stream.concat(
+                        sizeBoundByLastPeriod.values().stream().map(SizeBound::statementBytes),
+                        sizeBoundByLastPeriod.values().stream().map(SizeBound::stateBytes))
+                    .toList(),
                 lastLevelsPeriod,
                 spans.captureState(Long.MIN_VALUE)));
   }
@@ -172,7 +180,7 @@ public final class CarriedState {
    * it must.
    */
   public Optional<String> findExceededLimit(long millisUntilEnd) {
-    long sizeBound = inputsSizeBound + spans.getSizeBound();
+    long sizeBound = inputsSizeBound.getMaxBytes() + spans.getSizeBound();
     if (sizeBound >= MAX_SIZE_BYTES) {
       return Optional.of(describeLimit(sizeBound, MAX_SIZE_BYTES));
     }
@@ -184,9 +192,7 @@ public final class CarriedState {
       // An instruction that was displaced early leaves the state as soon as a short one does.
       long lastShortPeriod =
           CarriedInput.computeLastPeriod(getLastCutMillis() + maxShortMillis, periodSeconds);
-      for (long bytes : sizeBoundByLastPeriod.headMap(lastShortPeriod, true).values()) {
-        sizeBound -= bytes;
-      }
+      sizeBound = sumSizeBoundsAfter(lastShortPeriod).getMaxBytes() + spans.getSizeBound();
     }
     return sizeBound < MAX_SIZE_BYTES_FOR_LONG_INSTRUCTIONS
         ? Optional.empty()
@@ -216,7 +222,7 @@ public final class CarriedState {
     if (payload instanceof Seal seal) {
       chainByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
       sizeBoundByLastPeriod.headMap(seal.lastClosedPeriod(), true).clear();
-      inputsSizeBound = sizeBoundByLastPeriod.values().stream().mapToLong(Long::longValue).sum();
+      inputsSizeBound = sumSizeBoundsAfter(seal.lastClosedPeriod());
       spans.removeExpiredSpans(seal.lastClosedPeriod());
     }
     deriveInputs(header, payload).forEach(this::addInput);
@@ -328,23 +334,20 @@ public final class CarriedState {
     Digest chain = chainByLastPeriod.getOrDefault(input.lastPeriod(), Digest.ZERO);
     byte[] encoded = RecordCodec.of(CarriedInput.class).encode(input);
     chainByLastPeriod.put(input.lastPeriod(), extendChain(chain, encoded));
-    long sizeBound = 0;
-    if (input.content() instanceof InstructionLevels instruction) {
+    if (input.content() instanceof InstructionLevels) {
       lastLevelsPeriod = Math.max(lastLevelsPeriod, input.lastPeriod());
-      sizeBound =
-          BYTES_PER_LEVEL * instruction.regions().size() * instruction.pointOffsetsMillis().length;
-    } else if (input.content() instanceof CarriedInput.SpanChanges changes) {
-      for (CarriedSpan span : changes.endedSpans()) {
-        sizeBound += span.computeSizeBound();
-      }
-      sizeBound = Math.max(sizeBound, encoded.length);
     }
-    addSizeBound(input.lastPeriod(), sizeBound);
+    addSizeBound(input.lastPeriod(), SizeBound.computeFor(input));
   }
 
-  private void addSizeBound(long lastPeriod, long bytes) {
-    sizeBoundByLastPeriod.merge(lastPeriod, bytes, Long::sum);
-    inputsSizeBound += bytes;
+  private void addSizeBound(long lastPeriod, SizeBound bound) {
+    sizeBoundByLastPeriod.merge(lastPeriod, bound, SizeBound::add);
+    inputsSizeBound = inputsSizeBound.add(bound);
+  }
+
+  private SizeBound sumSizeBoundsAfter(long period) {
+    return sizeBoundByLastPeriod.tailMap(period, false).values().stream()
+        .reduce(SizeBound.ZERO, SizeBound::add);
   }
 
   private Summary createSummary(long lastClosedPeriod) {

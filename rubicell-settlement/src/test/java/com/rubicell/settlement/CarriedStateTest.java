@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CarriedStateTest {
   private static final int DAY_MILLIS = 86_400_000;
@@ -47,18 +49,22 @@ class CarriedStateTest {
     assertEquals(Optional.empty(), state.findExceededLimit(DAY_MILLIS));
   }
 
-  /** 2,000 instructions a minute for 40 regions each, which all ask for a day. */
-  @Test
-  void displacedInstructionsDoNotFillTheLimitUnderTheSpanRule() {
-    applyPayload(new RulesetEntry("test", 0, Ruleset.createDefault(2, 60).toCanonicalJson()));
+  /** 2,000 instructions a minute for 40 regions each, until the state's size is periodic. */
+  @ParameterizedTest
+  @CsvSource({"false, " + DAY_MILLIS + ", 2", "true, " + PERIOD_MILLIS + ", 3"})
+  void displacedInstructionsDoNotFillTheLimitUnderTheSpanRule(
+      boolean isGbBalancing, int durationMillis, long periodCount) {
+    Ruleset ruleset =
+        isGbBalancing ? new Ruleset.GbBalancing(2, 0, 30) : Ruleset.createDefault(2, 60);
+    applyPayload(new RulesetEntry("test", 0, ruleset.toCanonicalJson()));
     long[] levelWatts = {5_000_000, 5_000_000};
     List<RegionSplit> regions =
         IntStream.range(0, 40)
             .mapToObj(i -> new RegionSplit(i, levelWatts, new byte[2], List.of(new byte[0])))
             .toList();
-    for (; timeMillis < 2 * PERIOD_MILLIS + 120_000; timeMillis += 30) {
-      assertEquals(Optional.empty(), state.findExceededLimit(DAY_MILLIS));
-      applyPayload(SpanInstruction.of(createInstruction(DAY_MILLIS, regions)));
+    for (; timeMillis < periodCount * PERIOD_MILLIS + 120_000; timeMillis += 30) {
+      assertEquals(Optional.empty(), state.findExceededLimit(durationMillis));
+      applyPayload(SpanInstruction.of(createInstruction(durationMillis, regions)));
       if (timeMillis > PERIOD_MILLIS && timeMillis % PERIOD_MILLIS == 60_000) {
         closePeriods(timeMillis / PERIOD_MILLIS - 1);
         CarriedState restored = CarriedState.decode(state.encode());

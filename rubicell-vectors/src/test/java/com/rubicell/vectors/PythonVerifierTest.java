@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PythonVerifierTest {
   static Stream<String> listVectorNames() {
@@ -23,6 +24,7 @@ class PythonVerifierTest {
 
   @ParameterizedTest(name = "{0}")
   @MethodSource("listVectorNames")
+  @ValueSource(strings = "peak-120-20")
   void computesTheSameBytesAsTheJavaVerifier(String name, @TempDir Path directory)
       throws IOException {
     List<Path> bundles = VectorWriter.writeVector(name, directory);

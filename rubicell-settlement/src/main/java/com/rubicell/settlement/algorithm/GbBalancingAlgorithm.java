@@ -56,6 +56,8 @@ public final class GbBalancingAlgorithm {
     for (AcceptedSpan accepted : spans) {
       RegionInstruction instruction = accepted.instruction();
       PowerProfile profile = roundUpToSeconds(instruction.profile());
+      long firstWatts = profile.watts()[0];
+      boolean isConstant = Arrays.stream(profile.watts()).allMatch(watts -> watts == firstWatts);
       int endSecond = interval.ceilToOffset(instruction.span().endMillis());
       for (int second = interval.ceilToOffset(instruction.span().startMillis());
           second < endSecond;
@@ -63,7 +65,7 @@ public final class GbBalancingAlgorithm {
         if (displacingIndexBySecond[second] != instruction.entryIndex()) {
           setLevel(second, baselineJoules[second]);
         }
-        setLevel(second, computeLevel(profile, second));
+        setLevel(second, isConstant ? firstWatts : computeLevel(profile, second));
         displacingIndexBySecond[second] = accepted.displacingIndex();
       }
     }

@@ -210,8 +210,17 @@ final class DeviceConnection extends MqttConnection {
     }
   }
 
+  /** Rejects a message that could not be read. At QoS 0, no answer can be taken for a success. */
+  void rejectInvalidMessage(int packetId, PubAck reason, String message) {
+    if (packetId == NO_PACKET_ID) {
+      rejectMessage(packetId, reason, message);
+    } else {
+      requestResend(packetId, reason, message);
+    }
+  }
+
   /** Answers a message whose readings the client must keep. The connection stays open. */
-  void rejectMessage(int packetId, PubAck reason, String message) {
+  private void rejectMessage(int packetId, PubAck reason, String message) {
     gateway.counters.incrementLocal(GatewayCounter.MESSAGES_REJECTED);
     sendReply(reply -> reply.writeError(ServerPackets.sanitizeMessage(message)));
     if (packetId != NO_PACKET_ID) {
@@ -322,7 +331,7 @@ final class DeviceConnection extends MqttConnection {
   @Override
   protected void handleUnknownTopic(String topic, int packetId) {
     admitMessage(packetId);
-    rejectMessage(
+    rejectInvalidMessage(
         packetId,
         PubAck.TOPIC_NAME_INVALID,
         "the topic must be v1/{binary,json}/{report,backlog}, but was " + topic);

@@ -52,7 +52,7 @@ final class ReportProcessor implements ReportHandler {
     try {
       PayloadDecoder.decodeReports(topic.format(), bytes, offset, length, this);
     } catch (FormatException e) {
-      connection.rejectMessage(
+      connection.rejectInvalidMessage(
           packetId, PubAck.PAYLOAD_FORMAT_INVALID, topic.getName() + ": " + e.getMessage());
       return;
     }

@@ -17,6 +17,7 @@ import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.time.Duration;
@@ -98,12 +99,16 @@ class ExtremeInputTest {
     }
 
     private void connectToGateway() {
+      var properties = new MqttProperties();
+      properties.add(
+          new MqttProperties.IntegerProperty(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1));
       channel = new EmbeddedChannel();
       var stream = new ChannelStream(channel);
       receiver = fixture.gateway.acceptStream(stream, Optional.empty());
       stream.startReceiving(receiver);
       sendPacket(
           MqttMessageBuilders.connect()
+              .properties(properties)
               .protocolVersion(MqttVersion.MQTT_5)
               .clientId("")
               .keepAlive(10)

@@ -43,8 +43,8 @@ class GatewayOutputTest {
 
   @Test
   void disconnectsOnlyTheClientThatLeavesTooMuchOutputUnread() {
-    JsonClient reader = JsonClient.connectSubscriber(fixture, "battery:b2");
-    JsonClient stalled = JsonClient.connectSubscriber(fixture, "battery:b1");
+    JsonClient reader = JsonClient.connectReasonCodeReader(fixture, "battery:b2");
+    JsonClient stalled = JsonClient.connectReasonCodeReader(fixture, "battery:b1");
     stalled.stopReading();
 
     // The error and the PUBACK for each message have about 650 bytes, and the limit is 512 KiB.

@@ -58,7 +58,7 @@ class GatewayReportTest {
 
   @Test
   void takesNoReadingFromAnInvalidMessageAndKeepsTheConnection() {
-    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+    JsonClient battery = JsonClient.connectReasonCodeReader(fixture, "battery:b1");
 
     battery.sendReport(
         "[" + formatReading(0, second - 1, 1) + ",{'type':'reading','second':'now'}]");
@@ -77,7 +77,8 @@ class GatewayReportTest {
     JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
 
     battery.sendReport("{'type':'attach','slot':1,'battery_id':'b2'}");
-    battery.expectPacket("PUBACK", 0x99, "only a hub");
+    battery.expectPacket("DISCONNECT", 0x99, "only a hub");
+    battery = JsonClient.connectSubscriber(fixture, "battery:b1");
     battery.sendReport(formatReading(1, second, 1));
     battery.expectPacket("DISCONNECT", 0x87, "slot 1");
   }

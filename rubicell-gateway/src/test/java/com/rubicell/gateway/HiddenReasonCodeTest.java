@@ -25,6 +25,23 @@ class HiddenReasonCodeTest {
     assertAnswerToUnattachedReading("DISCONNECT", hub);
   }
 
+  @Test
+  void disconnectsAfterAnInvalidRecordBesideAValidReading() {
+    JsonClient hub = connectHub();
+    hub.sendReport(
+        "["
+            + JsonClient.formatReading(1, fixture.simulation.getTimeMillis() / 1000, 1)
+            + ",{'type':'reading'}]");
+    hub.expectPacket("DISCONNECT", 0x99, "record 2");
+  }
+
+  @Test
+  void disconnectsAfterAReadingOnAWrongTopic() {
+    JsonClient hub = connectHub();
+    hub.sendBytes(hub.encodePublish("v1/json/reports", JsonClient.formatReading(1, 1, 1)));
+    hub.expectPacket("DISCONNECT", 0x90, "v1/json/reports");
+  }
+
   /** Connects with a client id, and without Request Problem Information. */
   private JsonClient connectHub() {
     var hub = new JsonClient(fixture, Optional.empty());

@@ -67,10 +67,24 @@ final class JsonClient {
     return client;
   }
 
+  /** Connects a subscriber that declares that it reads reason codes. */
+  static JsonClient connectReasonCodeReader(GatewayFixture fixture, String identity) {
+    var client = new JsonClient(fixture, Optional.empty());
+    client.sendConnect(identity, /* readsReasonCodes= */ true);
+    client.expectPacket("CONNACK", 0, "");
+    client.sendSubscribe();
+    client.awaitEvent("time");
+    return client;
+  }
+
   /** Only a hub declares that it reads reason codes. */
   void sendConnect(String userName) {
+    sendConnect(userName, userName.startsWith("hub:"));
+  }
+
+  private void sendConnect(String userName, boolean readsReasonCodes) {
     var properties = new MqttProperties();
-    if (userName.startsWith("hub:")) {
+    if (readsReasonCodes) {
       properties.add(
           new MqttProperties.IntegerProperty(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1));
     }

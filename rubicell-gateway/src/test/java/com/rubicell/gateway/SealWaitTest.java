@@ -2,7 +2,6 @@ package com.rubicell.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.model.dispatch.Seal;
@@ -27,11 +26,11 @@ class SealWaitTest {
     fixture.simulation.runFor(Duration.ofSeconds(60));
     fixture.resumeNodes(fixture.settings.getDispatchReplicas());
     fixture.simulation.runFor(Duration.ofSeconds(10));
+    assertEquals(List.of(), seals);
     fixture.resumeNodes(fixture.settings.getMeteringReplicas(1));
 
     fixture.simulation.runUntil(() -> !seals.isEmpty(), SEAL_TIMEOUT);
 
-    assertTrue(seals.getFirst().cuts().getLast().index() > 0);
     assertEquals(List.of(), fixture.listEvents(DispatchEvent.SealIncomplete.class));
   }
 

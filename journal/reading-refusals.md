@@ -21,7 +21,10 @@ A replica that starts with a wrong clock would stay wrong after it is corrected,
 majority. So a step toward the median is taken at once. The first version did that for any difference, and delayed
 samples then ratcheted time backward; it now needs more than the 100 ms of jitter.
 
-A majority that starts with clocks ahead still seals those periods. Nothing distinguishes it from an outage.
+A majority that restarted with clocks ahead still sealed those periods, and this was first thought indistinguishable from an outage. But a replica
+that kept running knows the elapsed time. Samples now say whether they have ever agreed with journal time, and a starting replica takes the
+latest such time. Letting any slow clock object was rejected: one host that boots behind would hold back the cluster. The cost is that accepting a
+true step needs all replicas stopped together. If the restarted replicas reach no such peer during their recovery, they still seal early.
 
 ## Early readings
 

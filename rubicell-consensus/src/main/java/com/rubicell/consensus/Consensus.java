@@ -251,7 +251,7 @@ final class Consensus {
           recordActivity();
           mergeSenderState(sender);
           if (message.getLane() == Lane.CONTROL) {
-            clock.recordSample(peer, sender.wallClockMillis());
+            clock.recordSample(peer, sender.wallClockMillis(), sender.isClockConfirmed());
           }
           // Only round one of a recovery may come from a superseded incarnation.
           if (sender.incarnations()[peer] == state.getIncarnation(peer)
@@ -291,7 +291,7 @@ final class Consensus {
   private void finishRecovery() {
     state.setRole(ReplicaRole.FOLLOWER);
     election.recordLeader(ReplicaState.NO_REPLICA);
-    clock.resetLowerBound();
+    clock.finishRecovery(state.log.getLastBoundary().timeMillis());
     placement.probePeers();
     LOGGER.info(
         "Recovered as incarnation {} in term {} at index {}",

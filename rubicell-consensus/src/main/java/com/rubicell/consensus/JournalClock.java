@@ -3,7 +3,11 @@ package com.rubicell.consensus;
 import com.rubicell.protocol.Environment;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +21,10 @@ import org.slf4j.LoggerFactory;
  * <p>Each peer's last sample is extrapolated with the local monotonic clock and kept while the peer
  * is down. A recovery hears from enough peers for at least three samples, so one wrong clock is
  * never the median. Network delay only makes a sample early.
+ *
+ * <p>A local time is <em>confirmed</em> once it has agreed with journal time. A replica that starts
+ * ahead of every confirmed peer takes their time, so a majority that restarts cannot impose a step
+ * either.
  */
 final class JournalClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalClock.class);
@@ -35,12 +43,18 @@ final class JournalClock {
 
   private static final long STEP_CONFIRMATION_MILLIS = 1000;
 
+  /** How far a replica may start ahead of its peers. It exceeds the delay of a usable link. */
+  private static final long MAX_START_LEAD_MILLIS = 5000;
+
   /** A sample that is either delayed or the first after a backward step of the peer's clock. */
   private record EarlySample(long offsetMillis, long receiveMillis) {}
 
   private final Environment environment;
   private final Map<Integer, EarlySample> earlySampleByPeer = new TreeMap<>();
   private final Map<Integer, Long> offsetMillisByPeer = new TreeMap<>();
+  private final Set<Integer> confirmedPeers = new TreeSet<>();
+  private boolean hasRecovered;
+  private boolean isConfirmed;
   private long localOffsetMillis;
   private long slewedUntilMillis;
   private long lastTimeMillis;
@@ -95,9 +109,13 @@ final class JournalClock {
    * Takes a much earlier sample only once another confirms it a second later. Messages that waited
    * during a pause would otherwise hold journal time back by the length of the pause.
    */
-  void recordSample(int peer, long peerTimeMillis) {
+  void recordSample(int peer, long peerTimeMillis, boolean isPeerConfirmed) {
     long nowMillis = getMonotonicMillis();
     long offsetMillis = peerTimeMillis - nowMillis;
+    confirmIfAtMedian();
+    if (isConfirmed && !isPeerConfirmed && isStepAhead(offsetMillis, localOffsetMillis)) {
+      return;
+    }
     if (offsetMillis < offsetMillisByPeer.getOrDefault(peer, offsetMillis) - JITTER_MILLIS) {
       EarlySample first = earlySampleByPeer.get(peer);
       if (first == null || Math.abs(offsetMillis - first.offsetMillis()) > JITTER_MILLIS) {
@@ -110,6 +128,15 @@ final class JournalClock {
     }
     earlySampleByPeer.remove(peer);
     offsetMillisByPeer.put(peer, offsetMillis);
+    if (isPeerConfirmed) {
+      confirmedPeers.add(peer);
+    } else {
+      confirmedPeers.remove(peer);
+    }
+  }
+
+  boolean isConfirmed() {
+    return isConfirmed;
   }
 
   /** Returns the median, but at least {@code minimumMillis} and every earlier result. */
@@ -118,9 +145,39 @@ final class JournalClock {
     return lastTimeMillis;
   }
 
-  /** Forgets the results so far, which during a recovery come from too few samples. */
-  void resetLowerBound() {
+  /**
+   * Forgets the results so far, which came from too few samples, and takes the confirmed peers'
+   * time if this replica started ahead of it. A peer that is behind {@code lastEntryMillis} is
+   * known to be wrong.
+   */
+  void finishRecovery(long lastEntryMillis) {
     lastTimeMillis = 0;
+    hasRecovered = true;
+    long entryOffsetMillis = lastEntryMillis - getMonotonicMillis();
+    OptionalLong confirmedOffsetMillis =
+        confirmedPeers.stream()
+            .mapToLong(peer -> Objects.requireNonNull(offsetMillisByPeer.get(peer)))
+            .filter(offsetMillis -> !isStepAhead(entryOffsetMillis, offsetMillis))
+            .max();
+    if (!isConfirmed
+        && confirmedOffsetMillis.isPresent()
+        && isStepAhead(localOffsetMillis, confirmedOffsetMillis.getAsLong())) {
+      localOffsetMillis = confirmedOffsetMillis.getAsLong();
+      offsetMillisByPeer.replaceAll((_, offsetMillis) -> Math.min(offsetMillis, localOffsetMillis));
+    }
+    confirmIfAtMedian();
+  }
+
+  private void confirmIfAtMedian() {
+    if (hasRecovered && !isConfirmed) {
+      isConfirmed =
+          Math.abs(computeMedianMillis(0, localOffsetMillis) - localOffsetMillis)
+              < MIN_REPORTED_STEP_MILLIS;
+    }
+  }
+
+  private static boolean isStepAhead(long offsetMillis, long referenceOffsetMillis) {
+    return offsetMillis - referenceOffsetMillis > MAX_START_LEAD_MILLIS;
   }
 
   private long computeTimeMillis(long minimumMillis) {

@@ -5,6 +5,7 @@ import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.Since;
 import java.util.List;
 
 /** A message between the replicas of one journal. */
@@ -15,8 +16,11 @@ public sealed interface ReplicaMessage extends Message {
    * The sender's state when it sent the message.
    *
    * @param incarnations its crash vector, which the receiver merges before it handles the message
+   * @param isClockConfirmed whether {@code wallClockMillis} has agreed with journal time since the
+   *     sender started
    */
-  record SenderState(long term, long[] incarnations, long wallClockMillis) {}
+  record SenderState(
+      long term, long[] incarnations, long wallClockMillis, @Since(2) boolean isClockConfirmed) {}
 
   /** Keeps the wall clocks of all replicas known to each other. */
   @MessageId(100)

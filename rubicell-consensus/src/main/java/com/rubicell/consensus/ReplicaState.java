@@ -150,7 +150,10 @@ final class ReplicaState {
 
   SenderState createSenderState() {
     return new SenderState(
-        getTerm(), log.getVoterState().incarnations(), clock.getLocalTimeMillis());
+        getTerm(),
+        log.getVoterState().incarnations(),
+        clock.getLocalTimeMillis(),
+        clock.isConfirmed());
   }
 
   /** Replacing a busy leader would not help, because its successor has the same work to do. */

@@ -216,9 +216,9 @@ class ElectionTest {
   void samplesThatWaitedDuringAPauseDoNotHoldJournalTimeBack() {
     JournalClock clock = new JournalClock(leader.getEnvironment());
     long sampleMillis = cluster.simulation.getTimeMillis();
-    IntStream.of(1, 2).forEach(peer -> clock.recordSample(peer, sampleMillis));
+    IntStream.of(1, 2).forEach(peer -> clock.recordSample(peer, sampleMillis, true));
     cluster.runForMillis(12_000);
-    IntStream.of(1, 2).forEach(peer -> clock.recordSample(peer, sampleMillis + 1));
+    IntStream.of(1, 2).forEach(peer -> clock.recordSample(peer, sampleMillis + 1, true));
     assertEquals(cluster.simulation.getTimeMillis(), clock.getTimeMillis(0));
   }
 }

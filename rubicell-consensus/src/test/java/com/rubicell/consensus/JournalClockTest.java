@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalClockTest {
@@ -54,16 +55,53 @@ class JournalClockTest {
   void clockThatStartedWrongStepsToItsPeersOnceCorrected() {
     setOffset(List.of(leader), -THIRTY_DAYS_MILLIS);
     JournalClock clock = new JournalClock(leader.getEnvironment());
-    clock.recordSample(1, cluster.simulation.getTimeMillis());
-    clock.recordSample(2, cluster.simulation.getTimeMillis());
+    clock.recordSample(1, cluster.simulation.getTimeMillis(), /* isPeerConfirmed= */ true);
+    clock.recordSample(2, cluster.simulation.getTimeMillis(), /* isPeerConfirmed= */ true);
 
     setOffset(List.of(leader), 0);
 
     assertEquals(cluster.simulation.getTimeMillis(), clock.getLocalTimeMillis());
   }
 
+  @ParameterizedTest
+  @CsvSource({"30000, 0", "30000, 2", "2592000000, 0", "2592000000, 2"})
+  void majorityThatRestartsAheadTakesTheTimeOfTheOthers(long offsetMillis, int firstIndex) {
+    restartReplicas(cluster.replicas.subList(firstIndex, firstIndex + 3), offsetMillis);
+    assertEquals(0, measureLeadMillis(), 400);
+
+    for (SimulatedReplica replica : cluster.replicas) {
+      restartReplicas(List.of(replica), offsetMillis);
+    }
+    assertEquals(0, measureLeadMillis(), 1500);
+  }
+
+  @Test
+  void restartOfEveryReplicaAcceptsAStep() {
+    restartReplicas(cluster.replicas, THIRTY_DAYS_MILLIS);
+    assertEquals((double) THIRTY_DAYS_MILLIS, measureLeadMillis(), 3);
+  }
+
+  @Test
+  void replicaThatStartedBehindImposesNoTimeOnThoseThatRestart() {
+    restartReplicas(cluster.replicas.subList(0, 1), -20_000);
+    cluster.runForMillis(60_000);
+    restartReplicas(cluster.replicas.subList(1, 5), 0);
+    assertEquals(0, measureLeadMillis(), 3);
+  }
+
+  private void restartReplicas(List<SimulatedReplica> replicas, long offsetMillis) {
+    cluster.runForMillis(1000);
+    for (SimulatedReplica replica : replicas) {
+      replica.wallClockOffsetMillis = offsetMillis;
+      replica.restart();
+    }
+    cluster.runForMillis(3000);
+  }
+
   private double measureLeadMillis() {
-    return (double) (cluster.appendEntry(leader).timeMillis() - cluster.simulation.getTimeMillis());
+    return (double)
+        (cluster.appendEntry(cluster.waitForLeader()).timeMillis()
+            - cluster.simulation.getTimeMillis());
   }
 
   private static void setOffset(List<SimulatedReplica> replicas, long offsetMillis) {

@@ -131,7 +131,7 @@ class LeaderPlacementTest {
   void stallsOfTheLeadersNodeThreadCauseNoHandover() {
     var keepalive =
         new ReplicaMessage.ReplicaKeepalive(
-            new ReplicaMessage.SenderState(1, new long[] {1, 1, 1, 1, 1}, 0),
+            new ReplicaMessage.SenderState(1, new long[] {1, 1, 1, 1, 1}, 0, false),
             leader.nodeId.index());
     for (int stallMillis = 40; stallMillis < 340; stallMillis += 10) {
       leader.getEnvironment().pause();

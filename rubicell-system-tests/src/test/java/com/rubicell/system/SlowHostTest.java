@@ -27,6 +27,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -226,6 +227,24 @@ final class SlowHostTest {
     waitUntil(
         "cluster status prints " + text,
         () -> runCommand(cluster, "cluster", "status").standardOutput().contains(text));
+  }
+
+  @Test
+  void majorityThatRestartsThirtyDaysAheadKeepsJournalTime() throws Exception {
+    List<NodeId> majority = cluster.getSettings().getDispatchReplicas().subList(0, 3);
+    for (NodeId node : majority) {
+      cluster.killNode(node);
+      Files.writeString(
+          cluster.getDirectory().getNodeDirectory(node).resolve("jvm.options"),
+          "-Drubicell.initialClockOffsetMillis=" + Duration.ofDays(30).toMillis() + "\n",
+          StandardOpenOption.APPEND);
+    }
+    cluster.start();
+    cluster.waitUntilReady(Duration.ofMinutes(2));
+
+    // After a step, every instruction would be refused as expired.
+    waitForAcceptance();
+    assertTrue(hasLogLine(majority.getFirst(), "The wall clock has stepped"));
   }
 
   private static void waitForAcceptance() throws Exception {

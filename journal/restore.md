@@ -31,7 +31,17 @@ depend on it: settlers replay the entries, and check each seal's carried-state d
 On a contended 32-core machine, `restore --dry-run` took 2.4, 2.7 and 2.8 s after `bench --workload stress --scale 1
 --batteries-per-connection 500 --instructions-per-minute 20 --duration-s 330 --period-s 20`, which has 180,000 batteries and 20
 seals. No log had reached the 32 MiB at which a replica writes its first snapshot, so that is a replay from index 1.
-`RestoreTest` shows that both journals start from archived snapshots. A history of months has not been timed.
+`RestoreTest` shows that both journals start from archived snapshots. Its second restore runs under `gb-balancing/2`.
+
+One cluster with 18,000 batteries, 60 instructions a minute, periods of 2 s and `segment_kib = 128` had its archive copied at four ages. These are the
+seconds of `restore --dry-run` from the archive alone, in three alternating runs on 6 shared CPUs. A history of months has not been timed.
+
+| Seals | Archive, MB | With snapshots | With the snapshots removed |
+|---:|---:|---|---|
+| 79 | 81 | 1.51, 1.60, 1.49 | 1.64, 1.45, 1.54 |
+| 154 | 161 | 1.47, 1.45, 1.52 | |
+| 304 | 320 | 1.56, 1.82, 1.76 | |
+| 604 | 641 | 1.77, 1.99, 1.64 | 2.29, 2.33, 2.45 |
 
 ## Wrong guesses
 

@@ -4,11 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.rubicell.protocol.NodeId;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,8 +47,26 @@ class BootClockTest {
   }
 
   public static void main(String[] arguments) throws IOException {
+    EventLoopGroup group =
+        new MultiThreadIoEventLoopGroup(
+            1, Thread.ofPlatform().daemon().factory(), NioIoHandler.newFactory()) {
+          /** The environment then starts no link thread. */
+          @Override
+          public Iterator<EventExecutor> iterator() {
+            return Collections.emptyIterator();
+          }
+        };
+    var environment =
+        new NettyEnvironment(
+            NodeId.parse("gateway-0"),
+            group.next(),
+            group.next(),
+            group,
+            (_, _) -> null,
+            null,
+            _ -> {});
     long earlierCentiseconds = readUptimeCentiseconds();
-    long centiseconds = BootClock.getNanos() / 10_000_000;
+    long centiseconds = environment.getMonotonicNanos() / 10_000_000;
     // The estimate of the suspended time is too low by any preemption between its two clocks.
     assertTrue(
         centiseconds > earlierCentiseconds - 6_000 && centiseconds <= readUptimeCentiseconds(),

@@ -112,6 +112,13 @@ class NodeContextTest {
   }
 
   @Test
+  void writesTheDeclaredIdAndTheVersionInEachFrame() {
+    ByteBuf frame = MessageRouter.encodeFrame(new BulkEcho(1), 2);
+    assertEquals("00000008" + "7531" + "0002" + "01000000", ByteBufUtil.hexDump(frame));
+    frame.release();
+  }
+
+  @Test
   void exchangesALargeMessage() throws Exception {
     byte[] payload = new byte[3 << 20];
     new Random(1).nextBytes(payload);

@@ -40,4 +40,4 @@ price imports named periods that had begun, and were answered with `period_has_b
 `gb-balancing`, under which the refusals are required. It now repeats such an import for a later period. The repeat is queued behind
 the ruleset, so the refusal can still occur. The check is unchanged. Test: `repeatsAPriceImportWhosePeriodBeganDuringAnOutage`.
 
-Seeds 11422, 13244, 17524 and 17589 had the same cause. A real administrator can make the same mistake: the leader accepts `gb-balancing` although a region has no prices.
+Seeds 11422, 13244, 17524 and 17589 had the same cause. The system was at fault too; see [the review](review-of-checks.md#the-repeated-price-import).

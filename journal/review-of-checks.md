@@ -95,8 +95,19 @@ a subscription, could trigger it. It then lasted for the connection and also cov
 reading of a shard's outage. The guess now needs the connection's first message, covers only 0x87, and ends with a
 subscription (`HiddenReasonCodeTest`).
 
-A library that hides reason codes can still delete an uncommitted reading in two cases:
+A library that hides reason codes can still delete an uncommitted reading if its hub reconnects, resends one message, and neither subscribes
+nor attaches for 5 s. Nothing distinguishes it from MQTT.js.
 
-- A hub reconnects, resends one message, and neither subscribes nor attaches for 5 s. Nothing distinguishes it from MQTT.js.
-- A wrong topic or an invalid payload gets PUBACK 0x90 or 0x99, as at `e105f15`. A DISCONNECT would make the library
-  resend that message for ever.
+0x90 and 0x99 now also come in a DISCONNECT unless the client declares that it reads reason codes. A library may then resend the invalid message
+for ever, so its battery is offline until the firmware is repaired, but it keeps its readings. Tests that expect those PUBACKs make the declaration.
+
+## The repeated price import
+
+`ddf6e93` made the simulated administrator repeat a late price import. A model that had not written it reviewed it.
+
+**Verdict: the check was as strict, but the workload was easier, and that hid a fault of the system.** `missing_prices` is the required
+refusal. But one accepted command stopped every region's dispatch without a warning.
+
+The leader now refuses or postpones a switch to `gb-balancing/2` until every region has prices, and the simulated administrator no longer repeats
+the import for it. The released docs publish `gb-balancing/1` before its prices, so that order stays valid and gets a warning. The repeat is
+accepted for that version alone. Nobody has reviewed this narrowing.

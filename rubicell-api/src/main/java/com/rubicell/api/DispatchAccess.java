@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -140,17 +141,21 @@ public final class DispatchAccess {
             case DispatchReply.Rejected rejected -> rejectionHandler.accept(rejected);
             case DispatchReply.Committed _ when commands.hasNext() ->
                 sendCommands(request, commands, json, rejectionHandler);
-            case DispatchReply.Committed committed ->
-                request.sendJson(
-                    200,
-                    json.put("index", committed.index())
-                        .put("effective_period", committed.effectivePeriod().orElse(null))
-                        .removeNulls());
+            case DispatchReply.Committed committed -> {
+              json.put("index", committed.index())
+                  .put("effective_period", committed.effectivePeriod().orElse(null))
+                  .removeNulls();
+              if (command instanceof DispatchRequest.ChangeBatteries) {
+                sendWithWarnings(request, json);
+              } else {
+                request.sendJson(200, json);
+              }
+            }
             case MarketImport _ ->
                 throw new IllegalStateException("market values need fetchResult");
             case DispatchReply.Imported imported ->
-                request.sendJson(
-                    200,
+                sendWithWarnings(
+                    request,
                     json.put("row_count", imported.rowCount())
                         .put("enrolled_count", imported.enrolledCount())
                         .put("changed_count", imported.changedCount())
@@ -158,6 +163,32 @@ public final class DispatchAccess {
           }
         };
     fetchResult(request, command, resultHandler);
+  }
+
+  /**
+   * Answers with {@code json} and the leader's warnings. The change is committed, so it is answered
+   * even if they are unavailable.
+   */
+  public void sendWithWarnings(ApiRequest request, ObjectNode json) {
+    Consumer<Optional<DispatchReply.Warnings>> responder =
+        reply ->
+            request.resume(
+                () -> {
+                  reply
+                      .map(DispatchReply.Warnings::messages)
+                      .orElse(
+                          List.of(
+                              "the dispatch leader did not check the effect on bookings and prices in time"))
+                      .forEach(message -> json.withArrayProperty("warnings").add(message));
+                  request.sendJson(200, json);
+                });
+    environment.execute(
+        () ->
+            client.sendQuery(
+                request.getCaller().toString(),
+                new DispatchRequest.ListWarnings(),
+                DispatchReply.Warnings.class,
+                responder));
   }
 
   /** Passes the result of {@code command} to {@code resultHandler}, as {@link #fetchReply} does. */

@@ -192,7 +192,7 @@ paths:
                     items: {type: string}
                   warnings:
                     type: array
-                    description: Imported values that are probably in the wrong unit.
+                    description: Values that are probably in the wrong unit, and regions that now cannot deliver a booking or lack prices.
                     items: {type: string}
         default: {$ref: "#/components/responses/Problem"}
   /v1/fleet/exclude:
@@ -731,10 +731,10 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
     UnsentEvent:
       type: object
-      description: Accepted instructions that ended without reaching any battery. One that was replaced within 3 s is not listed.
+      description: Accepted instructions that ended without reaching any battery (unsent), or without any confirming them (unconfirmed). One that was replaced within 3 s is not listed.
       required: [event, index, time, instructions]
       properties:
-        event: {enum: [unsent]}
+        event: {enum: [unsent, unconfirmed]}
         index: {type: integer, format: int64}
         time: {type: string, format: date-time}
         instructions:
@@ -822,6 +822,11 @@ components:
       properties:
         index: {type: integer, format: int64}
         effective_period: {type: integer, format: int64}
+        warnings: {$ref: "#/components/schemas/Warnings"}
+    Warnings:
+      type: array
+      description: Regions that now cannot deliver a booking, or lack prices for gb-balancing. Absent if there are none.
+      items: {type: string}
     MarketImport:
       type: object
       description: Each count is of values, which are one for each region and period.
@@ -884,6 +889,7 @@ components:
         index: {type: integer, format: int64}
         effective_period: {type: integer, format: int64}
         pending: {type: array, items: {$ref: "#/components/schemas/JournaledRuleset"}}
+        warnings: {$ref: "#/components/schemas/Warnings"}
     Rulesets:
       type: object
       required: [period_s, current_period, rulesets]

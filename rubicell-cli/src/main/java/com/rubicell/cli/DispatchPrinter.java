@@ -46,13 +46,9 @@ final class DispatchPrinter {
       case "outcome" -> printSummary(event);
       case "displaced" -> System.out.println("  " + describeDisplacement(event));
       case "at_risk" -> System.out.println("  " + describeDeficit(event));
-      case "unsent" ->
-          event
-              .path("instructions")
-              .forEach(
-                  reference ->
-                      System.out.println(
-                          describeInstruction(reference) + " ended without reaching any battery"));
+      case "unsent" -> printInstructions(event, " ended without reaching any battery");
+      case "unconfirmed" ->
+          printInstructions(event, " ended without confirmation from any battery");
       case "statement" ->
           System.out.println(
               "statement of period "
@@ -121,6 +117,12 @@ final class DispatchPrinter {
         + " lacks "
         + deficit.path("missing_wh")
         + " Wh for it";
+  }
+
+  private static void printInstructions(JsonNode event, String suffix) {
+    event
+        .path("instructions")
+        .forEach(reference -> System.out.println(describeInstruction(reference) + suffix));
   }
 
   private static String describeInstruction(JsonNode reference) {

@@ -70,7 +70,7 @@ public final class RulesetCommand {
               + ruleset.computeDigest().toHex()
               + " applies from "
               + Instant.ofEpochSecond(result.path("effective_period").asLong() * periodSeconds));
-      printOtherPendingRulesets(result);
+      printConsequences(result);
     }
   }
 
@@ -92,11 +92,12 @@ public final class RulesetCommand {
               .requireSuccess()
               .parseJson();
       IO.println("Withdrew the ruleset from " + from);
-      printOtherPendingRulesets(result);
+      printConsequences(result);
     }
   }
 
-  private static void printOtherPendingRulesets(JsonNode result) {
+  private static void printConsequences(JsonNode result) {
+    result.path("warnings").forEach(warning -> System.err.println("warning: " + warning.asText()));
     for (JsonNode entry : result.path("pending")) {
       if (entry.path("effective_period").asLong() != result.path("effective_period").asLong()) {
         System.out.printf(

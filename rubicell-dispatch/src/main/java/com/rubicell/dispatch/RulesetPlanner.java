@@ -37,8 +37,14 @@ final class RulesetPlanner {
   RulesetEntry resolveEffectivePeriod(RulesetEntry ruleset, long timeMillis) {
     long nextPeriod = state.getPeriod(timeMillis) + 1;
     var earliest = new RulesetEntry(ruleset.caller(), nextPeriod, ruleset.canonicalJson());
-    long period =
+    long freePeriod =
         changesBookedAlgorithm(earliest, nextPeriod) ? findLastBookedPeriod() + 1 : nextPeriod;
+    long period =
+        streamUnpricedRegions(ruleset, freePeriod)
+            .mapToLong(state.getMarket()::getFirstPricedPeriod)
+            .filter(pricedPeriod -> pricedPeriod < Long.MAX_VALUE)
+            .max()
+            .orElse(freePeriod);
     return state.getMarket().getRulesets().stream()
         .filter(entry -> entry.effectivePeriod() <= period)
         .reduce(
@@ -53,8 +59,9 @@ final class RulesetPlanner {
   }
 
   /**
-   * Throws an {@link IllegalArgumentException} if a ruleset or withdrawal returns to version 1, or
-   * would settle an accepted instruction with another algorithm, and so at other prices.
+   * Throws an {@link IllegalArgumentException} if a ruleset or withdrawal returns to version 1,
+   * would settle an accepted instruction with another algorithm, and so at other prices, or would
+   * stop the dispatch of a region that has no prices.
    */
   void checkChange(DispatchEntry change, long timeMillis) {
     if (changesBookedAlgorithm(change, state.getPeriod(timeMillis) + 1)) {
@@ -62,6 +69,36 @@ final class RulesetPlanner {
           "the algorithm of a period cannot change once an accepted instruction covers it, and instructions cover the periods before "
               + Instant.ofEpochMilli(state.getPeriodStartMillis(findLastBookedPeriod() + 1)));
     }
+    if (change instanceof RulesetEntry ruleset) {
+      List<String> regionIds =
+          streamUnpricedRegions(ruleset, ruleset.effectivePeriod())
+              .mapToObj(index -> state.getFleet().getRegion(index).getRegionId())
+              .toList();
+      if (!regionIds.isEmpty()) {
+        throw new IllegalArgumentException(
+            "gb-balancing needs bid and offer prices from "
+                + Instant.ofEpochMilli(state.getPeriodStartMillis(ruleset.effectivePeriod()))
+                + "; first import them with 'rubicell market bid-offer-prices' for these regions: "
+                + String.join(", ", regionIds));
+      }
+    }
+  }
+
+  /**
+   * Returns the regions whose missing prices prevent a switch to {@code gb-balancing/2} in {@code
+   * period}. Version 1 of the API allows {@code gb-balancing/1} to precede its prices.
+   */
+  private IntStream streamUnpricedRegions(RulesetEntry entry, long period) {
+    Ruleset ruleset = Ruleset.parseCanonical(entry.canonicalJson());
+    boolean needsPrices =
+        ruleset instanceof Ruleset.GbBalancing
+            && ruleset.hasSpanRule()
+            && !state.getMarket().getTimeline().usesMarketInputs(period);
+    return IntStream.range(0, needsPrices ? state.getRegionCount() : 0)
+        .filter(
+            index ->
+                state.getMarket().getFirstPricedPeriod(index) > period
+                    && state.getFleet().getRegion(index).hasBatteries());
   }
 
   /**

@@ -9,8 +9,8 @@ import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Span;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Finds the accepted instructions that ended without reaching any battery, on every replica. */
 final class UnsentInstructions {
@@ -25,18 +25,43 @@ final class UnsentInstructions {
    * Call it after each entry. The feed has one event for an index, so a report may wait an entry.
    */
   static void addFeedEvent(EventStore events, DeliveryCoordinator delivery, EntryHeader header) {
-    List<DispatchEvent.UnsentInstruction> instructions = new ArrayList<>();
-    for (EventStatus status : events.drainIncompleteDeliveries(header.index())) {
-      if (isUnsent(status, delivery, header.timeMillis())) {
-        instructions.add(
-            new DispatchEvent.UnsentInstruction(
-                status.index(), ((DispatchEvent.Decision) status.event()).instructionId()));
-      }
+    List<EventStatus> statuses = events.drainIncompleteDeliveries(header.index());
+    if (statuses.isEmpty()) {
+      return;
     }
-    if (!instructions.isEmpty()) {
+    long timeMillis = header.timeMillis();
+    var unsent = selectInstructions(statuses, status -> isUnsent(status, delivery, timeMillis));
+    var unconfirmed =
+        selectInstructions(statuses, status -> isUnconfirmed(status, delivery, timeMillis));
+    if (!unsent.isEmpty()) {
+      events.addEvent(header.index(), timeMillis, new DispatchEvent.InstructionsUnsent(unsent));
+      unconfirmed.forEach(instruction -> events.markDeliveryIncomplete(instruction.index()));
+    } else if (!unconfirmed.isEmpty()) {
       events.addEvent(
-          header.index(), header.timeMillis(), new DispatchEvent.InstructionsUnsent(instructions));
+          header.index(), timeMillis, new DispatchEvent.InstructionsUnconfirmed(unconfirmed));
     }
+  }
+
+  private static List<DispatchEvent.UnsentInstruction> selectInstructions(
+      List<EventStatus> statuses, Predicate<EventStatus> filter) {
+    return statuses.stream()
+        .filter(filter)
+        .map(
+            status ->
+                new DispatchEvent.UnsentInstruction(
+                    status.index(), ((DispatchEvent.Decision) status.event()).instructionId()))
+        .toList();
+  }
+
+  /**
+   * Returns whether the instruction has ended, and only unconfirmed setpoints may have started it.
+   */
+  private static boolean isUnconfirmed(
+      EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
+    return status.delivery().unconfirmed() > 0
+        && hasBeenInForce(status, timeMillis)
+        && !hasStarted(status, status.delivery())
+        && delivery.getOpenDelivery(status.index()).equals(DeliveryCounts.ZERO);
   }
 
   /**
@@ -79,9 +104,13 @@ final class UnsentInstructions {
             MIN_SUPERSEDED_SPAN_MILLIS, ((InstructionAccepted) status.event()).durationMillis());
   }
 
-  /** An idle battery already follows an instruction for 0 W. */
   private static boolean mayHaveStarted(EventStatus status, DeliveryCounts counts) {
-    return counts.applied() + counts.continued() + counts.unconfirmed() > 0
+    return counts.unconfirmed() > 0 || hasStarted(status, counts);
+  }
+
+  /** An idle battery already follows an instruction for 0 W. */
+  private static boolean hasStarted(EventStatus status, DeliveryCounts counts) {
+    return counts.applied() + counts.continued() > 0
         || (counts.idle() > 0 && ((InstructionAccepted) status.event()).peakWatts() == 0);
   }
 }

@@ -2,6 +2,7 @@ package com.rubicell.dispatch;
 
 import static com.rubicell.dispatch.BookingFixture.HOUR;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchReply;
@@ -127,6 +128,25 @@ class BookedEnergyTest {
             DispatchRequest.BatteryAction.RETIRE,
             List.of("north-0", "north-1")));
     assertEquals(40_000, requireInsufficient(30, 60, 50_000, "north").availableWatts());
+  }
+
+  @Test
+  void warnsOfBookingsWhoseBatteriesMoveAway() {
+    cluster.requireAccepted(fixture.createBooking("before", 20, 30, 50_000, "south"));
+    cluster.requireAccepted(fixture.createBooking("small", 30, 40, 30_000, "south"));
+    cluster.requireAccepted(fixture.createBooking("power", 40, 50, 40_000, "south"));
+    cluster.requireAccepted(fixture.createBooking("energy", HOUR, 4 * HOUR, 20_000, "south"));
+    assertEquals(List.of(), fetchWarnings());
+
+    moveSouthBatteriesNorth();
+    assertLinesMatch(
+        List.of("region south .* 2 of its bookings, starting with 'power'.*"), fetchWarnings());
+  }
+
+  private List<String> fetchWarnings() {
+    return cluster
+        .runQuery(new DispatchRequest.ListWarnings(), DispatchReply.Warnings.class)
+        .messages();
   }
 
   private void moveSouthBatteriesNorth() {

@@ -71,7 +71,26 @@ class MarketInputTest {
   }
 
   @Test
+  void aSwitchToGbBalancingWaitsForThePricesOfEveryRegion() {
+    long period = getCurrentPeriod() + 5;
+    fixture.appendEntry(createPrices(period - 2, 120));
+    assertRejected(
+        "for these regions: south",
+        publishRuleset(DispatchRequest.Append.NEXT_PERIOD, GB_BALANCING));
+
+    importPrices(period);
+    assertRejected("for these regions: south", publishRuleset(period - 1, GB_BALANCING));
+    assertEquals(
+        Optional.of(period),
+        assertInstanceOf(
+                Committed.class, publishRuleset(DispatchRequest.Append.NEXT_PERIOD, GB_BALANCING))
+            .effectivePeriod());
+    fixture.requireAccepted(fixture.createRequest("across-the-switch", 1000, "north", "south"));
+  }
+
+  @Test
   void aChangeOfAlgorithmWaitsForTheAcceptedInstructions() {
+    importPrices(getCurrentPeriod() + 1);
     long endMillis = fixture.requireAccepted(fixture.createRequest("a", 1000, "north")).endMillis();
     long freePeriod = Math.ceilDiv(endMillis, DispatchFixture.PERIOD_SECONDS * 1000);
     assertRejected(
@@ -107,11 +126,15 @@ class MarketInputTest {
 
   private void startGbBalancing() {
     long period = getCurrentPeriod() + 1;
+    importPrices(period);
     assertInstanceOf(Committed.class, publishRuleset(period, GB_BALANCING));
+    fixture.runForMillis(DispatchFixture.PERIOD_SECONDS * 1000);
+  }
+
+  private void importPrices(long period) {
     fixture.appendEntry(
         new BidOfferPrices(
             CALLER, period, List.of(new RegionPrices(0, 120, 0), new RegionPrices(1, 120, 0))));
-    fixture.runForMillis(DispatchFixture.PERIOD_SECONDS * 1000);
   }
 
   private DispatchReply publishRuleset(long period, Ruleset ruleset) {

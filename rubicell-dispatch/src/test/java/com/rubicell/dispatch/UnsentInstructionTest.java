@@ -11,6 +11,7 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.protocol.NodeRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -114,6 +115,31 @@ class UnsentInstructionTest {
     var outcome = fixture.startSubmission(request, Optional.empty());
     fixture.runForMillis(400);
     assertTrue(outcome.isDone());
+  }
+
+  @Test
+  void reportsAnInstructionWhoseGatewaysFailedAsUnconfirmed() {
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(message instanceof GatewayReport));
+    fixture.requireAccepted(request);
+    fixture.runForMillis(100);
+    fixture.simulation.getNetwork().addFilter((source, _, _) -> source.role() != NodeRole.GATEWAY);
+    fixture.runForMillis(60_000);
+
+    assertEquals(List.of(), listUnsentIds());
+    assertEquals(
+        List.of("a"),
+        fixture.listEvents().stream()
+            .flatMap(
+                status ->
+                    status.event()
+                            instanceof DispatchEvent.InstructionsUnconfirmed(var instructions)
+                        ? instructions.stream()
+                        : Stream.empty())
+            .map(DispatchEvent.UnsentInstruction::instructionId)
+            .toList());
   }
 
   private void pauseFollowers() {

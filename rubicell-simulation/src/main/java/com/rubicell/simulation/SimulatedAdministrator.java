@@ -34,6 +34,9 @@ final class SimulatedAdministrator {
   private final SimulatedCluster cluster;
   private final Queue<Command> unansweredCommands = new ArrayDeque<>();
 
+  /** Only {@code gb-balancing/1} can take effect without prices. */
+  private boolean hasPublishedFirstGbVersion;
+
   SimulatedAdministrator(RunContext context, SimulatedCluster cluster) {
     this.context = context;
     this.cluster = cluster;
@@ -114,10 +117,16 @@ final class SimulatedAdministrator {
 
   private void publishRuleset() {
     int version = context.drawElement(List.of(1, 2, 2));
-    Ruleset ruleset = Ruleset.createDefault(version, 1);
-    if (context.drawBoolean(0.5)) {
+    publishRuleset(
+        context.drawBoolean(0.5)
+            ? new Ruleset.GbBalancing(version, 5_000_000, 2)
+            : Ruleset.createDefault(version, 1));
+  }
+
+  void publishRuleset(Ruleset ruleset) {
+    if (ruleset instanceof Ruleset.GbBalancing) {
+      hasPublishedFirstGbVersion |= !ruleset.hasSpanRule();
       importPrices();
-      ruleset = new Ruleset.GbBalancing(version, 5_000_000, 2);
     }
     enqueueCommand(
         new Append(new RulesetEntry(CALLER, Append.NEXT_PERIOD, ruleset.toCanonicalJson())));
@@ -188,7 +197,8 @@ final class SimulatedAdministrator {
       if (!unansweredCommands.isEmpty()) {
         sendUntilAnswered(unansweredCommands.element());
       }
-      if (command instanceof Append(BidOfferPrices _)
+      if (hasPublishedFirstGbVersion
+          && command instanceof Append(BidOfferPrices _)
           && answer instanceof MarketImport report
           && report.values().stream()
               .anyMatch(value -> value.result() == MarketImport.Result.PERIOD_HAS_BEGUN)) {

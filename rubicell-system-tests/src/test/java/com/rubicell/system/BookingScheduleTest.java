@@ -220,11 +220,16 @@ class BookingScheduleTest {
   void retiredBatteryCannotBeBooked() throws IOException {
     Instant start = Instant.now().plusSeconds(3600);
     assertEquals(5_000, fetchExportWatts("leaving", start));
+    requireAccepted(
+        createConstant("stranded", "leaving", 100, 60).withStartAt(start.plusSeconds(600)));
     try (ApiClient administrator =
         settling.cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
-      administrator.postJson(
-          "/v1/fleet/retire",
-          new ObjectMapper().readTree("{\"battery_ids\": [\"battery-leaving\"]}"));
+      JsonNode answer =
+          administrator.postJson(
+              "/v1/fleet/retire",
+              new ObjectMapper().readTree("{\"battery_ids\": [\"battery-leaving\"]}"));
+      document.assertValidResponse("POST", "/v1/fleet/retire", 200, answer);
+      assertTrue(answer.path("warnings").toString().contains("'stranded'"), answer::toString);
     }
     assertEquals(
         "insufficient_capacity",

@@ -1,5 +1,6 @@
 package com.rubicell.system;
 
+import static com.rubicell.system.SettlingCluster.formatHalfHour;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,8 +9,6 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.security.AccessRole;
-import com.rubicell.settlement.LondonCalendar;
-import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
 import com.rubicell.settlement.statement.Statement;
 import java.math.BigDecimal;
@@ -17,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.NumberFormat;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +37,6 @@ import org.openqa.selenium.By;
 @SuppressWarnings("NullAway.Init")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class ConsoleSettlementTest {
-  private static final int HALF_HOUR_SECONDS = 1800;
   private static final String SUM_AMOUNTS_SCRIPT =
       """
       const [json, id] = arguments;
@@ -242,26 +239,7 @@ final class ConsoleSettlementTest {
   @Order(Integer.MAX_VALUE)
   void showsInstructionsAndTheSystemPriceUnderGbBalancing() throws Exception {
     browser.logIn(fixture.cluster, "viewer");
-    postAsAdministrator(
-        "/v1/rulesets",
-        new String(new Ruleset.GbBalancing(2, 0, 30).toCanonicalJson(), StandardCharsets.UTF_8));
-    TestCluster.waitUntil(
-        "gb-balancing/2 is in force",
-        () ->
-            fixture
-                .apiClient
-                .getJson("/v1/regions/north/market-inputs")
-                .at("/periods/0/algorithm")
-                .asText()
-                .equals("gb-balancing/2"));
-    var prices =
-        new StringBuilder("nationalGridBmUnit,settlementDate,settlementPeriod,pairId,bid,offer\n");
-    for (int offsetSeconds : List.of(0, HALF_HOUR_SECONDS)) {
-      prices.append(
-          "north,%1$s,1,0,9000\nnorth,%1$s,-1,0,9000\n"
-              .formatted(formatHalfHour(Instant.now().getEpochSecond() + offsetSeconds)));
-    }
-    postAsAdministrator("/v1/market/bid-offer-prices", prices.toString());
+    fixture.startGbBalancing("north", "south");
     StatementSummary summary = fixture.dispatchAndWaitForDelivery();
     openStatement(summary);
     browser.waitForText("#statement", "System price\\s+£0.00\\s+per MWh · provisional");
@@ -294,11 +272,5 @@ final class ConsoleSettlementTest {
         fixture.cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
       client.send("POST", path, "", body.getBytes(StandardCharsets.UTF_8)).requireSuccess();
     }
-  }
-
-  private static String formatHalfHour(long second) {
-    return LondonCalendar.computeSettlementDate(second)
-        + ","
-        + LondonCalendar.computeSettlementPeriod(second, HALF_HOUR_SECONDS);
   }
 }

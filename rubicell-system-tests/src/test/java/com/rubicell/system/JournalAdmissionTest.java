@@ -1,5 +1,6 @@
 package com.rubicell.system;
 
+import static com.rubicell.system.SettlingCluster.formatHalfHour;
 import static com.rubicell.system.TestCluster.runCommand;
 import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,7 +19,6 @@ import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.security.AccessRole;
-import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.testkit.ExampleBattery;
 import java.math.BigDecimal;
@@ -202,12 +202,6 @@ final class JournalAdmissionTest {
             inputName,
             Files.writeString(directory.resolve(inputName + ".csv"), content))
         .requireSuccess();
-  }
-
-  private static String formatHalfHour(long second) {
-    return LondonCalendar.computeSettlementDate(second)
-        + ","
-        + LondonCalendar.computeSettlementPeriod(second, 1_800);
   }
 
   private static Path writeRuleset() throws Exception {

@@ -1,5 +1,6 @@
 package com.rubicell.system;
 
+import static com.rubicell.system.SettlingCluster.formatHalfHour;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -8,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.security.AccessRole;
-import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
@@ -34,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MarketInputsTest {
   private static final int PERIOD_SECONDS = SettlingCluster.PERIOD_SECONDS;
-  private static final int HALF_HOUR_SECONDS = 1_800;
 
   @TempDir private static Path directory;
   private static SettlingCluster fixture;
@@ -58,6 +57,11 @@ class MarketInputsTest {
   @Test
   @Order(1)
   void aPendingRulesetIsShownAndCanBeWithdrawn() throws Exception {
+    assertContains(
+        "for these regions: north",
+        publishRuleset(new Ruleset.GbBalancing(2, 0, 30)).standardError());
+    fixture.importPrices(getCurrentPeriod(), "12000", "north");
+
     Instant mistakeStart = getPeriodStart(getCurrentPeriod() + 300);
     publishRuleset(new Ruleset.GbBalancing(2, 999, 30), "--from=" + mistakeStart).requireSuccess();
     assertContains(
@@ -77,13 +81,22 @@ class MarketInputsTest {
     TestCluster.waitUntil(
         "gb-balancing/2 is in force",
         () -> fetchValues(0).path("algorithm").asText().equals("gb-balancing/2"));
+    Path fleetFile =
+        Files.writeString(
+            directory.resolve("south.csv"),
+            "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh\nthird,south,5000,5000,13500\n");
+    assertContains(
+        "region south has no bid and offer prices", runCommand("fleet", "import", fleetFile));
     assertEquals(
         "missing_prices",
-        submitInstruction("\"power_w\":3000,\"duration_s\":2").path("reason").asText());
-    assertEquals("accepted", submitInstruction("\"cease\":true").path("outcome").asText());
+        submitInstruction("south", "\"power_w\":3000,\"duration_s\":2").path("reason").asText());
+    assertEquals("accepted", submitInstruction("south", "\"cease\":true").path("outcome").asText());
 
-    importPrices(getCurrentPeriod(), "12000");
-    assertContains("12000.00000", runCommand("market", "show", "north"));
+    fixture.importPrices(getCurrentPeriod(), "12000", "south");
+    assertContains("12000.00000", runCommand("market", "show", "south"));
+    assertEquals(
+        "insufficient_capacity",
+        submitInstruction("south", "\"power_w\":3000,\"duration_s\":2").path("reason").asText());
     assertEquals(
         "accepted",
         submitInstruction("\"power_w\":3000,\"duration_s\":2").path("outcome").asText());
@@ -104,7 +117,7 @@ class MarketInputsTest {
     assertTrue(fetchValues(period).path("fixed").asBoolean());
     assertEquals(
         "fixed_by_instruction", importBaseline(start, "-100").at("/refused/0/reason").asText());
-    JsonNode result = importPrices(period, "99999");
+    JsonNode result = fixture.importPrices(period, "99999", "north");
     assertEquals(
         List.of(start.toString()),
         result
@@ -170,11 +183,18 @@ class MarketInputsTest {
   }
 
   private static JsonNode submitInstruction(String members) throws IOException {
+    return submitInstruction("north", members);
+  }
+
+  private static JsonNode submitInstruction(String regionId, String members) throws IOException {
     String json =
         """
-        {"instruction_id":"i-%d","issued_at":"%s","regions":["north"],"price_per_mwh":0,%s}"""
+        {"instruction_id":"i-%d","issued_at":"%s","regions":["%s"],"price_per_mwh":0,%s}"""
             .formatted(
-                System.nanoTime(), Instant.ofEpochMilli(System.currentTimeMillis()), members);
+                System.nanoTime(),
+                Instant.ofEpochMilli(System.currentTimeMillis()),
+                regionId,
+                members);
     return fixture
         .apiClient
         .send("POST", "/v1/instructions", "application/json", json.getBytes(UTF_8))
@@ -194,18 +214,6 @@ class MarketInputsTest {
         "system-prices",
         "settlementDate,settlementPeriod,createdDateTime,systemSellPrice\n%s,%s,%s"
             .formatted(formatHalfHour(period * PERIOD_SECONDS), creationTime, price));
-  }
-
-  /** Includes the next half hour, which may begin meanwhile. */
-  private static JsonNode importPrices(long period, String offerPrice) throws IOException {
-    var csv =
-        new StringBuilder("nationalGridBmUnit,settlementDate,settlementPeriod,pairId,bid,offer\n");
-    for (long second : List.of(period * PERIOD_SECONDS, period * PERIOD_SECONDS + 60)) {
-      csv.append(
-          "north,%1$s,1,0,%2$s\nnorth,%1$s,-1,0,%2$s\n"
-              .formatted(formatHalfHour(second), offerPrice));
-    }
-    return importFile("bid-offer-prices", csv.toString());
   }
 
   private static JsonNode importBaseline(Instant start, String megawatts) throws IOException {
@@ -236,12 +244,6 @@ class MarketInputsTest {
                             .requireSuccess()
                             .body()))
                 .filter(condition));
-  }
-
-  private static String formatHalfHour(long second) {
-    return LondonCalendar.computeSettlementDate(second)
-        + ","
-        + LondonCalendar.computeSettlementPeriod(second, HALF_HOUR_SECONDS);
   }
 
   private static long getCurrentPeriod() {

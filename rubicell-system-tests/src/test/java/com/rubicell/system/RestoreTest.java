@@ -57,6 +57,7 @@ class RestoreTest {
 
       assertSurvivingDisksLoseNothing(fixture);
 
+      fixture.startGbBalancing("north", "south");
       Receipt archivedReceipt = submitLongInstructions(fixture, "archived");
       waitUntilArchived(fixture);
       excludeBatteryAfterLastArchivedSeal(cluster);
@@ -219,6 +220,11 @@ class RestoreTest {
       assertTrue(
           statement.findValuesAsText("instructed_j").stream().allMatch("0"::equals),
           statement.toString());
+      // Under gb-balancing, a cease unwinds each accepted offer with an equal bid.
+      for (JsonNode result : statement.findParents("offer_j")) {
+        assertEquals(
+            result.get("offer_j").asLong(), -result.get("bid_j").asLong(), statement.toString());
+      }
     }
   }
 

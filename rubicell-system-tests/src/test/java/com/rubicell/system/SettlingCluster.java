@@ -16,10 +16,13 @@ import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.security.AccessRole;
+import com.rubicell.settlement.LondonCalendar;
+import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.testkit.PythonVerifier;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -160,6 +163,56 @@ final class SettlingCluster implements AutoCloseable {
     waitForStatus(gateway, "connections", count -> count.asInt() >= 2);
     long readingCount = waitForStatus(gateway, "readings_committed", JsonNode::isNumber).asLong();
     waitForStatus(gateway, "readings_committed", count -> count.asLong() > readingCount);
+  }
+
+  /**
+   * Imports prices for the half hour of {@code period}, and for the next if it begins within a
+   * minute.
+   */
+  JsonNode importPrices(long period, String offerPrice, String... regionIds) throws IOException {
+    var csv =
+        new StringBuilder("nationalGridBmUnit,settlementDate,settlementPeriod,pairId,bid,offer\n");
+    for (String regionId : regionIds) {
+      for (long second : List.of(period * PERIOD_SECONDS, period * PERIOD_SECONDS + 60)) {
+        csv.append(
+            "%1$s,%2$s,1,0,%3$s\n%1$s,%2$s,-1,0,%3$s\n"
+                .formatted(regionId, formatHalfHour(second), offerPrice));
+      }
+    }
+    return postAsAdministrator(
+        "/v1/market/bid-offer-prices", "text/csv", csv.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Imports an offer price of 9,000 GBP and a bid price of 0, and waits for {@code gb-balancing/2}.
+   */
+  void startGbBalancing(String... regionIds) throws Exception {
+    importPrices(Instant.now().getEpochSecond() / PERIOD_SECONDS, "9000", regionIds);
+    postAsAdministrator(
+        "/v1/rulesets", "application/json", new Ruleset.GbBalancing(2, 0, 30).toCanonicalJson());
+    TestCluster.waitUntil(
+        "gb-balancing/2 is in force",
+        () ->
+            apiClient
+                .getJson("/v1/regions/north/market-inputs")
+                .at("/periods/0/algorithm")
+                .asText()
+                .equals("gb-balancing/2"));
+  }
+
+  private JsonNode postAsAdministrator(String path, String contentType, byte[] body)
+      throws IOException {
+    try (ApiClient administrator =
+        cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
+      return administrator.send("POST", path, contentType, body).requireSuccess().parseJson();
+    }
+  }
+
+  /** Returns the settlement date and period of {@code second}, as two CSV fields. */
+  static String formatHalfHour(long second) {
+    return LondonCalendar.computeSettlementDate(second)
+        + ","
+        + LondonCalendar.computeSettlementPeriod(second, 1_800);
   }
 
   /** Enrols the battery of {@link #uploadLateReading}. */

@@ -50,7 +50,7 @@ class BootClockTest {
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
             1, Thread.ofPlatform().daemon().factory(), NioIoHandler.newFactory()) {
-          /** The environment then starts no link thread. */
+          // The environment then starts no link thread.
           @Override
           public Iterator<EventExecutor> iterator() {
             return Collections.emptyIterator();

@@ -121,7 +121,8 @@ final class ConsoleOverview {
           unsent.instructions().forEach(instruction -> unsentIndexes.add(instruction.index()));
           notices.add(json);
         }
-        case DispatchEvent.SealIncomplete _ -> notices.add(json);
+        case DispatchEvent.SealIncomplete _, DispatchEvent.InstructionsUnconfirmed _ ->
+            notices.add(json);
         case DispatchEvent.StatementPublished _ -> {}
       }
     }

@@ -14,6 +14,7 @@ import com.rubicell.model.dispatch.StatementDigest;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 
 /** Writes outcomes and feed events as JSON. */
 public final class OutcomeFormatter {
@@ -138,17 +139,10 @@ public final class OutcomeFormatter {
             .put("last_period", seal.lastPeriod());
         Arrays.stream(seal.missingShards()).forEach(json.putArray("missing_shards")::add);
       }
-      case DispatchEvent.InstructionsUnsent unsent -> {
-        ArrayNode instructions = json.put("event", "unsent").putArray("instructions");
-        unsent
-            .instructions()
-            .forEach(
-                instruction ->
-                    instructions
-                        .addObject()
-                        .put("instruction_id", instruction.instructionId())
-                        .put("instruction_index", instruction.index()));
-      }
+      case DispatchEvent.InstructionsUnsent(var instructions) ->
+          putInstructions(json.put("event", "unsent"), instructions);
+      case DispatchEvent.InstructionsUnconfirmed(var instructions) ->
+          putInstructions(json.put("event", "unconfirmed"), instructions);
       case DispatchEvent.StatementPublished(StatementDigest statement) ->
           json.put("event", "statement")
               .put("period", statement.period())
@@ -160,6 +154,17 @@ public final class OutcomeFormatter {
 
   static String formatTime(long unixMillis) {
     return Instant.ofEpochMilli(unixMillis).toString();
+  }
+
+  private static void putInstructions(
+      ObjectNode json, List<DispatchEvent.UnsentInstruction> instructions) {
+    ArrayNode elements = json.putArray("instructions");
+    for (DispatchEvent.UnsentInstruction instruction : instructions) {
+      elements
+          .addObject()
+          .put("instruction_id", instruction.instructionId())
+          .put("instruction_index", instruction.index());
+    }
   }
 
   private static void putRefusal(ObjectNode json, RefusalReason reason, long availableWatts) {

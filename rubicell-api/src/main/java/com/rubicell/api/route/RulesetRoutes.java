@@ -87,15 +87,17 @@ public final class RulesetRoutes {
           if (result instanceof DispatchReply.Rejected rejected) {
             throw DispatchAccess.createRejection(rejected.detail());
           }
-          access.sendQuery(
+          access.fetchReply(
               request,
               new DispatchRequest.ListRulesets(),
               DispatchReply.Rulesets.class,
-              reply -> formatChange((DispatchReply.Committed) result, reply));
+              reply ->
+                  access.sendWithWarnings(
+                      request, formatChange((DispatchReply.Committed) result, reply)));
         });
   }
 
-  private JsonNode formatChange(DispatchReply.Committed committed, DispatchReply.Rulesets reply) {
+  private ObjectNode formatChange(DispatchReply.Committed committed, DispatchReply.Rulesets reply) {
     ObjectNode body =
         JsonNodeFactory.instance
             .objectNode()

@@ -83,6 +83,8 @@ function describeNotice(notice) {
       return `${notice.caused_by} left the booking ${formatReference(notice)} short of ${formatWattHours(notice.missing_wh)} in ${notice.region_id}`;
     case "unsent":
       return `${formatIds(notice.instructions.map(formatReference))} ended without reaching any battery`;
+    case "unconfirmed":
+      return `${formatIds(notice.instructions.map(formatReference))} ended without confirmation from any battery`;
     case "seal_incomplete":
       return `Seal ${notice.seal} lacks readings of shard ${notice.missing_shards.join(", ")}; corrections will follow`;
   }

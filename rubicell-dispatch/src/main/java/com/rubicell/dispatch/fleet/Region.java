@@ -7,6 +7,7 @@ import com.rubicell.dispatch.split.Direction;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.SortedMap;
@@ -222,6 +223,18 @@ public final class Region {
               : 0;
     }
     return watts;
+  }
+
+  /** Sums the power limits of the batteries at {@code offsets} that are in service. */
+  public long sumLimitWatts(BitSet offsets, Direction direction) {
+    var offsetsInService = (BitSet) offsets.clone();
+    streamOffsetsOutOfService().forEach(offsetsInService::clear);
+    return offsetsInService.stream().mapToLong(offset -> getLimitWatts(offset, direction)).sum();
+  }
+
+  /** Returns whether a battery is in the region, excluded or not. */
+  public boolean hasBatteries() {
+    return countExcluded() > 0 || Arrays.stream(countByState()).sum() > 0;
   }
 
   public int countExcluded() {

@@ -127,6 +127,11 @@ public final class MarketLedger {
     return Collections.unmodifiableList(rulesets);
   }
 
+  /** Returns the period from which the region always has prices, or {@link Long#MAX_VALUE}. */
+  public long getFirstPricedPeriod(int regionIndex) {
+    return getRegion(regionIndex).getFirstPricedPeriod();
+  }
+
   public RulesetTimeline getTimeline() {
     return timeline;
   }

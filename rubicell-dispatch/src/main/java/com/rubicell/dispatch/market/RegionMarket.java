@@ -78,6 +78,11 @@ final class RegionMarket {
     return coveredPeriods.contains(period);
   }
 
+  /** Returns {@link Long#MAX_VALUE} if no prices were imported. */
+  long getFirstPricedPeriod() {
+    return importedPrices.isEmpty() ? Long.MAX_VALUE : importedPrices.firstKey();
+  }
+
   boolean hasImportedPrices(long period) {
     return importedPrices.containsKey(period);
   }

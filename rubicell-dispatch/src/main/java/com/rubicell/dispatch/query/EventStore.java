@@ -33,8 +33,8 @@ public final class EventStore {
   private long maxSnapshotBytes = SizeLimits.SHARED_SNAPSHOT_BYTES;
 
   /**
-   * The instructions that have had setpoints closed as undelivered or superseded since the last
-   * drain.
+   * The instructions that have had setpoints closed as undelivered, superseded or unconfirmed since
+   * the last drain.
    */
   private final Set<Long> incompleteIndexes = new TreeSet<>();
 
@@ -86,14 +86,15 @@ public final class EventStore {
         lastUnsentMillis);
   }
 
-  /** Returns the time of the latest {@link DispatchEvent.InstructionsUnsent}, or 0. */
+  /** Returns the time of the latest event about unsent or unconfirmed instructions, or 0. */
   public long getLastUnsentMillis() {
     return lastUnsentMillis;
   }
 
   /**
-   * Returns the instructions that have had setpoints closed as undelivered or superseded since the
-   * last call. Keeps them for the next call if entry {@code index} already has an event.
+   * Returns the instructions that have had setpoints closed as undelivered, superseded or
+   * unconfirmed since the last call. Keeps them for the next call if entry {@code index} already
+   * has an event.
    */
   public List<EventStatus> drainIncompleteDeliveries(long index) {
     if (incompleteIndexes.isEmpty() || findChunk(index).isPresent()) {
@@ -106,6 +107,11 @@ public final class EventStore {
     }
     incompleteIndexes.clear();
     return statuses;
+  }
+
+  /** Includes the instruction in the next {@link #drainIncompleteDeliveries}. */
+  public void markDeliveryIncomplete(long instructionIndex) {
+    incompleteIndexes.add(instructionIndex);
   }
 
   /** Returns the index of the newest event that was discarded, or 0. */
@@ -129,7 +135,8 @@ public final class EventStore {
       chunks.add(new EventChunk(EventChunk.Snapshot.EMPTY));
     }
     chunks.getLast().addEvent(index, timeMillis, event);
-    if (event instanceof DispatchEvent.InstructionsUnsent) {
+    if (event instanceof DispatchEvent.InstructionsUnsent
+        || event instanceof DispatchEvent.InstructionsUnconfirmed) {
       lastUnsentMillis = timeMillis;
     }
   }
@@ -176,8 +183,8 @@ public final class EventStore {
   /** Adds final delivery counts to an accepted instruction, and raises its greatest shortfall. */
   public void updateCounters(
       long instructionIndex, DeliveryCounts closedCounts, long shortfallWatts) {
-    if (closedCounts.undelivered() + closedCounts.superseded() > 0) {
-      incompleteIndexes.add(instructionIndex);
+    if (closedCounts.undelivered() + closedCounts.superseded() + closedCounts.unconfirmed() > 0) {
+      markDeliveryIncomplete(instructionIndex);
     }
     findChunk(instructionIndex)
         .ifPresent(chunk -> chunk.updateCounters(instructionIndex, closedCounts, shortfallWatts));

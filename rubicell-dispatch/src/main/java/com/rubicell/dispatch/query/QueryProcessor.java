@@ -128,6 +128,9 @@ public final class QueryProcessor {
                   * (((DispatchRequest.GetFleet) query).startMillis().isPresent()
                       ? PAUSE_NANOS_PER_PROJECTED_BATTERY
                       : PAUSE_NANOS_PER_BATTERY);
+          case DispatchReply.Warnings _ ->
+              (state.getFleet().getBatteryCount() + (long) state.getSchedule().countLevels())
+                  * PAUSE_NANOS_PER_BATTERY;
           case DispatchReply.RegionSchedule schedule ->
               schedule.spans().size() * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Events events ->
@@ -187,6 +190,9 @@ public final class QueryProcessor {
           EntryValidator.findImportError(state, part)
               .orElse(new DispatchReply.Rejected("", List.of()));
       case DispatchRequest.ListMarketValues marketQuery -> listMarketValues(marketQuery);
+      case DispatchRequest.ListWarnings _ ->
+          RegionWarnings.listWarnings(
+              state, createPlanner(log.getTimeMillis()), log.getTimeMillis());
       case DispatchRequest.ListRulesets _ ->
           new DispatchReply.Rulesets(
               List.copyOf(state.getMarket().getRulesets()), state.getPeriod(log.getTimeMillis()));

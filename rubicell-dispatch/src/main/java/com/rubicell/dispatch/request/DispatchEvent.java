@@ -13,7 +13,8 @@ public sealed interface DispatchEvent
     permits DispatchEvent.Decision,
         DispatchEvent.StatementPublished,
         DispatchEvent.SealIncomplete,
-        DispatchEvent.InstructionsUnsent {
+        DispatchEvent.InstructionsUnsent,
+        DispatchEvent.InstructionsUnconfirmed {
 
   /** The entry that decided an instruction id. */
   sealed interface Decision extends DispatchEvent
@@ -110,6 +111,12 @@ public sealed interface DispatchEvent
   /** Accepted instructions that have ended without reaching any battery. */
   @Since(2)
   record InstructionsUnsent(List<UnsentInstruction> instructions) implements DispatchEvent {}
+
+  /**
+   * Accepted instructions that have ended, which a battery may have started but none has confirmed.
+   */
+  @Since(2)
+  record InstructionsUnconfirmed(List<UnsentInstruction> instructions) implements DispatchEvent {}
 
   /** The instruction that entry {@code index} accepted. */
   record UnsentInstruction(long index, String instructionId) {}

@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,7 +20,8 @@ public sealed interface DispatchReply
         DispatchReply.RegionSchedule,
         DispatchReply.Batteries,
         DispatchReply.Rulesets,
-        MarketValues {
+        MarketValues,
+        DispatchReply.Warnings {
 
   /** The answer to a submitted instruction. */
   sealed interface Outcome extends DispatchReply
@@ -66,6 +68,13 @@ public sealed interface DispatchReply
 
   /** The command is invalid and changed nothing. */
   record Rejected(String detail, List<BatteryError> batteryErrors) implements CommandResult {}
+
+  /**
+   * What the journaled fleet and rulesets will make undeliverable, in sentences for an
+   * administrator.
+   */
+  @Since(2)
+  record Warnings(List<String> messages) implements DispatchReply {}
 
   /** Why a command is invalid for one battery. */
   record BatteryError(String batteryId, String detail) {}

@@ -6,6 +6,7 @@ import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
+import com.rubicell.protocol.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -83,7 +84,12 @@ public sealed interface DispatchRequest
           ListRulesets,
           ListMarketValues,
           FindImportConflicts,
-          ListBatteries {}
+          ListBatteries,
+          ListWarnings {}
+
+  /** Answered with {@link DispatchReply.Warnings}. */
+  @Since(2)
+  record ListWarnings() implements Query {}
 
   /** Answered with {@link DispatchReply.Events} that holds the id's outcome, or nothing. */
   record FindOutcome(String instructionId) implements Query {}

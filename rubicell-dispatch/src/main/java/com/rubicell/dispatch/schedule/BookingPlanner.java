@@ -17,9 +17,14 @@ import com.rubicell.model.dispatch.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -145,6 +150,51 @@ public final class BookingPlanner {
                           : (watts > 0 ? exporters : importers)[i].encodeShares(watts));
         });
     return new Splitter.Feasible(List.of(splits));
+  }
+
+  /**
+   * Returns the region's bookings that lack energy, or whose peak exceeds the power of the
+   * batteries that remain after the planned transfers.
+   */
+  public List<Level> listUndeliverableBookings(int regionIndex) {
+    List<Level> levels = schedule.getLevels(regionIndex);
+    if (!schedule.hasBookingAfter(regionIndex, timeMillis, timeMillis)) {
+      return List.of();
+    }
+    long[] missingWattHours = projection.computeMissingWattHours(regionIndex, levels);
+    Map<Direction, Long> remainingWatts = new EnumMap<>(Direction.class);
+    for (Direction direction : Direction.values()) {
+      remainingWatts.put(direction, sumRemainingWatts(regionIndex, direction));
+    }
+    return IntStream.range(0, levels.size())
+        .filter(i -> missingWattHours[i] > 0 || exceedsPower(levels.get(i), remainingWatts))
+        .mapToObj(levels::get)
+        .filter(level -> level.span().startMillis() > timeMillis)
+        .toList();
+  }
+
+  private boolean exceedsPower(Level level, Map<Direction, Long> remainingWatts) {
+    return level.span().endMillis() > transfers.getEffectiveMillis()
+        && Arrays.stream(level.profile().extractPoints(level.span()).watts())
+            .anyMatch(
+                watts ->
+                    Math.abs(watts)
+                        > remainingWatts.getOrDefault(
+                            watts > 0 ? Direction.EXPORT : Direction.IMPORT, 0L));
+  }
+
+  private long sumRemainingWatts(int regionIndex, Direction direction) {
+    Region region = fleet.getRegion(regionIndex);
+    ToLongFunction<Transfer> transferWatts =
+        transfer ->
+            fleet
+                .getRegion(transfer.getSourceIndex())
+                .sumLimitWatts(transfer.getOffsets(), direction);
+    var allOffsets = new BitSet();
+    allOffsets.set(0, region.getOffsetCount());
+    return region.sumLimitWatts(allOffsets, direction)
+        - transfers.listDepartures(regionIndex).stream().mapToLong(transferWatts).sum()
+        + transfers.listArrivals(regionIndex).stream().mapToLong(transferWatts).sum();
   }
 
   private SpanBatteries projectBatteries(

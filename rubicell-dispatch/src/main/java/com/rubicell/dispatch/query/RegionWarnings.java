@@ -1,0 +1,57 @@
+package com.rubicell.dispatch.query;
+
+import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.market.MarketLedger;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.schedule.BookingPlanner;
+import com.rubicell.dispatch.schedule.Schedule;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Describes the regions that cannot deliver their bookings, or will refuse instructions. */
+final class RegionWarnings {
+  private RegionWarnings() {}
+
+  static DispatchReply.Warnings listWarnings(
+      DispatchState state, BookingPlanner planner, long timeMillis) {
+    OptionalLong marketPeriod =
+        findNextMarketPeriod(state.getMarket(), state.getPeriod(timeMillis) + 1);
+    List<String> messages = new ArrayList<>();
+    for (int regionIndex = 0; regionIndex < state.getRegionCount(); regionIndex++) {
+      Region region = state.getFleet().getRegion(regionIndex);
+      List<Schedule.Level> bookings = planner.listUndeliverableBookings(regionIndex);
+      if (!bookings.isEmpty()) {
+        long firstIndex = bookings.getFirst().instructionIndex();
+        messages.add(
+            "region "
+                + region.getRegionId()
+                + " lacks the power or energy for "
+                + bookings.size()
+                + " of its bookings, starting with '"
+                + state.getEvents().findInstructionId(firstIndex).orElse("#" + firstIndex)
+                + "'; they are settled as accepted unless the operator amends or cancels them");
+      }
+      if (marketPeriod.isPresent()
+          && state.getMarket().getFirstPricedPeriod(regionIndex) > marketPeriod.getAsLong()
+          && region.hasBatteries()) {
+        messages.add(
+            "region "
+                + region.getRegionId()
+                + " has no bid and offer prices for gb-balancing at "
+                + Instant.ofEpochMilli(state.getPeriodStartMillis(marketPeriod.getAsLong()))
+                + ", and refuses instructions until 'rubicell market bid-offer-prices' imports them");
+      }
+    }
+    return new DispatchReply.Warnings(messages);
+  }
+
+  private static OptionalLong findNextMarketPeriod(MarketLedger market, long firstPeriod) {
+    return market.getRulesets().stream()
+        .mapToLong(ruleset -> Math.max(firstPeriod, ruleset.effectivePeriod()))
+        .filter(market.getTimeline()::usesMarketInputs)
+        .min();
+  }
+}

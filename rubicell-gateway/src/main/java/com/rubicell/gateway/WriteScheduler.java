@@ -1,5 +1,6 @@
 package com.rubicell.gateway;
 
+import com.rubicell.dispatch.delivery.gateway.Ablation;
 import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.dispatch.delivery.gateway.BatterySink;
 import com.rubicell.model.battery.Continuation;
@@ -174,7 +175,7 @@ final class WriteScheduler implements BatterySink {
     long dueMillis =
         grantAgeMillis >= MAX_DEFERRING_GRANT_AGE_MILLIS
             ? NO_DEADLINE - 1
-            : nowMillis - (isFanOutActive ? FAN_OUT_HOLD_MILLIS : 0);
+            : nowMillis - (isFanOutActive && !Ablation.WRITE_HOLD ? FAN_OUT_HOLD_MILLIS : 0);
     isFanOutActive = false;
     for (int index = 0; index < deadlinesMillis.length; index++) {
       if (deadlinesMillis[index] <= dueMillis) {

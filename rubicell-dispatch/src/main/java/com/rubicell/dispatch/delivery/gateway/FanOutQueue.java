@@ -48,7 +48,7 @@ public final class FanOutQueue {
     clear();
     dueRows.or(rows);
     for (int row = rows.nextSetBit(0); row != NO_ROW; row = rows.nextSetBit(row + 1)) {
-      if (linkClassByRow.applyAsInt(row) <= MAX_LONG_LINK_CLASS) {
+      if (!Ablation.LONG_FIRST && linkClassByRow.applyAsInt(row) <= MAX_LONG_LINK_CLASS) {
         longRows.set(row);
       }
     }

@@ -299,7 +299,9 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     update.enrolmentChanges().ifPresent(this::applyEnrolmentChanges);
 
-    long dueMillis = clock.getNowMillis() + (long) DUE_MILLIS_PER_REGION * update.regions().size();
+    long dueMillis =
+        clock.getNowMillis()
+            + (Ablation.OVERTAKING ? 0L : DUE_MILLIS_PER_REGION) * update.regions().size();
     for (RegionFeed feed : update.regions()) {
       getRegion(feed.key().regionIndex())
           .applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis(), dueMillis);

@@ -48,8 +48,10 @@ final class InFlightSetpoints {
   /** After an expiry, more setpoints would only lengthen the queue that may have caused it. */
   static boolean hasRoom(BatterySession session) {
     BatteryLink link = session.link;
-    return session.getAttemptCount()
-        <= (link.hasFailed() ? 0 : link.getMinRoundTripMillis() / PIPELINE_INTERVAL_MILLIS);
+    return Ablation.PIPELINE
+        ? session.getAttemptCount() == 0
+        : session.getAttemptCount()
+            <= (link.hasFailed() ? 0 : link.getMinRoundTripMillis() / PIPELINE_INTERVAL_MILLIS);
   }
 
   /** Returns false if the setpoint filled the slice. */

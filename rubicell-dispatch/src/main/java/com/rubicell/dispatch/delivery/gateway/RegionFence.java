@@ -43,7 +43,7 @@ public final class RegionFence {
   public void addAnnouncement(long entryIndex, long nowMillis) {
     announcedIndex = entryIndex;
     updateCredit(nowMillis);
-    if (creditMillis > 0) {
+    if (!Ablation.PAUSE && creditMillis > 0) {
       pausedUntilIndex = entryIndex;
     }
   }

@@ -79,14 +79,20 @@ final class SendLimiter {
     boolean isExpiring = hasSample && expiredCount * (long) THRESHOLD_DIVISOR >= capacity;
     // Jitter delays some answers, and a standing queue all of them.
     boolean wasQueueing = isQueueing;
-    isQueueing = hasSample && minQueueingMillis >= 2 * DELAY_MILLIS && 2L * answerCount >= capacity;
+    isQueueing =
+        !Ablation.DELAY_SIGNAL
+            && hasSample
+            && minQueueingMillis >= 2 * DELAY_MILLIS
+            && 2L * answerCount >= capacity;
     if (isExpiring || (isQueueing && wasQueueing)) {
       bottleneckCount = capacity;
       setpointsPerInterval = Math.min(setpointsPerInterval, capacity) * 7 / 8;
     } else if (hasWaited) {
       // Delay may be mere jitter, so it only slows the growth.
       boolean isDelayed =
-          hasSample && (answerCount - delayedCount) * THRESHOLD_DIVISOR <= answerCount;
+          !Ablation.DELAY_SIGNAL
+              && hasSample
+              && (answerCount - delayedCount) * THRESHOLD_DIVISOR <= answerCount;
       // As in TCP CUBIC, the limit grows most slowly near the rate of the last congestion.
       long growth =
           Math.min(setpointsPerInterval / 8, Math.abs(setpointsPerInterval - bottleneckCount) / 4)

@@ -187,7 +187,7 @@ final class SetpointSender {
   private void sendSlice() {
     isSliceScheduled = false;
     long nowMillis = clock.getNowMillis();
-    if (limiter.mustWait(nowMillis)) {
+    if (!Ablation.LIMITER && limiter.mustWait(nowMillis)) {
       schedulePoll();
     } else if (clock.canSend(nowMillis)) {
       fillSlice(nowMillis);
@@ -198,12 +198,12 @@ final class SetpointSender {
 
   private void fillSlice(long nowMillis) {
     remainingSessionCount = MAX_SLICE_SESSION_COUNT;
-    minLinkClass = burstHold.computeMinLinkClass(nowMillis);
+    minLinkClass = Ablation.HOLD ? 0 : burstHold.computeMinLinkClass(nowMillis);
     for (GatewayRegion region : regions) {
       region.queue.releaseHeldRows(minLinkClass, nowMillis);
     }
     // Otherwise resends that keep expiring would hold up regions that have had no turn.
-    isQueueTurn = !isQueueTurn || findNextRegion() == null;
+    isQueueTurn = Ablation.TURNS || !isQueueTurn || findNextRegion() == null;
     while (isQueueTurn && remainingSessionCount > 0 && !queuedSessions.isEmpty()) {
       serveQueuedSession(queuedSessions.removeFirst(), nowMillis);
     }
@@ -248,7 +248,7 @@ final class SetpointSender {
       int row = batch.findRow(session);
       session.region.queue.startResendWait(nowMillis);
       if (row >= 0
-          && !holdRow(session.region, batch, row, nowMillis)
+          && (Ablation.CONTINUATION_HOLD || !holdRow(session.region, batch, row, nowMillis))
           && serveSession(session, batch, row, /* mayDefer= */ false, nowMillis)
           && countWaitingRegions() > 0) {
         sendHubBatch(session, nowMillis);
@@ -263,7 +263,7 @@ final class SetpointSender {
       int row = region.queue.pollRow(isDeferred);
       BatterySession session = region.findSession(batch.getOffset(row));
       if (session != null
-          && !holdRow(region, batch, row, nowMillis)
+          && (Ablation.CONTINUATION_HOLD || !holdRow(region, batch, row, nowMillis))
           && serveSession(session, batch, row, !isDeferred, nowMillis)) {
         region.queue.recordTurn();
         if (isAnotherRegionWaiting) {
@@ -283,7 +283,8 @@ final class SetpointSender {
 
   /** Serves ahead of their regions' turns the batteries that share the write to {@code session}. */
   private void sendHubBatch(BatterySession session, long nowMillis) {
-    List<@Nullable BatterySession> hubSessions = sink.listHubSessions(session);
+    List<@Nullable BatterySession> hubSessions =
+        Ablation.HUB_BATCH ? List.of() : sink.listHubSessions(session);
     for (int index = 0; index < hubSessions.size(); index++) {
       BatterySession other = hubSessions.get(index);
       if (other != null
@@ -325,7 +326,7 @@ final class SetpointSender {
         if (!needsSetpoint && session.getAttemptCount() > 0) {
           return false;
         }
-      } else if (mayDefer && !isRepeated) {
+      } else if (mayDefer && !Ablation.DEFERRAL && !isRepeated) {
         session.region.queue.deferRow(row);
         return false;
       } else if (!needsSetpoint) {
@@ -346,6 +347,9 @@ final class SetpointSender {
     if (session.link.isSlow()
         || session.link.getLeastWindowMillis(windowMillis) > clock.getRecentWindowMillis()
         || !InFlightSetpoints.hasRoom(session)) {
+      return false;
+    }
+    if (Ablation.CONTINUATION_HOLD && holdRow(session.region, batch, row, nowMillis)) {
       return false;
     }
     // A fresh grant leaves more than half of the window, so a longer link is tried under any such

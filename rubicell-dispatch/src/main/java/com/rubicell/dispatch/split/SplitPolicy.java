@@ -24,9 +24,6 @@ public record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
   /** Above this load of a region, full power responds hardly later than an equal share. */
   private static final int EMERGENCY_LOAD = 750;
 
-  /** The load that an emergency split which must use long links moves to them from the shortest. */
-  private static final int HEADROOM_LOAD = 160;
-
   SetpointColumn keepSetpoints(Capacity capacity, int[] presentWatts) {
     // A battery that cannot be reached holds its setpoint, but would never learn of a new level.
     int minLinkClass =
@@ -51,9 +48,9 @@ public record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
               MIN_PREFERRED_LINK_CLASS, isNewLevel ? Math.max(STEADY_LOAD, load) : STEADY_LOAD));
     } else if (load >= EMERGENCY_LOAD
         && needsLongLinks(column, capacity, wattsByLinkClass, levelWatts)) {
+      // Long links become base load at once, so that later changes need only the shortest.
       column.approachLevel(
-          levelWatts + preferredWatts * HEADROOM_LOAD / FULL_LOAD,
-          capacity.computeTargets(MIN_PREFERRED_LINK_CLASS, FULL_LOAD));
+          capacity.totalWatts(), capacity.computeTargets(MIN_PREFERRED_LINK_CLASS, FULL_LOAD));
     }
     column.approachLevel(
         levelWatts,

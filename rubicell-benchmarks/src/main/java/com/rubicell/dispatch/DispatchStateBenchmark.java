@@ -63,6 +63,7 @@ public final class DispatchStateBenchmark {
             LongStream.rangeClosed(1, 8)
                 .map(factor -> factor * 234 * fleet.getBatteryCount())
                 .toArray()));
+    measureStress(state);
     measureBookings(state);
     measureSnapshot("fleet", Fleet.Snapshot.class, fleet::captureSnapshot, Fleet::new);
 
@@ -122,6 +123,27 @@ public final class DispatchStateBenchmark {
         "%s: %.2f bits a setpoint%n",
         name,
         8.0 * columns.stream().mapToLong(column -> column.length).sum() / setpointCount);
+  }
+
+  /** Times splits that start from the previous one's setpoints, as in a stress event. */
+  private static void measureStress(DispatchState state) {
+    var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL);
+    var random = new SplittableRandom(1);
+    measureOperation(
+        "100 regional splits in a burst",
+        40,
+        () ->
+            IntStream.range(0, 100)
+                .mapToObj(
+                    index ->
+                        splitter.splitInstruction(
+                            new int[] {index % REGION_COUNT},
+                            Profile.createConstant(
+                                0,
+                                300_000,
+                                random.nextLong(-1_500, 1_500)
+                                    * state.getBatteryCount(index % REGION_COUNT))))
+                .toList());
   }
 
   /** Times what bookings add to the leader's work, with 48 blocks in each region. */

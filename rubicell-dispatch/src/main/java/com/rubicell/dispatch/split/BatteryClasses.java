@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -31,6 +32,7 @@ public final class BatteryClasses {
   private final Object2IntOpenHashMap<Rating> indexByRating = new Object2IntOpenHashMap<>();
   private final IntArrayList ratingByOffset = new IntArrayList();
   private final IntArrayList classByOffset = new IntArrayList();
+  private final long[][] membersByLinkClass = new long[RegionAvailability.LINK_CLASS_COUNT][0];
 
   /** A key is the rating's index, followed by one byte each for the power limits and the state. */
   private final Long2IntOpenHashMap classByKey = new Long2IntOpenHashMap();
@@ -52,6 +54,10 @@ public final class BatteryClasses {
 
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
   public void extendTo(int offsetCount) {
+    int wordCount = Math.ceilDiv(offsetCount, Long.SIZE);
+    if (wordCount > membersByLinkClass[0].length) {
+      Arrays.setAll(membersByLinkClass, i -> Arrays.copyOf(membersByLinkClass[i], 2 * wordCount));
+    }
     while (classByOffset.size() < offsetCount) {
       ratingByOffset.add(NO_CAPACITY);
       classByOffset.add(NO_CAPACITY);
@@ -90,6 +96,8 @@ public final class BatteryClasses {
     addToEnergySums(offset, -1);
     int previousClass = classByOffset.set(offset, classIndex);
     addToEnergySums(offset, 1);
+    membersByLinkClass[linkClasses.getInt(previousClass)][offset / Long.SIZE] &= ~(1L << offset);
+    membersByLinkClass[linkClasses.getInt(classIndex)][offset / Long.SIZE] |= 1L << offset;
     if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
       classByKey.remove(keyByClass.getLong(previousClass));
       capacityWattHours.set(previousClass, 0);
@@ -131,6 +139,7 @@ public final class BatteryClasses {
         linkClasses.elements(),
         counts,
         classByOffset.elements(),
+        membersByLinkClass,
         classByOffset.size(),
         totalWatts);
   }

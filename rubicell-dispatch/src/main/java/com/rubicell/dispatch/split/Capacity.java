@@ -7,6 +7,7 @@ import java.util.Arrays;
  * What each battery of a region can deliver in one direction, as magnitudes.
  *
  * @param memberCounts the batteries of each class that has capacity
+ * @param membersByLinkClass bitmaps of offsets, which may include some without capacity
  * @param classByOffset indexes of {@code wattsByClass}; the first {@code offsetCount} are in use
  */
 public record Capacity(
@@ -15,6 +16,7 @@ public record Capacity(
     int[] linkClassByClass,
     int[] memberCounts,
     int[] classByOffset,
+    long[][] membersByLinkClass,
     int offsetCount,
     long totalWatts) {
 
@@ -37,7 +39,14 @@ public record Capacity(
       classes[offset] = BatteryClasses.NO_CAPACITY;
     }
     return new Capacity(
-        direction, wattsByClass, linkClassByClass, counts, classes, offsetCount, remainingWatts);
+        direction,
+        wattsByClass,
+        linkClassByClass,
+        counts,
+        classes,
+        membersByLinkClass,
+        offsetCount,
+        remainingWatts);
   }
 
   /** Returns the sum of the capacities in each link class. */

@@ -2,37 +2,33 @@ package com.rubicell.dispatch.split;
 
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RegionAvailability;
+import java.math.BigInteger;
+import java.util.Arrays;
 
 /**
- * The magnitudes of one region's setpoints in one direction, while a split changes them. Each
- * change is made with the best link classes that have room for it, in a few passes and without
- * sorting.
+ * One region's setpoints in one direction, while a split changes them. Each change is made with the
+ * best link classes that have room for it, without sorting. Parameters and results are magnitudes
+ * unless stated otherwise.
  */
 final class SetpointColumn {
   /** Inverters deliver nothing of a smaller setpoint. */
   private static final int MIN_WATTS = 100;
 
-  private static final int SHARE_SCALE = 1024;
-
   private final Capacity capacity;
-  private final int[] watts;
+  private final int directionSign;
+  private final int[] signedWatts;
+  private final long[] wattsByClass;
   private long totalWatts;
   private int lastChangedOffset;
 
   /** Keeps as much of the signed {@code presentWatts} as {@code maxWattsByClass} allows. */
   SetpointColumn(Capacity capacity, int[] presentWatts, int[] maxWattsByClass) {
     this.capacity = capacity;
-    watts = new int[capacity.offsetCount()];
-    int sign = capacity.direction().getSign();
-    int[] classes = capacity.classByOffset();
-    long sum = 0;
-    for (int offset = 0; offset < Math.min(watts.length, presentWatts.length); offset++) {
-      int keptWatts =
-          Math.max(0, Math.min(sign * presentWatts[offset], maxWattsByClass[classes[offset]]));
-      watts[offset] = keptWatts;
-      sum += keptWatts;
-    }
-    totalWatts = sum;
+    directionSign = capacity.direction().getSign();
+    signedWatts = Arrays.copyOf(presentWatts, capacity.offsetCount());
+    wattsByClass =
+        limitSetpoints(signedWatts, directionSign, capacity.classByOffset(), maxWattsByClass);
+    totalWatts = Arrays.stream(wattsByClass).sum();
   }
 
   long getTotalWatts() {
@@ -40,21 +36,34 @@ final class SetpointColumn {
   }
 
   int getWatts(int offset) {
-    return watts[offset];
+    return directionSign * signedWatts[offset];
   }
 
   void setWatts(int offset, int newWatts) {
-    totalWatts += newWatts - watts[offset];
-    watts[offset] = newWatts;
+    int changeWatts = newWatts - getWatts(offset);
+    totalWatts += changeWatts;
+    wattsByClass[capacity.classByOffset()[offset]] += changeWatts;
+    signedWatts[offset] = directionSign * newWatts;
   }
 
   /** Returns, by link class, how far setpoints can rise (sign 1) or fall (-1) to their targets. */
   long[] sumRoom(int[] targetByClass, int sign) {
-    int[] classes = capacity.classByOffset();
     long[] roomByClass = new long[targetByClass.length];
-    for (int offset = 0; offset < watts.length; offset++) {
-      int classIndex = classes[offset];
-      roomByClass[classIndex] += Math.max(0, sign * (targetByClass[classIndex] - watts[offset]));
+    boolean hasPartialTarget = false;
+    for (int i = 0; i < roomByClass.length; i++) {
+      roomByClass[i] =
+          sign * ((long) targetByClass[i] * capacity.memberCounts()[i] - wattsByClass[i]);
+      hasPartialTarget |=
+          wattsByClass[i] > 0 && targetByClass[i] != (sign > 0 ? capacity.wattsByClass()[i] : 0);
+    }
+    // A class's sum gives its room only if no member can be beyond the target.
+    if (hasPartialTarget) {
+      Arrays.fill(roomByClass, 0);
+      for (int offset = 0; offset < signedWatts.length; offset++) {
+        int classIndex = capacity.classByOffset()[offset];
+        roomByClass[classIndex] +=
+            Math.max(0, sign * (targetByClass[classIndex] - getWatts(offset)));
+      }
     }
     long[] roomByLinkClass = new long[RegionAvailability.LINK_CLASS_COUNT];
     for (int i = 0; i < roomByClass.length; i++) {
@@ -73,35 +82,31 @@ final class SetpointColumn {
       return;
     }
     long[] room = sumRoom(targetByClass, sign);
-    long missingWatts = Math.abs(levelWatts - totalWatts);
-    int lastLinkClass = room.length - 1;
-    while (lastLinkClass > 0 && room[lastLinkClass] < missingWatts) {
-      missingWatts -= room[lastLinkClass--];
+    for (int linkClass = room.length - 1; linkClass > 0; linkClass--) {
+      long changeWatts = Math.min(Math.abs(levelWatts - totalWatts), room[linkClass]);
+      if (changeWatts > 0) {
+        moveSetpoints(
+            capacity.membersByLinkClass()[linkClass],
+            targetByClass,
+            sign,
+            changeWatts,
+            changeWatts == room[linkClass]);
+      }
     }
-    long lastWatts = Math.min(missingWatts, room[lastLinkClass]);
-    if (missingWatts < Math.abs(levelWatts - totalWatts)) {
-      moveAllSetpoints(selectTargets(targetByClass, sign, lastLinkClass + 1, room.length), sign);
-    }
-    moveSomeSetpoints(
-        selectTargets(targetByClass, sign, lastLinkClass, lastLinkClass),
-        sign,
-        lastWatts,
-        room[lastLinkClass]);
-    totalWatts = levelWatts - sign * (missingWatts - lastWatts);
   }
 
   /** Gives a remainder that is too small to be delivered to a running battery on as good a link. */
   void mergeSmallRemainder() {
-    int remainderWatts = watts.length == 0 ? 0 : watts[lastChangedOffset];
+    int remainderWatts = signedWatts.length == 0 ? 0 : getWatts(lastChangedOffset);
     if (remainderWatts == 0 || remainderWatts >= MIN_WATTS) {
       return;
     }
-    for (int offset = 0; offset < watts.length; offset++) {
-      if (watts[offset] >= MIN_WATTS
-          && watts[offset] <= capacity.getWatts(offset) - remainderWatts
+    for (int offset = 0; offset < signedWatts.length; offset++) {
+      if (getWatts(offset) <= capacity.getWatts(offset) - remainderWatts
+          && getWatts(offset) >= MIN_WATTS
           && capacity.getLinkClass(offset) >= capacity.getLinkClass(lastChangedOffset)) {
-        watts[offset] += remainderWatts;
-        watts[lastChangedOffset] = 0;
+        setWatts(offset, getWatts(offset) + remainderWatts);
+        setWatts(lastChangedOffset, 0);
         return;
       }
     }
@@ -110,78 +115,95 @@ final class SetpointColumn {
   /**
    * Returns signed setpoints in proportion to these, whose magnitudes sum to {@code levelWatts},
    * which is at most the total. Watts left by rounding go, one each, to the first running
-   * batteries.
+   * batteries. The column must not change afterwards.
    */
   int[] scaleTo(long levelWatts) {
     Fields.requireRange("levelWatts", levelWatts, 0, totalWatts);
-    int sign = capacity.direction().getSign();
-    int[] setpoints = new int[watts.length];
     if (levelWatts == totalWatts) {
-      for (int offset = 0; offset < watts.length; offset++) {
-        setpoints[offset] = sign * watts[offset];
-      }
-      return setpoints;
+      return signedWatts;
     }
+    int[] setpoints = new int[signedWatts.length];
     long ratio = Proportions.scaleValue(1L << 62, levelWatts, totalWatts);
     long missingWatts = levelWatts;
-    for (int offset = 0; offset < watts.length; offset++) {
-      int scaledWatts = (int) Math.multiplyHigh(4L * watts[offset], ratio);
-      setpoints[offset] = sign * scaledWatts;
+    for (int offset = 0; offset < setpoints.length; offset++) {
+      int scaledWatts = (int) Math.multiplyHigh(4L * getWatts(offset), ratio);
+      setpoints[offset] = directionSign * scaledWatts;
       missingWatts -= scaledWatts;
     }
     // Rounding lost less than 1 + 2^-32 W of each running battery, so enough of them exist.
     for (int offset = 0; missingWatts > 0; offset++) {
-      int extraWatts = Math.min(1, watts[offset]);
-      setpoints[offset] += sign * extraWatts;
+      int extraWatts = Math.min(1, getWatts(offset));
+      setpoints[offset] += directionSign * extraWatts;
       missingWatts -= extraWatts;
     }
     return setpoints;
   }
 
-  /** Returns targets that leave no room outside the inclusive range of link classes. */
-  private int[] selectTargets(int[] targetByClass, int sign, int minLinkClass, int maxLinkClass) {
-    int[] targets = targetByClass.clone();
-    for (int i = 0; i < targets.length; i++) {
-      int linkClass = capacity.linkClassByClass()[i];
-      if (linkClass < minLinkClass || linkClass > maxLinkClass) {
-        targets[i] = sign > 0 ? 0 : Integer.MAX_VALUE;
-      }
+  /** Limits {@code signedWatts} in place, and returns the sums of their magnitudes by class. */
+  private static long[] limitSetpoints(
+      int[] signedWatts, int sign, int[] classByOffset, int[] maxWattsByClass) {
+    long[] sums = new long[maxWattsByClass.length];
+    for (int offset = 0; offset < signedWatts.length; offset++) {
+      int classIndex = classByOffset[offset];
+      int keptWatts =
+          Math.max(0, Math.min(sign * signedWatts[offset], maxWattsByClass[classIndex]));
+      signedWatts[offset] = sign * keptWatts;
+      sums[classIndex] += keptWatts;
     }
-    return targets;
-  }
-
-  private void moveAllSetpoints(int[] targetByClass, int sign) {
-    int[] classes = capacity.classByOffset();
-    for (int offset = 0; offset < watts.length; offset++) {
-      watts[offset] += sign * Math.max(0, sign * (targetByClass[classes[offset]] - watts[offset]));
-    }
+    return sums;
   }
 
   /**
-   * Moves setpoints by {@code changeWatts} in all. Those that move are spread evenly over the
-   * offsets, and so over gateways and hubs.
+   * Moves setpoints of the bitmap {@code members} by {@code changeWatts} in all. Unless that moves
+   * them all, it takes every eighth offset of a word, and words at a stride near the golden ratio.
+   * Any number of batteries is then spread evenly over the offsets, and so over gateways and hubs.
    */
-  private void moveSomeSetpoints(
-      int[] targetByClass, int sign, long changeWatts, long totalRoomWatts) {
-    int[] classes = capacity.classByOffset();
-    long share = changeWatts * SHARE_SCALE / Math.max(1, totalRoomWatts);
+  private void moveSetpoints(
+      long[] members, int[] targetByClass, int sign, long changeWatts, boolean movesAll) {
+    int wordCount = Math.ceilDiv(signedWatts.length, Long.SIZE);
+    int stride = movesAll ? 1 : computeStride(wordCount);
     long missingWatts = changeWatts;
-    // By how much the share of the later batteries' room exceeds missingWatts, times SHARE_SCALE.
-    long surplus = totalRoomWatts * share - changeWatts * SHARE_SCALE;
-    int lastOffset = lastChangedOffset;
-    for (int offset = 0; offset < watts.length; offset++) {
-      int roomWatts = Math.max(0, sign * (targetByClass[classes[offset]] - watts[offset]));
-      surplus -= roomWatts * share;
-      // A mask replaces a branch that would be mispredicted.
-      long movedWatts = roomWatts & (surplus >> 63);
+    for (long mask = movesAll ? -1 : 0x0101_0101_0101_0101L;
+        missingWatts > 0;
+        mask = Long.rotateLeft(mask, 3)) {
+      for (int step = 0, wordIndex = 0; step < wordCount && missingWatts > 0; step++) {
+        missingWatts =
+            moveWord(
+                members[wordIndex] & mask,
+                wordIndex * Long.SIZE,
+                targetByClass,
+                sign,
+                missingWatts);
+        wordIndex = (wordIndex + stride) % wordCount;
+      }
+    }
+    totalWatts += sign * changeWatts;
+  }
+
+  /** Returns the part of {@code changeWatts} for which the offsets of {@code word} had no room. */
+  private long moveWord(
+      long word, int firstOffset, int[] targetByClass, int sign, long changeWatts) {
+    int[] classes = capacity.classByOffset();
+    long missingWatts = changeWatts;
+    for (long bits = word; bits != 0 && missingWatts > 0; bits &= bits - 1) {
+      int offset = firstOffset + Long.numberOfTrailingZeros(bits);
+      int movedWatts = Math.max(0, sign * (targetByClass[classes[offset]] - getWatts(offset)));
       if (movedWatts > missingWatts) {
-        movedWatts = missingWatts;
-        lastOffset = offset;
+        movedWatts = (int) missingWatts;
+        lastChangedOffset = offset;
       }
       missingWatts -= movedWatts;
-      surplus += movedWatts * SHARE_SCALE;
-      watts[offset] += sign * (int) movedWatts;
+      signedWatts[offset] += directionSign * sign * movedWatts;
+      wattsByClass[classes[offset]] += (long) sign * movedWatts;
     }
-    lastChangedOffset = lastOffset;
+    return missingWatts;
+  }
+
+  private static int computeStride(int wordCount) {
+    int stride = (int) (wordCount * 610L / 987);
+    while (BigInteger.valueOf(stride).gcd(BigInteger.valueOf(wordCount)).intValue() != 1) {
+      stride++;
+    }
+    return stride;
   }
 }

@@ -192,7 +192,8 @@ public final class Splitter {
                 ? timeMillis
                 : level.startMillis() + level.offsetsMillis()[peakIndex];
         SetpointColumn column =
-            policy.keepSetpoints(capacity, getSetpoints(regionIndex, history, basisMillis));
+            policy.keepSetpoints(
+                capacity, getSetpoints(regionIndex, history, direction, basisMillis));
         if (cause == Cause.ROTATION) {
           Rotation.exchangeBatteries(
               column,
@@ -226,9 +227,11 @@ public final class Splitter {
   }
 
   /**
-   * Returns the region's latest setpoints at the point nearest to a time, or none after their end.
+   * Returns the region's latest setpoints at the point nearest to a time, or none after their end
+   * or if they have another direction.
    */
-  private int[] getSetpoints(int regionIndex, RegionHistory history, long timeMillis) {
+  private int[] getSetpoints(
+      int regionIndex, RegionHistory history, Direction direction, long timeMillis) {
     Optional<Schedule.Assignment> newer =
         state
             .getSchedule()
@@ -240,6 +243,9 @@ public final class Splitter {
       return new int[0];
     }
     int point = profile.findNearestPoint(timeMillis);
+    if (direction.getMagnitude(profile.watts()[point]) == 0) {
+      return new int[0];
+    }
     return newer.isPresent()
         ? newer.get().split().decodeSetpoints(point)
         : history.setpointsByPoint[point];

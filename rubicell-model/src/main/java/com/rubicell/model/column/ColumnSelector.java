@@ -18,10 +18,7 @@ public final class ColumnSelector {
   /** Returns the column of the values at the first {@code count} of {@code indexes}. */
   public byte[] encodeSubset(int[] indexes, int count) {
     boolean keepsDictionary = IntColumn.isDictionaryUseful(dictionary.length, count);
-    ColumnWriter writer =
-        keepsDictionary
-            ? ColumnWriter.createWithDictionary(count, dictionary)
-            : ColumnWriter.createPlain(count);
+    var writer = new ColumnWriter(count);
     if (keepsDictionary || dictionary.length == 0) {
       writer.addLookups(codes, indexes, 0, count);
     } else {
@@ -29,6 +26,6 @@ public final class ColumnSelector {
         writer.addValue(dictionary[codes[indexes[i]]]);
       }
     }
-    return writer.finishColumn();
+    return writer.finishColumn(keepsDictionary ? dictionary : new int[0]);
   }
 }

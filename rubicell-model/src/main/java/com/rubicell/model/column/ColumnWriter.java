@@ -1,7 +1,6 @@
 package com.rubicell.model.column;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * Writes an {@link IntColumn} one block at a time, without an array of all its values. The blocks
@@ -12,26 +11,16 @@ public final class ColumnWriter {
   private static final int MAX_BLOCK_BYTES = PackedBlocks.computeMaxSize(PackedBlocks.BLOCK_SIZE);
 
   private final int[] block = new int[PackedBlocks.BLOCK_SIZE];
+  private final int valueCount;
   private ByteBuffer output;
   private int blockLength;
   private int remainingCount;
 
-  private ColumnWriter(int valueCount, int transform, int[] dictionary) {
-    remainingCount = valueCount;
-    output =
-        ByteBuffer.allocate(
-            IntColumn.computeMaxHeaderSize(dictionary.length) + valueCount / 2 + MAX_BLOCK_BYTES);
-    IntColumn.writeHeader(output, transform, dictionary, dictionary.length, valueCount);
-  }
-
   /** Starts a column to which {@code valueCount} values must be added. */
-  public static ColumnWriter createPlain(int valueCount) {
-    return new ColumnWriter(valueCount, IntColumn.PLAIN, new int[0]);
-  }
-
-  /** Starts a column to which {@code valueCount} indexes of {@code dictionary} must be added. */
-  public static ColumnWriter createWithDictionary(int valueCount, int[] dictionary) {
-    return new ColumnWriter(valueCount, IntColumn.DICTIONARY, dictionary);
+  public ColumnWriter(int valueCount) {
+    this.valueCount = valueCount;
+    remainingCount = valueCount;
+    output = ByteBuffer.allocate(valueCount / 2 + valueCount / 32 + MAX_BLOCK_BYTES);
   }
 
   public void addValue(int value) {
@@ -41,9 +30,9 @@ public final class ColumnWriter {
     }
   }
 
-  void addValues(int[] values) {
-    for (int position = 0; position < values.length; ) {
-      int count = Math.min(values.length - position, block.length - blockLength);
+  void addValues(int[] values, int length) {
+    for (int position = 0; position < length; ) {
+      int count = Math.min(length - position, block.length - blockLength);
       System.arraycopy(values, position, block, blockLength, count);
       position += count;
       blockLength += count;
@@ -66,14 +55,25 @@ public final class ColumnWriter {
     }
   }
 
-  public byte[] finishColumn() {
+  /** The added values are indexes of {@code dictionary}, unless that is empty. */
+  public byte[] finishColumn(int[] dictionary) {
     if (blockLength > 0) {
       writeBlock();
     }
     if (remainingCount != 0) {
       throw new IllegalStateException("the column lacks " + remainingCount + " values");
     }
-    return Arrays.copyOf(output.array(), output.position());
+    ByteBuffer header = ByteBuffer.allocate(IntColumn.computeMaxHeaderSize(dictionary.length));
+    IntColumn.writeHeader(
+        header,
+        dictionary.length == 0 ? IntColumn.PLAIN : IntColumn.DICTIONARY,
+        dictionary,
+        dictionary.length,
+        valueCount);
+    return ByteBuffer.allocate(header.position() + output.position())
+        .put(header.flip())
+        .put(output.flip())
+        .array();
   }
 
   private void gatherValues(int[] table, int[] indexes, int start, int count) {

@@ -101,9 +101,9 @@ class IntColumnTest {
   }
 
   private static long sumCodes(int[] dictionary, int[] codes) {
-    ColumnWriter writer = ColumnWriter.createWithDictionary(codes.length, dictionary);
+    var writer = new ColumnWriter(codes.length);
     Arrays.stream(codes).forEach(writer::addValue);
-    return IntColumn.sumValues(writer.finishColumn());
+    return IntColumn.sumValues(writer.finishColumn(dictionary));
   }
 
   private static int[] generateValues(SplittableRandom random) {

@@ -22,11 +22,11 @@ public final class PackedOffsets {
       lengths.add(end - start);
     }
     gaps.addAll(lengths);
-    ColumnWriter writer = ColumnWriter.createPlain(gaps.size());
+    var writer = new ColumnWriter(gaps.size());
     for (int i = 0; i < gaps.size(); i++) {
       writer.addValue(gaps.getInt(i));
     }
-    return writer.finishColumn();
+    return writer.finishColumn(new int[0]);
   }
 
   public static int[] decode(byte[] packedOffsets) {

@@ -22,7 +22,7 @@ public final class BatterySession {
   /** A battery that has sent no status for this long is offline. */
   private static final int SILENCE_TIMEOUT_MILLIS = 5000;
 
-  private static final int STATUS_INTERVAL_MILLIS = 1000;
+  static final int STATUS_INTERVAL_MILLIS = 1000;
 
   /**
    * A status is overdue once it is later than one TCP retransmission on the longest link explains.

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's batteries and setpoints in one region. */
 final class GatewayRegion {
+  /** Packet loss alone delays far fewer than one status in this many. */
+  private static final int OUTAGE_DIVISOR = 32;
+
   final int regionIndex;
   final RegionFence fence = new RegionFence();
 
@@ -38,6 +41,7 @@ final class GatewayRegion {
   private final BitSet attachedOffsets = new BitSet();
   private @Nullable SetpointBatch current;
   private long latestIndex;
+  private int statusToleranceMillis;
 
   GatewayRegion(int regionIndex) {
     this.regionIndex = regionIndex;
@@ -83,11 +87,25 @@ final class GatewayRegion {
 
   /** {@code inputMillis} is the time up to which the gateway has read its input. */
   boolean isStatusOverdue(int offset, long inputMillis) {
-    return (int) inputMillis - statusDeadlinesMillis[offset] > 0;
+    return (int) inputMillis - statusDeadlinesMillis[offset] > statusToleranceMillis;
   }
 
-  /** Makes splits avoid the batteries that have just fallen silent. */
+  /**
+   * Makes splits avoid the batteries that have just fallen silent. Unless many have, each must miss
+   * a second status: a needless stop on a long link delays the region's next acknowledgement.
+   */
   void avoidOverdueBatteries(long inputMillis) {
+    long lateCount =
+        attachedOffsets.stream()
+            .filter(offset -> (int) inputMillis - statusDeadlinesMillis[offset] > 0)
+            .count();
+    statusToleranceMillis =
+        lateCount * OUTAGE_DIVISOR > attachedOffsets.cardinality()
+            ? 0
+            : BatterySession.STATUS_INTERVAL_MILLIS;
+    if (lateCount == 0) {
+      return;
+    }
     for (int offset = attachedOffsets.nextSetBit(0);
         offset >= 0;
         offset = attachedOffsets.nextSetBit(offset + 1)) {

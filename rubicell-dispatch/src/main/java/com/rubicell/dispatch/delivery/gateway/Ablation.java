@@ -19,7 +19,11 @@ public final class Ablation {
       PAUSE = NAMES.contains("pause"),
       WRITE_HOLD = NAMES.contains("writehold"),
       CONTINUATION_HOLD = NAMES.contains("conthold"),
-      TURNS = NAMES.contains("turns");
+      TURNS = NAMES.contains("turns"),
+      AGE_DEADLINE = NAMES.contains("age"),
+      LAG_IN_SAMPLES = NAMES.contains("lag"),
+      SHORT_MARGIN = NAMES.contains("margin"),
+      HIGH_THRESHOLD = NAMES.contains("threshold");
 
   private Ablation() {}
 }

@@ -19,7 +19,7 @@ final class SendLimiter {
    * An interval is congested if one in this many answers is an expiry, and delayed if no more are
    * prompt.
    */
-  private static final int THRESHOLD_DIVISOR = 4;
+  private static final int THRESHOLD_DIVISOR = Ablation.HIGH_THRESHOLD ? 10 : 4;
 
   /** An answer is delayed if it takes this much longer than its battery's shortest round trip. */
   private static final int DELAY_MILLIS = RoundTripEstimate.MARGIN_MILLIS;

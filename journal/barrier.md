@@ -33,7 +33,7 @@ acknowledged. Ignoring in-flight setpoints in the code fails 25 of 50 delivery t
 ## Fences
 
 The commit and the barrier ran in sequence, and the barrier began with building each gateway's columns.
-A fence ([delivery.md](../docs/delivery.md#fences)) starts it at the append. Figures are from the runs
+A fence ([delivery.md](../docs/delivery.md#announcements)) starts it at the append. Figures are from the runs
 in [thread-scheduling.md](thread-scheduling.md), as the median wait after the commit in ms.
 
 | Scheduling | Without fences | With |
@@ -50,7 +50,7 @@ without fences and 0.43 to 0.46 with them.
   at that index, or a committed later term, proves that resuming is safe.
 - **A pause that each fence extends** was rejected on paper: instructions that come faster than commits
   would stop a region's delivery for good.
-- `models/fence.pml` has 194,797 states without a violation, and each of its five mutations has a
+- `models/announcement.pml` has 194,797 states without a violation, and each of its five mutations has a
   counterexample.
 
 ### A credit for pauses

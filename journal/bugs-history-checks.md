@@ -282,7 +282,7 @@ found no safety bug. None of 29 runs had a violation or a refusal, and every ack
 | `DeliveryAccountingTest` waits up to 2 ms for the first fan-out | As strict. The counts are the same, and an acknowledgement never promised delivery. |
 | `FanOutPacerTest` checks a minimum rate instead of the doubling | As strict for the new rule, but see the rounding above. |
 | `FenceTest` and `GatewayDeliveryTest` | Stricter: both have their first limits again. |
-| `models/fence.pml` may extend a pause | It allows more behaviours, passes, and fails with each of its five mutations. |
+| `models/announcement.pml` may extend a pause | It allows more behaviours, passes, and fails with each of its five mutations. |
 | `max_setpoint_wait_ms` starts at a battery's first connection | Right for connected batteries. It can only lower the figure, so comparisons with `15d528d` favour the new code. |
 | `JournalBenchmark` has no thread classes, and drops the warm-up's backlog | Fair: both apply to every log. |
 | `OverloadTest` and `StreamPollerTest` | Each new case fails without its fix, in six mutations. No delivery test fails if a shared write ignores the grant's age; its deadline is still bounded by the grant. |

@@ -2,7 +2,6 @@ package com.rubicell.gateway;
 
 import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
 
-import com.rubicell.dispatch.delivery.gateway.Ablation;
 import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.gateway.HeldMessage.Rejection;
 import com.rubicell.metering.ReadingColumns;
@@ -10,7 +9,6 @@ import com.rubicell.metering.ReadingDeferral;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadListener;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -304,13 +302,6 @@ final class ReadingSubmitter implements UploadListener {
     long nowMillis = gateway.delivery.getJournalTimeMillis();
     long elapsedSeconds = (nowMillis / 1000 - (token >>> SECOND_SHIFT)) & SECOND_MASK;
     long ageMillis = Math.max(0, (elapsedSeconds - 1) * 1000 + nowMillis % 1000);
-    if (Ablation.AGE_DEADLINE) {
-      int maxAgeMillis = connection.acceptsBatchedAcknowledgements ? 3900 : 1800;
-      return Math.min(
-          maxAgeMillis - ageMillis,
-          Math.floorMod(
-              HashCommon.mix(connection.id) - gateway.getTickMillis(), maxAgeMillis - 1000));
-    }
     return MIN_ACKNOWLEDGEMENT_AGE_MILLIS
         + Math.floorMod(
             connection.id, MAX_ACKNOWLEDGEMENT_AGE_MILLIS - MIN_ACKNOWLEDGEMENT_AGE_MILLIS)

@@ -1,6 +1,5 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.gateway.Ablation;
 import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.dispatch.delivery.gateway.BatterySink;
 import com.rubicell.model.battery.Continuation;
@@ -28,9 +27,6 @@ final class WriteScheduler implements BatterySink {
 
   /** Bounds the time for which one hub can extend a slice. */
   private static final int MAX_HUB_BATCH_SIZE = 1024;
-
-  /** A fan-out postpones deferred writes by up to this long, and carries many of them. */
-  private static final int FAN_OUT_HOLD_MILLIS = 200;
 
   /** The PUBACKs of one commit take less time than this. */
   private static final int MAX_QUEUE_BUSY_MILLIS = 100;
@@ -144,10 +140,7 @@ final class WriteScheduler implements BatterySink {
     }
   }
 
-  /**
-   * Writes the output of the device's subscriber after {@code delayMillis}, or a little later in a
-   * fan-out.
-   */
+  /** Writes the output of the device's subscriber after {@code delayMillis}. */
   void deferFlush(Device device, long delayMillis) {
     int length = deadlinesMillis.length;
     if (device.index >= length) {
@@ -172,10 +165,7 @@ final class WriteScheduler implements BatterySink {
 
   void flushDeferred(long nowMillis, int grantAgeMillis) {
     tickMillis = nowMillis;
-    long dueMillis =
-        grantAgeMillis >= MAX_DEFERRING_GRANT_AGE_MILLIS
-            ? NO_DEADLINE - 1
-            : nowMillis - (isFanOutActive && !Ablation.WRITE_HOLD ? FAN_OUT_HOLD_MILLIS : 0);
+    long dueMillis = grantAgeMillis >= MAX_DEFERRING_GRANT_AGE_MILLIS ? NO_DEADLINE - 1 : nowMillis;
     isFanOutActive = false;
     for (int index = 0; index < deadlinesMillis.length; index++) {
       if (deadlinesMillis[index] <= dueMillis) {

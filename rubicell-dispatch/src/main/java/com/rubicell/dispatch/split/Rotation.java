@@ -14,17 +14,25 @@ final class Rotation {
   /** A rotation moves at most 1/16 of the level. Twice that evens out wear no better. */
   private static final int MAX_SHARE_DIVISOR = 16;
 
-  private static final int CHARGE_LEVEL_SCORE =
-      2 * WearLedger.FULL_CAPACITY_WEAR / RegionAvailability.CHARGE_LEVEL_COUNT;
+  private static final int LEVEL_WEAR =
+      WearLedger.FULL_CAPACITY_WEAR / RegionAvailability.CHARGE_LEVEL_COUNT;
 
   /**
-   * More than one charge level, whose boundary two equally charged batteries may lie on both sides
-   * of.
+   * Within this many charge levels of empty or full, a typical battery lacks the energy for half an
+   * hour at its rating.
    */
-  private static final int MIN_SCORE_DIFFERENCE =
-      CHARGE_LEVEL_SCORE + WearLedger.FULL_CAPACITY_WEAR / 64;
+  private static final int SCARCE_LEVEL_COUNT = 4;
 
   private Rotation() {}
+
+  /** A charge level outweighs twice its own wear, and a scarce one also a whole cycle. */
+  private static int computeChargeScore(byte state) {
+    int level = RegionAvailability.getChargeLevel(state);
+    int freeLevels = RegionAvailability.CHARGE_LEVEL_COUNT - 1 - level;
+    int scarceLevels =
+        Math.min(level, SCARCE_LEVEL_COUNT) - Math.min(freeLevels, SCARCE_LEVEL_COUNT);
+    return 2 * (level * LEVEL_WEAR + scarceLevels * WearLedger.FULL_CAPACITY_WEAR);
+  }
 
   /**
    * Pairs running batteries with idle ones, differently each time, and exchanges the unequal pairs.
@@ -46,13 +54,9 @@ final class Rotation {
     for (int pair = 0; pair < pairCount && remainingWatts > 0; pair++) {
       int running = runningOffsets.getInt(Math.floorMod((hash >> 1) + pair, runningOffsets.size()));
       int idle = idleOffsets.getInt(Math.floorMod((hash >> 32) + pair, idleOffsets.size()));
-      int levelDifference =
-          RegionAvailability.getChargeLevel(states[idle])
-              - RegionAvailability.getChargeLevel(states[running]);
-      if (wear[running]
-              - wear[idle]
-              + capacity.direction().getSign() * levelDifference * CHARGE_LEVEL_SCORE
-          >= MIN_SCORE_DIFFERENCE) {
+      int chargeScore = computeChargeScore(states[idle]) - computeChargeScore(states[running]);
+      if (wear[running] - wear[idle] + capacity.direction().getSign() * chargeScore
+          >= LEVEL_WEAR * 5 / 4) {
         int watts = column.getWatts(running);
         column.setWatts(running, 0);
         column.setWatts(

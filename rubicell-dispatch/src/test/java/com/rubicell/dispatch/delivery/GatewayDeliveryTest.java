@@ -118,11 +118,11 @@ final class GatewayDeliveryTest {
   void regionKeepsItsDueTimeOnlyUntilItsFanOutStarts() {
     var queue = new FanOutQueue();
     BitSet rows = BitSet.valueOf(new long[] {0b11});
-    queue.replaceRows(rows, _ -> 0, 0, 100);
-    queue.replaceRows(rows, _ -> 0, 0, 200);
+    queue.replaceRows(rows, _ -> 0, 100);
+    queue.replaceRows(rows, _ -> 0, 200);
     assertEquals(100, queue.getDueMillis());
     queue.recordTurn();
-    queue.replaceRows(rows, _ -> 0, 0, 300);
+    queue.replaceRows(rows, _ -> 0, 300);
     assertEquals(300, queue.getDueMillis());
   }
 

@@ -8,6 +8,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.time.Duration;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** The batteries' round trip is 80 ms. The first battery gets 0 W of a base power of 0. */
@@ -98,6 +99,28 @@ final class SparseDeliveryTest {
               > RegionAvailability.AVOIDED_LINK_CLASS,
           "millis=" + millis);
     }
+  }
+
+  @Test
+  void singleSilentBatteryIsAvoidedOneStatusLaterThanMany() {
+    var large = new DeliveryCluster(1, 200, 40);
+    large.runForMillis(10_000);
+    // The first battery is alone in its region, and the whole second region falls silent.
+    TestBattery single = large.batteries.getFirst();
+    single.isReachable = false;
+    large.batteries.subList(200, 400).forEach(each -> each.isReachable = false);
+    large.runForMillis(1400);
+    assertTrue(
+        RegionAvailability.getLinkClass(large.awaitLeader().getAvailability(0)[0])
+            > RegionAvailability.AVOIDED_LINK_CLASS);
+    large.runForMillis(400);
+    for (byte state : Arrays.copyOf(large.awaitLeader().getAvailability(1), large.regionSize)) {
+      assertEquals(RegionAvailability.AVOIDED_LINK_CLASS, RegionAvailability.getLinkClass(state));
+    }
+    large.runForMillis(1000);
+    assertEquals(
+        RegionAvailability.AVOIDED_LINK_CLASS,
+        RegionAvailability.getLinkClass(large.awaitLeader().getAvailability(0)[0]));
   }
 
   @Test

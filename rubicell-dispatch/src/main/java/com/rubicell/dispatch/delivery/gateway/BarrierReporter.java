@@ -3,7 +3,7 @@ package com.rubicell.dispatch.delivery.gateway;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.delivery.message.BarrierReport;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
-import com.rubicell.dispatch.delivery.message.SetpointFence;
+import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
@@ -22,8 +22,8 @@ final class BarrierReporter {
   private final List<GatewayRegion> regions;
   private BarrierReport report;
   private long appliedIndex;
-  private long fenceTerm;
-  private long fenceIndex;
+  private long announcementTerm;
+  private long announcementIndex;
   private long broadcastSequence;
   private long heldUntilMillis;
   private long timerMillis = Long.MAX_VALUE;
@@ -59,23 +59,30 @@ final class BarrierReporter {
    * can then never commit, so their pauses end.
    */
   void setTerm(long term) {
-    if (term > fenceTerm) {
-      fenceTerm = term;
-      fenceIndex = 0;
+    if (term > announcementTerm) {
+      announcementTerm = term;
+      announcementIndex = 0;
       removeAnnouncements(Long.MAX_VALUE);
       sendIfChanged();
     }
   }
 
-  /** Pauses the regions of {@code fence}, unless it is outdated or an earlier fence is missing. */
-  void handleFence(SetpointFence fence, IntFunction<GatewayRegion> regionByIndex) {
-    long knownIndex = Math.max(appliedIndex, fenceIndex);
-    if (fence.term() == fenceTerm
-        && fence.previousIndex() <= knownIndex
-        && fence.index() > knownIndex) {
-      fenceIndex = fence.index();
-      for (int regionIndex : fence.regionIndexes()) {
-        regionByIndex.apply(regionIndex).fence.addAnnouncement(fenceIndex, clock.getNowMillis());
+  /**
+   * Pauses the regions of {@code announcement}, unless it is outdated or an earlier announcement is
+   * missing.
+   */
+  void handleAnnouncement(
+      InstructionAnnouncement announcement, IntFunction<GatewayRegion> regionByIndex) {
+    long knownIndex = Math.max(appliedIndex, announcementIndex);
+    if (announcement.term() == announcementTerm
+        && announcement.previousIndex() <= knownIndex
+        && announcement.index() > knownIndex) {
+      announcementIndex = announcement.index();
+      for (int regionIndex : announcement.regionIndexes()) {
+        regionByIndex
+            .apply(regionIndex)
+            .pause
+            .addAnnouncement(announcementIndex, clock.getNowMillis());
       }
       sendIfChanged();
     }
@@ -122,7 +129,7 @@ final class BarrierReporter {
   private void removeAnnouncements(long entryIndex) {
     long nowMillis = clock.getNowMillis();
     for (GatewayRegion region : regions) {
-      region.fence.removeAnnouncements(entryIndex, nowMillis);
+      region.pause.removeAnnouncements(entryIndex, nowMillis);
     }
   }
 
@@ -136,17 +143,18 @@ final class BarrierReporter {
       if (batch != null) {
         oldestInFlight.add(batch.key);
         nextCheckMillis = Math.min(nextCheckMillis, batch.findLatestDeadlineMillis(nowMillis));
-      } else if (region.fence.maySendSuperseded()) {
+      } else if (region.pause.maySendSuperseded()) {
         oldestInFlight.add(
             new DeliveryKey(
-                region.regionIndex, Math.max(appliedIndex, region.fence.getPausedUntilIndex())));
+                region.regionIndex, Math.max(appliedIndex, region.pause.getPausedUntilIndex())));
       }
     }
     long reportedIndex = isHeld ? report.appliedIndex() : appliedIndex;
-    // Applying an entry that a fence has covered clears nothing, so it waits for a grant request.
+    // Applying an entry that an announcement has covered clears nothing, so it waits for a grant
+    // request.
     boolean isUrgent =
-        fenceIndex != report.fenceIndex()
-            || reportedIndex > Math.max(report.appliedIndex(), fenceIndex)
+        announcementIndex != report.announcementIndex()
+            || reportedIndex > Math.max(report.appliedIndex(), announcementIndex)
             || !oldestInFlight.equals(report.oldestInFlight());
     if (isUrgent || reportedIndex != report.appliedIndex()) {
       report =
@@ -154,8 +162,8 @@ final class BarrierReporter {
               report.incarnation(),
               report.sequence() + 1,
               reportedIndex,
-              fenceTerm,
-              fenceIndex,
+              announcementTerm,
+              announcementIndex,
               oldestInFlight);
     }
     if (isUrgent) {

@@ -80,15 +80,7 @@ public final class BatteryLink {
    */
   public void recordAnswer(
       Answer answer, long roundTripMillis, long inputLagMillis, long nowMillis, int windowMillis) {
-    int sampleMillis =
-        (int)
-            Math.min(
-                Math.min(
-                    roundTripMillis,
-                    Ablation.LAG_IN_SAMPLES && roundTrip.getSampleCount() > 0
-                        ? Math.max(roundTrip.getMinMillis(), roundTripMillis - inputLagMillis)
-                        : roundTripMillis),
-                windowMillis);
+    int sampleMillis = (int) Math.min(roundTripMillis, windowMillis);
     failureCount =
         switch (answer) {
           case APPLIED -> 0;

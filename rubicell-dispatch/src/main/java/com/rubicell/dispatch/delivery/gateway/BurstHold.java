@@ -48,7 +48,7 @@ final class BurstHold {
     decayWeights(nowMillis);
     earlierWeight += latestWeight + (instructionCount - 1L) * SCALE;
     latestWeight = SCALE;
-    if (!Ablation.BURST_MEMORY && earlierWeight >= BURST_WEIGHT) {
+    if (earlierWeight >= BURST_WEIGHT) {
       burstsExpectedUntilMillis = nowMillis + BURST_MEMORY_MILLIS;
     }
     if (nowMillis < burstsExpectedUntilMillis) {
@@ -61,7 +61,7 @@ final class BurstHold {
   int computeMinLinkClass(long nowMillis) {
     decayWeights(nowMillis);
     long maxWindowMillis = DECAY_MILLIS * SCALE / Math.max(1, earlierWeight);
-    return maxWindowMillis >= windowMillis || (!Ablation.BURST_END && nowMillis >= burstEndMillis)
+    return maxWindowMillis >= windowMillis || nowMillis >= burstEndMillis
         ? 0
         : BatteryLink.classifyWindow((int) maxWindowMillis * 1000 / windowMillis);
   }

@@ -34,21 +34,20 @@ public final class FanOutQueue {
   private boolean hasHadTurn;
 
   /** Makes {@code rows} the due ones, and drops all others. */
-  public void replaceRows(
-      BitSet rows, IntUnaryOperator linkClassByRow, long nowMillis, long newDueMillis) {
+  public void replaceRows(BitSet rows, IntUnaryOperator linkClassByRow, long nowMillis) {
     if (isEmpty() || (hasHadTurn && heldRows.isEmpty() && dueRows.isEmpty())) {
       waitingSinceMillis = nowMillis;
     }
     // A region that has had a turn queues again; otherwise frequent instructions for it would
     // starve the others.
-    dueMillis = isEmpty() || hasHadTurn ? newDueMillis : Math.min(dueMillis, newDueMillis);
+    dueMillis = isEmpty() || hasHadTurn ? nowMillis : dueMillis;
     // Long links go first once in each pass over the region, or they could starve the others.
     nextLongRow = dueRows.isEmpty() ? 0 : nextLongRow;
     hasHadTurn = false;
     clear();
     dueRows.or(rows);
     for (int row = rows.nextSetBit(0); row != NO_ROW; row = rows.nextSetBit(row + 1)) {
-      if (!Ablation.LONG_FIRST && linkClassByRow.applyAsInt(row) <= MAX_LONG_LINK_CLASS) {
+      if (linkClassByRow.applyAsInt(row) <= MAX_LONG_LINK_CLASS) {
         longRows.set(row);
       }
     }

@@ -4,8 +4,8 @@ import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
+import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
-import com.rubicell.dispatch.delivery.message.SetpointFence;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.battery.ConfirmationResult;
@@ -36,12 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatewayDelivery implements EnrolmentView {
   private static final int MAX_GRANT_INTERVAL_MILLIS = 20;
-
-  /**
-   * A fan-out's due time is this much later for each region that arrived with it, so that a
-   * regional instruction overtakes a fleet-wide one, but cannot starve it.
-   */
-  private static final int DUE_MILLIS_PER_REGION = 5;
 
   private final Environment environment;
   private final ClusterSettings settings;
@@ -78,7 +72,9 @@ public final class GatewayDelivery implements EnrolmentView {
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
     environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
     environment.registerHandler(
-        SetpointFence.class, Set.of(NodeRole.DISPATCH), (_, fence) -> handleFence(fence));
+        InstructionAnnouncement.class,
+        Set.of(NodeRole.DISPATCH),
+        (_, announcement) -> handleAnnouncement(announcement));
     int grantIntervalMillis =
         Math.clamp(settings.deliveryWindowMillis() / 8, 1, MAX_GRANT_INTERVAL_MILLIS);
     environment.scheduleRepeating(
@@ -278,9 +274,9 @@ public final class GatewayDelivery implements EnrolmentView {
             barrierReporter.getReport()));
   }
 
-  private void handleFence(SetpointFence fence) {
-    barrierReporter.handleFence(fence, this::getRegion);
-    sender.recordInstructions(fence.instructionCount());
+  private void handleAnnouncement(InstructionAnnouncement announcement) {
+    barrierReporter.handleAnnouncement(announcement, this::getRegion);
+    sender.recordInstructions(announcement.instructionCount());
   }
 
   private void handleUpdate(NodeId source, GatewayUpdate update) {
@@ -299,12 +295,9 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     update.enrolmentChanges().ifPresent(this::applyEnrolmentChanges);
 
-    long dueMillis =
-        clock.getNowMillis()
-            + (Ablation.OVERTAKING ? 0L : DUE_MILLIS_PER_REGION) * update.regions().size();
     for (RegionFeed feed : update.regions()) {
       getRegion(feed.key().regionIndex())
-          .applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis(), dueMillis);
+          .applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis());
     }
     hasGap = false;
     updateSequence = update.sequence();

@@ -14,7 +14,7 @@ final class GatewayRegion {
   private static final int OUTAGE_DIVISOR = 32;
 
   final int regionIndex;
-  final RegionFence fence = new RegionFence();
+  final RegionPause pause = new RegionPause();
 
   final FanOutQueue queue = new FanOutQueue();
 
@@ -163,7 +163,7 @@ final class GatewayRegion {
    * Takes newer setpoints, or the current ones for another set of batteries, and queues their
    * fan-out.
    */
-  void applyFeed(RegionFeed feed, int windowMillis, long nowMillis, long dueMillis) {
+  void applyFeed(RegionFeed feed, int windowMillis, long nowMillis) {
     if (feed.key().setpointIndex() > latestIndex) {
       if (current != null) {
         current.releaseColumns();
@@ -176,10 +176,7 @@ final class GatewayRegion {
       current.setColumns(feed);
       SetpointBatch batch = current;
       queue.replaceRows(
-          batch.skipIdleRows(idleOffsets),
-          row -> getLinkClass(batch.getOffset(row)),
-          nowMillis,
-          dueMillis);
+          batch.skipIdleRows(idleOffsets), row -> getLinkClass(batch.getOffset(row)), nowMillis);
     }
   }
 
@@ -207,7 +204,7 @@ final class GatewayRegion {
 
   /** Returns whether an applied or announced instruction supersedes {@code batch}. */
   boolean isSuperseded(SetpointBatch batch) {
-    return !isCurrent(batch) || fence.hasAnnouncement();
+    return !isCurrent(batch) || pause.hasAnnouncement();
   }
 
   boolean isCurrent(SetpointBatch batch) {

@@ -29,7 +29,7 @@ final class GatewayReporter {
    */
   private static final int MAX_RESULT_DELAY_MILLIS = 800;
 
-  /** A fence waits for at most this many sessions of a scan. */
+  /** An announcement waits for at most this many sessions of a scan. */
   private static final int SCAN_SLICE_SESSION_COUNT = 2048;
 
   private final Environment environment;

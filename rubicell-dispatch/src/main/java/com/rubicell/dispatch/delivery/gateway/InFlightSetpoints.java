@@ -48,10 +48,8 @@ final class InFlightSetpoints {
   /** After an expiry, more setpoints would only lengthen the queue that may have caused it. */
   static boolean hasRoom(BatterySession session) {
     BatteryLink link = session.link;
-    return Ablation.PIPELINE
-        ? session.getAttemptCount() == 0
-        : session.getAttemptCount()
-            <= (link.hasFailed() ? 0 : link.getMinRoundTripMillis() / PIPELINE_INTERVAL_MILLIS);
+    return session.getAttemptCount()
+        <= (link.hasFailed() ? 0 : link.getMinRoundTripMillis() / PIPELINE_INTERVAL_MILLIS);
   }
 
   /** Returns false if the setpoint filled the slice. */
@@ -98,8 +96,7 @@ final class InFlightSetpoints {
         clock.getInputLagMillis(),
         nowMillis,
         settings.deliveryWindowMillis());
-    limiter.recordAnswer(
-        isExpired, roundTripMillis - session.link.getMinRoundTripMillis(), nowMillis);
+    limiter.recordAnswer(isExpired, nowMillis);
     if (result == ConfirmationResult.APPLIED) {
       appliedCount++;
       session.recordApplied(attempt.setpointIndex);

@@ -7,7 +7,7 @@ package com.rubicell.dispatch.delivery.gateway;
  */
 final class RoundTripEstimate {
   /** Covers scheduling delay in the gateway and the battery, and rounding of the uptime mapping. */
-  static final int MARGIN_MILLIS = Ablation.SHORT_MARGIN ? 24 : 12;
+  static final int MARGIN_MILLIS = 12;
 
   /** The mean covers about this many samples, and the minimum one to two times as many. */
   private static final int HISTORY_SAMPLE_COUNT = 16;

@@ -15,14 +15,8 @@ final class SendLimiter {
   private static final int HISTORY_INTERVAL_COUNT = 20;
   private static final int MIN_ANSWER_COUNT = 64;
 
-  /**
-   * An interval is congested if one in this many answers is an expiry, and delayed if no more are
-   * prompt.
-   */
-  private static final int THRESHOLD_DIVISOR = Ablation.HIGH_THRESHOLD ? 10 : 4;
-
-  /** An answer is delayed if it takes this much longer than its battery's shortest round trip. */
-  private static final int DELAY_MILLIS = RoundTripEstimate.MARGIN_MILLIS;
+  /** An interval is congested if one in this many answers is an expiry. */
+  private static final int THRESHOLD_DIVISOR = 4;
 
   private static final int MAX_CREDIT_MILLIS = 5;
   private static final int UNLIMITED = Integer.MAX_VALUE;
@@ -31,11 +25,11 @@ final class SendLimiter {
   private long intervalNumber;
   private int statusCount;
   private int answerCount;
-  private int delayedCount;
+
   private int expiredCount;
-  private long minQueueingMillis;
+
   private boolean hasWaited;
-  private boolean isQueueing;
+
   private long setpointsPerInterval = UNLIMITED;
   private long bottleneckCount;
   private long nextSendNanos;
@@ -45,11 +39,9 @@ final class SendLimiter {
     statusCount++;
   }
 
-  void recordAnswer(boolean isExpired, long queueingMillis, long nowMillis) {
+  void recordAnswer(boolean isExpired, long nowMillis) {
     advanceInterval(nowMillis);
-    minQueueingMillis =
-        answerCount++ == 0 ? queueingMillis : Math.min(minQueueingMillis, queueingMillis);
-    delayedCount += queueingMillis >= DELAY_MILLIS ? 1 : 0;
+    answerCount++;
     expiredCount += isExpired ? 1 : 0;
   }
 
@@ -73,40 +65,22 @@ final class SendLimiter {
     // Behind a standing queue, answers arrive at the bottleneck's rate. The recent maximum is used,
     // so that one slow hub does not limit the others.
     long capacity = Arrays.stream(answerCountHistory).max().orElseThrow();
-    boolean hasSample = answerCount >= MIN_ANSWER_COUNT;
-    // The last answers of a fan-out are the late ones, so their interval alone always looks
-    // congested.
-    boolean isExpiring = hasSample && expiredCount * (long) THRESHOLD_DIVISOR >= capacity;
-    // Jitter delays some answers, and a standing queue all of them.
-    boolean wasQueueing = isQueueing;
-    isQueueing =
-        !Ablation.DELAY_SIGNAL
-            && hasSample
-            && minQueueingMillis >= 2 * DELAY_MILLIS
-            && 2L * answerCount >= capacity;
-    if (isExpiring || (isQueueing && wasQueueing)) {
+    // Expiries are compared with the capacity, because the last answers of a fan-out are all late.
+    if (answerCount >= MIN_ANSWER_COUNT && expiredCount * (long) THRESHOLD_DIVISOR >= capacity) {
       bottleneckCount = capacity;
       setpointsPerInterval = Math.min(setpointsPerInterval, capacity) * 7 / 8;
     } else if (hasWaited) {
-      // Delay may be mere jitter, so it only slows the growth.
-      boolean isDelayed =
-          !Ablation.DELAY_SIGNAL
-              && hasSample
-              && (answerCount - delayedCount) * THRESHOLD_DIVISOR <= answerCount;
       // As in TCP CUBIC, the limit grows most slowly near the rate of the last congestion.
-      long growth =
+      setpointsPerInterval +=
           Math.min(setpointsPerInterval / 8, Math.abs(setpointsPerInterval - bottleneckCount) / 4)
               + 1
               + bottleneckCount / 128;
-      setpointsPerInterval =
-          Math.min(isDelayed ? capacity * 33 / 32 : UNLIMITED, setpointsPerInterval + growth);
     }
     // The path carries a status from every battery each second, so no fan-out needs to take longer.
     setpointsPerInterval = Math.max(setpointsPerInterval, statusCount);
     intervalNumber = nowMillis / INTERVAL_MILLIS;
     statusCount = 0;
     answerCount = 0;
-    delayedCount = 0;
     expiredCount = 0;
     hasWaited = false;
   }

@@ -187,7 +187,7 @@ final class SetpointSender {
   private void sendSlice() {
     isSliceScheduled = false;
     long nowMillis = clock.getNowMillis();
-    if (!Ablation.LIMITER && limiter.mustWait(nowMillis)) {
+    if (limiter.mustWait(nowMillis)) {
       schedulePoll();
     } else if (clock.canSend(nowMillis)) {
       fillSlice(nowMillis);
@@ -198,12 +198,12 @@ final class SetpointSender {
 
   private void fillSlice(long nowMillis) {
     remainingSessionCount = MAX_SLICE_SESSION_COUNT;
-    minLinkClass = Ablation.HOLD ? 0 : burstHold.computeMinLinkClass(nowMillis);
+    minLinkClass = burstHold.computeMinLinkClass(nowMillis);
     for (GatewayRegion region : regions) {
       region.queue.releaseHeldRows(minLinkClass, nowMillis);
     }
     // Otherwise resends that keep expiring would hold up regions that have had no turn.
-    isQueueTurn = Ablation.TURNS || !isQueueTurn || findNextRegion() == null;
+    isQueueTurn = !isQueueTurn || findNextRegion() == null;
     while (isQueueTurn && remainingSessionCount > 0 && !queuedSessions.isEmpty()) {
       serveQueuedSession(queuedSessions.removeFirst(), nowMillis);
     }
@@ -224,7 +224,7 @@ final class SetpointSender {
     GatewayRegion earliest = null;
     for (GatewayRegion region : regions) {
       if (region.queue.hasRows(isDeferred)
-          && !region.fence.isPaused()
+          && !region.pause.isPaused()
           && (earliest == null || region.queue.getDueMillis() < earliest.queue.getDueMillis())) {
         earliest = region;
       }
@@ -235,7 +235,7 @@ final class SetpointSender {
   private int countWaitingRegions() {
     int regionCount = 0;
     for (GatewayRegion region : regions) {
-      regionCount += region.queue.isEmpty() || region.fence.isPaused() ? 0 : 1;
+      regionCount += region.queue.isEmpty() || region.pause.isPaused() ? 0 : 1;
     }
     return regionCount;
   }
@@ -244,11 +244,10 @@ final class SetpointSender {
     session.isQueued = false;
     SetpointBatch batch = session.region.findCurrentBatch();
     // The entry that ends a pause starts another fan-out.
-    if (batch != null && session.isAttached && !session.region.fence.isPaused()) {
+    if (batch != null && session.isAttached && !session.region.pause.isPaused()) {
       int row = batch.findRow(session);
       session.region.queue.startResendWait(nowMillis);
       if (row >= 0
-          && (Ablation.CONTINUATION_HOLD || !holdRow(session.region, batch, row, nowMillis))
           && serveSession(session, batch, row, /* mayDefer= */ false, nowMillis)
           && countWaitingRegions() > 0) {
         sendHubBatch(session, nowMillis);
@@ -262,9 +261,8 @@ final class SetpointSender {
     while (remainingSessionCount > 0 && region.queue.hasRows(isDeferred)) {
       int row = region.queue.pollRow(isDeferred);
       BatterySession session = region.findSession(batch.getOffset(row));
-      if (session != null
-          && (Ablation.CONTINUATION_HOLD || !holdRow(region, batch, row, nowMillis))
-          && serveSession(session, batch, row, !isDeferred, nowMillis)) {
+      if (session != null && serveSession(session, batch, row, !isDeferred, nowMillis)) {
+
         region.queue.recordTurn();
         if (isAnotherRegionWaiting) {
           sendHubBatch(session, nowMillis);
@@ -283,14 +281,13 @@ final class SetpointSender {
 
   /** Serves ahead of their regions' turns the batteries that share the write to {@code session}. */
   private void sendHubBatch(BatterySession session, long nowMillis) {
-    List<@Nullable BatterySession> hubSessions =
-        Ablation.HUB_BATCH ? List.of() : sink.listHubSessions(session);
+    List<@Nullable BatterySession> hubSessions = sink.listHubSessions(session);
     for (int index = 0; index < hubSessions.size(); index++) {
       BatterySession other = hubSessions.get(index);
       if (other != null
           && other.isAttached
           && !other.region.queue.isEmpty()
-          && !other.region.fence.isPaused()) {
+          && !other.region.pause.isPaused()) {
         SetpointBatch batch = Objects.requireNonNull(other.region.findCurrentBatch());
         int row = batch.findRow(other);
         if (row >= 0 && other.region.queue.containsRow(row)) {
@@ -326,7 +323,7 @@ final class SetpointSender {
         if (!needsSetpoint && session.getAttemptCount() > 0) {
           return false;
         }
-      } else if (mayDefer && !Ablation.DEFERRAL && !isRepeated) {
+      } else if (mayDefer && !isRepeated) {
         session.region.queue.deferRow(row);
         return false;
       } else if (!needsSetpoint) {
@@ -349,11 +346,10 @@ final class SetpointSender {
         || !InFlightSetpoints.hasRoom(session)) {
       return false;
     }
-    if (Ablation.CONTINUATION_HOLD && holdRow(session.region, batch, row, nowMillis)) {
+    if (holdRow(session.region, batch, row, nowMillis)) {
       return false;
     }
-    // A fresh grant leaves more than half of the window, so a longer link is tried under any such
-    // grant.
+    // A longer link is tried under any grant that leaves half of the window, as a fresh one does.
     if (Math.min(session.link.getLeastWindowMillis(windowMillis), windowMillis / 2)
         > clock.getGrantDeadlineMillis() - nowMillis) {
       if (!session.isQueued) {

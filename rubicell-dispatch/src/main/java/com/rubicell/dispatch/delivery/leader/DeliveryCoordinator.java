@@ -36,7 +36,7 @@ public final class DeliveryCoordinator {
   private final AcknowledgementBarrier barrier;
   private final BatteryLookupServer lookups;
   private @Nullable DeliveryLeader leader;
-  private @Nullable FenceSender fenceSender;
+  private @Nullable AnnouncementSender announcementSender;
   private long entryTimeMillis;
 
   public DeliveryCoordinator(
@@ -109,14 +109,14 @@ public final class DeliveryCoordinator {
     for (GatewayKey key : barrier.getRegisteredGateways()) {
       leader.handleRegistrationApplied(key, true);
     }
-    fenceSender = new FenceSender(environment, barrier, feedState);
+    announcementSender = new AnnouncementSender(environment, barrier, feedState);
   }
 
   public void onLeadershipLost() {
     if (leader != null) {
       leader.stop();
       leader = null;
-      fenceSender = null;
+      announcementSender = null;
     }
   }
 
@@ -132,8 +132,8 @@ public final class DeliveryCoordinator {
    * every instruction, with the regions that {@link #awaitBarrier} will get.
    */
   public void announceInstruction(long entryIndex, int[] regionIndexes) {
-    if (fenceSender != null) {
-      fenceSender.addInstruction(entryIndex, regionIndexes);
+    if (announcementSender != null) {
+      announcementSender.addInstruction(entryIndex, regionIndexes);
     }
   }
 

@@ -11,9 +11,10 @@ import java.util.List;
  * listed ones. The statement stays true, so a delayed or repeated report is harmless.
  *
  * @param appliedIndex the gateway sends no setpoint that was superseded at or before this index
- * @param fenceTerm the term of the {@link SetpointFence} that has {@code fenceIndex}
- * @param fenceIndex the report also covers the instructions of {@code fenceTerm} up to this index,
- *     should they commit
+ * @param announcementTerm the term of the {@link InstructionAnnouncement} that has {@code
+ *     announcementIndex}
+ * @param announcementIndex the report also covers the instructions of {@code announcementTerm} up
+ *     to this index, should they commit
  * @param oldestInFlight for each region that has one, the oldest superseded entry with a setpoint
  *     that is neither confirmed nor past its deadline, or that the gateway may still send
  */
@@ -22,21 +23,22 @@ public record BarrierReport(
     long incarnation,
     long sequence,
     long appliedIndex,
-    long fenceTerm,
-    long fenceIndex,
+    long announcementTerm,
+    long announcementIndex,
     List<DeliveryKey> oldestInFlight)
     implements Message {
   /**
    * Returns whether this gateway allows the acknowledgement of an entry that {@code state} holds.
    */
   public boolean clearsEntry(long entryIndex, BitSet regions, FeedState state) {
-    // Another term may have other entries at the same indexes. A fence is by region, so it does not
+    // Another term may have other entries at the same indexes. An announcement is by region, so it
+    // does not
     // cover a battery that has moved without the gateway's knowledge.
-    boolean isFenced =
-        fenceIndex >= entryIndex
-            && fenceTerm == state.getAppliedTerm()
+    boolean isAnnounced =
+        announcementIndex >= entryIndex
+            && announcementTerm == state.getAppliedTerm()
             && appliedIndex >= state.getFleetChangeIndex();
-    if (appliedIndex < entryIndex && !isFenced) {
+    if (appliedIndex < entryIndex && !isAnnounced) {
       return false;
     }
     for (DeliveryKey key : oldestInFlight) {

@@ -17,9 +17,8 @@ public final class PackedBitmap {
 
   private PackedBitmap() {}
 
-  @SuppressWarnings("ByteBufferBackingArray")
-  public // An allocated buffer has an arrayOffset of 0.
-  static byte[] encode(BitSet bitmap) {
+  @SuppressWarnings("ByteBufferBackingArray") // An allocated buffer has an arrayOffset of 0.
+  public static byte[] encode(BitSet bitmap) {
     long[] words = bitmap.toLongArray();
     ByteBuffer output =
         ByteBuffer.allocate((Long.BYTES + 2) * words.length + 2 * Long.BYTES)

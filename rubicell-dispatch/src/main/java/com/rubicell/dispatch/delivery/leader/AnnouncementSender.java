@@ -1,13 +1,13 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.message.SetpointFence;
+import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
 import com.rubicell.protocol.Environment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Sends the {@link SetpointFence}s of one leadership. */
-final class FenceSender {
+/** Sends the {@link InstructionAnnouncement}s of one leadership. */
+final class AnnouncementSender {
   /**
    * Rounds are this far apart for each gateway, which bounds the leader's rate of socket writes.
    */
@@ -23,7 +23,7 @@ final class FenceSender {
   private long nextRoundNanos;
 
   /** {@code state} must hold every entry of earlier terms, and one of the leader's own. */
-  FenceSender(Environment environment, AcknowledgementBarrier barrier, FeedState state) {
+  AnnouncementSender(Environment environment, AcknowledgementBarrier barrier, FeedState state) {
     this.environment = environment;
     this.barrier = barrier;
     term = state.getAppliedTerm();
@@ -36,16 +36,16 @@ final class FenceSender {
   void addInstruction(long entryIndex, int[] regionIndexes) {
     if (appendedIndex == sentIndex) {
       environment.schedule(
-          Math.max(0, nextRoundNanos - environment.getMonotonicNanos()), this::sendFence);
+          Math.max(0, nextRoundNanos - environment.getMonotonicNanos()), this::sendAnnouncement);
     }
     appendedIndex = entryIndex;
     unsentCount++;
     Arrays.stream(regionIndexes).forEach(unsentRegions::set);
   }
 
-  private void sendFence() {
-    var fence =
-        new SetpointFence(
+  private void sendAnnouncement() {
+    var announcement =
+        new InstructionAnnouncement(
             term, sentIndex, appendedIndex, unsentCount, unsentRegions.stream().toArray());
     sentIndex = appendedIndex;
     unsentRegions.clear();
@@ -53,7 +53,7 @@ final class FenceSender {
     List<GatewayKey> gateways = barrier.getRegisteredGateways();
     nextRoundNanos = environment.getMonotonicNanos() + INTERVAL_NANOS_PER_GATEWAY * gateways.size();
     for (GatewayKey gateway : gateways) {
-      environment.send(gateway.getNodeId(), fence);
+      environment.send(gateway.getNodeId(), announcement);
     }
   }
 }

@@ -7,7 +7,7 @@ package com.rubicell.dispatch.delivery.gateway;
  * commit cannot stop delivery, pauses spend a credit that only time without one restores. An
  * instruction that gets no pause passes the barrier once the gateway has applied it.
  */
-public final class RegionFence {
+public final class RegionPause {
   private static final long NO_INDEX = 0;
 
   /** Covers a fleet-wide instruction and those that queue behind it; see journal/barrier.md. */
@@ -43,7 +43,7 @@ public final class RegionFence {
   public void addAnnouncement(long entryIndex, long nowMillis) {
     announcedIndex = entryIndex;
     updateCredit(nowMillis);
-    if (!Ablation.PAUSE && creditMillis > 0) {
+    if (creditMillis > 0) {
       pausedUntilIndex = entryIndex;
     }
   }

@@ -11,6 +11,6 @@ import com.rubicell.protocol.MessageId;
  *     {@code index}, supersede older setpoints
  */
 @MessageId(256)
-public record SetpointFence(
+public record InstructionAnnouncement(
     long term, long previousIndex, long index, int instructionCount, int[] regionIndexes)
     implements Message {}

@@ -1,14 +1,14 @@
 /*
- * Fences, which let a gateway report on an instruction before it commits. They must keep promise P2.
+ * Announcements, which let a gateway report on an instruction before it commits. They must keep promise P2.
  * docs/delivery.md describes the protocol. barrier.pml covers grants, deadlines and the timeout,
  * which are omitted here: a setpoint never expires, and the gateway may always send.
  *
- * The leader of term 0 keeps appending and sending fences after it is deposed. Any fence that a
+ * The leader of term 0 keeps appending and sending announcements after it is deposed. Any announcement that a
  * leader could have sent may arrive at any later time, or never. A report may be used at any later
  * time. An entry either supersedes the setpoints of the battery's region or does not concern it.
  *
  * Each MUTATION_* macro removes one rule, and must make an assertion fail.
- * Run it with `models/check fence`.
+ * Run it with `models/check announcement`.
  */
 
 #ifndef MAX_INDEX
@@ -29,15 +29,15 @@ byte acknowledgedIndex;
 /* The gateway. */
 byte appliedIndex = 1;
 byte currentIndex = 1;
-byte fenceTerm;
-byte fenceIndex;
+byte announcementTerm;
+byte announcementIndex;
 byte announcedIndex;
 byte pausedUntilIndex;
 
 /* Its report. oldestIndex is 0 if the region is not listed. */
 byte reportedIndex;
-byte reportedFenceTerm;
-byte reportedFenceIndex;
+byte reportedAnnouncementTerm;
+byte reportedAnnouncementIndex;
 byte oldestIndex;
 
 /* The setpoint that is sent and not yet confirmed, or 0. */
@@ -80,9 +80,9 @@ end:
       :: (index <= commitIndex && index > acknowledgedIndex && logs[leaderTerm].supersedes[index]
           && (oldestIndex == 0 || oldestIndex >= index)
           && (reportedIndex >= index
-            || (reportedFenceIndex >= index
+            || (reportedAnnouncementIndex >= index
 #ifndef MUTATION_REPORT_OF_ANY_TERM
-              && reportedFenceTerm == getTerm(index)
+              && reportedAnnouncementTerm == getTerm(index)
 #endif
         ))) -> acknowledgedIndex = index
       :: else
@@ -96,16 +96,16 @@ active proctype Gateway() {
   byte index;
 end:
   do
-  :: atomic { /* Take the fence of one entry. */
+  :: atomic { /* Take the announcement of one entry. */
       select(index : 2 .. MAX_INDEX);
       if
-      :: (index <= logs[fenceTerm].lastIndex && index > appliedIndex && index > fenceIndex
-#ifndef MUTATION_IGNORE_MISSING_FENCE
-          && (index == appliedIndex + 1 || index == fenceIndex + 1)
+      :: (index <= logs[announcementTerm].lastIndex && index > appliedIndex && index > announcementIndex
+#ifndef MUTATION_IGNORE_MISSING_ANNOUNCEMENT
+          && (index == appliedIndex + 1 || index == announcementIndex + 1)
 #endif
         ) ->
-        fenceIndex = index;
-        announcedIndex = (logs[fenceTerm].supersedes[index] -> index : announcedIndex);
+        announcementIndex = index;
+        announcedIndex = (logs[announcementTerm].supersedes[index] -> index : announcedIndex);
         if
         :: announcedIndex == index -> pausedUntilIndex = index
         :: skip
@@ -123,19 +123,19 @@ end:
     }
   :: d_step { /* Take a grant of the new term. */
 #ifdef MUTATION_RESUME_AT_ELECTION
-      fenceTerm < leaderTerm;
+      announcementTerm < leaderTerm;
 #else
-      fenceTerm < getTerm(appliedIndex);
+      announcementTerm < getTerm(appliedIndex);
 #endif
-      fenceTerm = 1;
-      fenceIndex = 0;
+      announcementTerm = 1;
+      announcementIndex = 0;
       announcedIndex = 0;
       pausedUntilIndex = 0
     }
   :: d_step { /* Report. */
       reportedIndex = appliedIndex;
-      reportedFenceTerm = fenceTerm;
-      reportedFenceIndex = fenceIndex;
+      reportedAnnouncementTerm = announcementTerm;
+      reportedAnnouncementIndex = announcementIndex;
       if
       :: (inFlightIndex != 0
           && (inFlightIndex != currentIndex

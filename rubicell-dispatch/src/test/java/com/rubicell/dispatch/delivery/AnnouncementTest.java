@@ -3,16 +3,16 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.dispatch.delivery.gateway.RegionFence;
+import com.rubicell.dispatch.delivery.gateway.RegionPause;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
-import com.rubicell.dispatch.delivery.message.SetpointFence;
+import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedNetwork;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** The batteries' round trip is 80 ms. */
-final class FenceTest {
+final class AnnouncementTest {
   private final DeliveryCluster cluster = new DeliveryCluster(1, 10, 40);
   private final SimulatedNetwork network = cluster.simulation.getNetwork();
 
@@ -36,23 +36,25 @@ final class FenceTest {
   }
 
   @Test
-  void regionCanSendForHalfOfTheTimeUnderContinuousFences() {
-    var fence = new RegionFence();
+  void regionCanSendForHalfOfTheTimeUnderContinuousAnnouncements() {
+    var announcement = new RegionPause();
     int pausedMillis = 0;
     for (int nowMillis = 1; nowMillis <= 10_000; nowMillis++) {
-      fence.addAnnouncement(nowMillis, nowMillis);
-      fence.removeAnnouncements(nowMillis - 20, nowMillis);
-      pausedMillis += fence.isPaused() ? 1 : 0;
+      announcement.addAnnouncement(nowMillis, nowMillis);
+      announcement.removeAnnouncements(nowMillis - 20, nowMillis);
+      pausedMillis += announcement.isPaused() ? 1 : 0;
     }
     assertEquals(5000, pausedMillis, 50);
   }
 
   @Test
-  void fenceAfterLostFenceClearsNothing() {
+  void announcementAfterLostAnnouncementClearsNothing() {
     network.addFilter((_, _, message) -> !(message instanceof GatewayUpdate));
     long lostIndex = cluster.submitInstruction(0, 1000);
     network.addFilter(
-        (_, _, message) -> !(message instanceof SetpointFence fence && fence.index() == lostIndex));
+        (_, _, message) ->
+            !(message instanceof InstructionAnnouncement announcement
+                && announcement.index() == lostIndex));
     cluster.runForMillis(1);
     cluster.submitInstruction(1, 2000);
 

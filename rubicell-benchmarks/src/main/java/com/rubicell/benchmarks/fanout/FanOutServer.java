@@ -1,0 +1,16 @@
+package com.rubicell.benchmarks.fanout;
+
+import java.io.Closeable;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/** A running system to which the batteries connect. */
+interface FanOutServer extends Closeable {
+  List<InetSocketAddress> getAddresses();
+
+  /** Returns the processes that serve the connections. */
+  List<ProcessHandle> getProcesses();
+
+  /** Starts sending a setpoint of {@code watts} to every battery. */
+  void sendSetpoints(int round, int watts);
+}

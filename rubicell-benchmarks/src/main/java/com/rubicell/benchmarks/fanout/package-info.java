@@ -1,0 +1,2 @@
+/** Compares the gateways with HiveMQ in sending one setpoint to every connection. */
+package com.rubicell.benchmarks.fanout;

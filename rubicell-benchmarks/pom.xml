@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
       <artifactId>rubicell-node</artifactId>
     </dependency>
     <dependency>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
       <artifactId>rubicell-client</artifactId>
     </dependency>
     <dependency>

@@ -26,10 +26,9 @@
       <artifactId>rubicell-settler</artifactId>
     </dependency>
     <dependency>
-      <!-- DispatchWarmUp runs a simulated cluster at start. -->
       <groupId>com.rubicell</groupId>
       <artifactId>rubicell-testkit</artifactId>
-      <scope>compile</scope>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

@@ -19,16 +19,14 @@ import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.node.memory.MemoryCluster;
+import com.rubicell.node.memory.MemoryDisk;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RecordCodec;
-import com.rubicell.testkit.NetworkConditions;
-import com.rubicell.testkit.SimulatedDisk;
-import com.rubicell.testkit.SimulatedEnvironment;
-import com.rubicell.testkit.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -52,39 +50,33 @@ final class DispatchWarmUp implements BatterySink {
   private static final int BATTERIES_PER_REGION = 400;
   private static final long BOOT_ID = 1;
   private static final String CALLER = "warm-up";
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(
-          CALLER, 1, 3, 1, 3, 5, 1, 5, Simulation.START_TIME_MILLIS / 1000, 250, 15, 60);
+          CALLER, 1, 3, 1, 3, 5, 1, 5, MemoryCluster.START_TIME_MILLIS / 1000, 250, 15, 60);
 
-  /** Leaves entries uncommitted at a failover, and repeats calls as a resending client does. */
-  private static final NetworkConditions NETWORK_CONDITIONS =
-      new NetworkConditions(
-          Duration.ofNanos(500_000), Duration.ofMillis(2), 0, 0.05, 0, Duration.ofMillis(2));
+  /** Leaves entries uncommitted at a failover. */
+  private static final long MESSAGE_DELAY_NANOS = 1_250_000;
 
-  private final Simulation simulation = new Simulation(0);
+  /** Repeats calls, as a resending client does. */
+  private static final double DUPLICATE_PROBABILITY = 0.05;
+
+  private final MemoryCluster cluster = new MemoryCluster(this::sendMessage);
   private final Environment gatewayEnvironment =
-      simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));
+      cluster.getEnvironment(NodeId.of(NodeRole.GATEWAY, 0));
   private final GatewayDelivery gateway;
   private final LeaderTracker leaderTracker;
   private final DispatchClient client;
   private final ByteBuffer directBuffer = ByteBuffer.allocateDirect(1 << 20);
+  private List<NodeId> isolatedNodes = List.of();
   private int acceptedCount;
 
   DispatchWarmUp(ParallelLoop parallelLoop) {
-    simulation.getNetwork().setConditions(NETWORK_CONDITIONS);
-    simulation
-        .getNetwork()
-        .addFilter(
-            (_, _, message) -> {
-              copyThroughDirectBuffer(message.getClass(), message);
-              return true;
-            });
     for (NodeId nodeId : SETTINGS.getDispatchReplicas()) {
-      SimulatedEnvironment environment = simulation.startNode(nodeId);
-      SimulatedDisk disk = new SimulatedDisk(simulation);
+      Environment environment = cluster.getEnvironment(nodeId);
+      var disk = new MemoryDisk(environment);
       JournalReplica.format(disk, SETTINGS, nodeId);
-      disk.attach(environment);
+
       var journal =
           new JournalReplica(
               environment,
@@ -93,7 +85,7 @@ final class DispatchWarmUp implements BatterySink {
               disk);
       journal.start(new DispatchReplica(environment, SETTINGS, journal, parallelLoop, _ -> {}));
     }
-    Environment apiEnvironment = simulation.startNode(NodeId.of(NodeRole.API, 0));
+    Environment apiEnvironment = cluster.getEnvironment(NodeId.of(NodeRole.API, 0));
     leaderTracker = new LeaderTracker(apiEnvironment, SETTINGS);
     client = new DispatchClient(apiEnvironment, SETTINGS, leaderTracker);
     gateway =
@@ -105,7 +97,7 @@ final class DispatchWarmUp implements BatterySink {
 
   /** Dispatches bursts with a failover in each, and returns the number of accepted instructions. */
   int runWorkload() {
-    simulation.runUntil(client::hasQuorum, TIMEOUT);
+    cluster.runFor(SETTLING_TIME);
     enrolFleet();
     for (int number = 0; number < INSTRUCTION_COUNT; number += BURST_SIZE) {
       runBurst(number);
@@ -116,26 +108,36 @@ final class DispatchWarmUp implements BatterySink {
   /**
    * Real links use direct buffers, which would invalidate codecs compiled only for heap buffers.
    */
-  private <M extends Message> void copyThroughDirectBuffer(Class<M> type, Message message) {
+  private <M extends Message> M copyThroughDirectBuffer(Class<M> type, Message message) {
     RecordCodec<M> codec = RecordCodec.of(type);
     int byteCount = codec.computeSize(type.cast(message));
     codec.encode(type.cast(message), directBuffer.slice(0, byteCount));
-    var _ = codec.decode(directBuffer.slice(0, byteCount));
+    return codec.decode(directBuffer.slice(0, byteCount));
+  }
+
+  private void sendMessage(NodeId source, NodeId destination, Message message) {
+    if (!isolatedNodes.contains(source) && !isolatedNodes.contains(destination)) {
+      do {
+        cluster.deliverMessage(
+            source,
+            destination,
+            copyThroughDirectBuffer(message.getClass(), message),
+            MESSAGE_DELAY_NANOS);
+      } while (gatewayEnvironment.getRandom().nextDouble() < DUPLICATE_PROBABILITY);
+    }
   }
 
   private void runBurst(int firstNumber) {
     for (int i = 0; i < BURST_SIZE; i++) {
       submitInstruction(firstNumber + i);
       if (i == BURST_SIZE / 2) {
-        simulation
-            .getNetwork()
-            .isolateNodes(leaderTracker.findLeader(JournalIds.DISPATCH).stream().toList());
+        isolatedNodes = leaderTracker.findLeader(JournalIds.DISPATCH).stream().toList();
       }
-      simulation.runFor(INSTRUCTION_INTERVAL);
+      cluster.runFor(INSTRUCTION_INTERVAL);
     }
-    simulation.runFor(BURST_GAP.dividedBy(2));
-    simulation.getNetwork().unblockAllLinks();
-    simulation.runFor(BURST_GAP.dividedBy(2));
+    cluster.runFor(BURST_GAP.dividedBy(2));
+    isolatedNodes = List.of();
+    cluster.runFor(BURST_GAP.dividedBy(2));
   }
 
   private void enrolFleet() {
@@ -151,7 +153,7 @@ final class DispatchWarmUp implements BatterySink {
         new DispatchRequest.Append(
             new FleetImportPart(CALLER, 1, 0, 1, Optional.empty(), false, rows)),
         _ -> rows.forEach(row -> connectBattery(row.batteryId())));
-    simulation.runFor(Duration.ofSeconds(3));
+    cluster.runFor(SETTLING_TIME);
   }
 
   private void connectBattery(String batteryId) {
@@ -159,14 +161,14 @@ final class DispatchWarmUp implements BatterySink {
         batteryId,
         enrolment -> {
           BatterySession session = gateway.attach(enrolment.orElseThrow(), 0);
-          int chargeWattHours = simulation.getRandom().nextInt(2_000, 14_000);
+          int chargeWattHours = gatewayEnvironment.getRandom().nextInt(2_000, 14_000);
           gatewayEnvironment.scheduleRepeating(
               500_000_000,
               () ->
                   gateway.recordStatus(
                       session,
                       BOOT_ID,
-                      simulation.getElapsedNanos() / 1_000_000,
+                      gatewayEnvironment.getMonotonicNanos() / 1_000_000,
                       chargeWattHours,
                       StatusExtension.NONE));
         });
@@ -181,10 +183,10 @@ final class DispatchWarmUp implements BatterySink {
     InstructionRequest request =
         InstructionRequest.createConstant(
             "instruction-" + number,
-            simulation.getTimeMillis(),
+            gatewayEnvironment.getWallClockMillis(),
             regionIds,
             100_000,
-            simulation.getRandom().nextLong(-200_000, 200_000),
+            gatewayEnvironment.getRandom().nextLong(-200_000, 200_000),
             60);
     // With bookings open, every instruction also projects its regions' energy.
     if (number % 13 == 5) {
@@ -217,7 +219,16 @@ final class DispatchWarmUp implements BatterySink {
   }
 
   @Override
-  public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {}
+  public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
+    // An unanswered probe would make the link slow.
+    if (renewal.setpointIndex() == 0) {
+      long deadlineMillis = renewal.holdUntilUptimeMillis();
+      gatewayEnvironment.execute(
+          () ->
+              gateway.recordConfirmation(
+                  session, BOOT_ID, 0, deadlineMillis, ConfirmationResult.EXPIRED));
+    }
+  }
 
   @Override
   public void flush() {}

@@ -9,24 +9,24 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.metering.MeteringStateMachine;
+import com.rubicell.node.memory.MemoryCluster;
+import com.rubicell.node.memory.MemoryDisk;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.testkit.SimulatedDisk;
-import com.rubicell.testkit.Simulation;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Applies a journal to the state machine of a simulated replica that has no peers. */
+/** Applies a journal to the state machine of an in-memory replica that has no peers. */
 final class SnapshotBuilder {
-  private final Simulation simulation = new Simulation(0);
-  private final SimulatedDisk disk = new SimulatedDisk(simulation);
+  private final MemoryCluster cluster = new MemoryCluster((_, _, _) -> {});
+  private final Disk disk;
   private final StateMachine stateMachine;
 
   SnapshotBuilder(ClusterSettings settings, int journalId) {
     NodeId nodeId = JournalIds.getReplicas(settings, journalId).getFirst();
-    Environment environment = simulation.startNode(nodeId);
-    disk.attach(environment);
+    Environment environment = cluster.getEnvironment(nodeId);
+    disk = new MemoryDisk(environment);
     var journal =
         new JournalReplica(
             environment, settings, ReplicaOptions.createSmall(settings, journalId), disk);
@@ -49,7 +49,7 @@ final class SnapshotBuilder {
   void applyEntry(Entry entry) {
     stateMachine.applyEntry(entry);
     // The state machine's timers release what it holds for recent entries.
-    simulation.runFor(Duration.ofMillis(1));
+    cluster.runFor(Duration.ofMillis(1));
   }
 
   Disk getDisk() {
@@ -61,7 +61,7 @@ final class SnapshotBuilder {
     var isQueueDrained = new AtomicBoolean();
     disk.execute(Disk.Queue.BACKGROUND, () -> {}, () -> isQueueDrained.set(true));
     while (!isQueueDrained.get()) {
-      simulation.runFor(Duration.ofMillis(1));
+      cluster.runFor(Duration.ofMillis(1));
     }
     return stateMachine.captureSnapshot().get();
   }

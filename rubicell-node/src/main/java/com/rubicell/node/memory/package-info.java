@@ -1,0 +1,2 @@
+/** Runs replicas in memory and in virtual time, for the dispatch warm-up and for a restore. */
+package com.rubicell.node.memory;

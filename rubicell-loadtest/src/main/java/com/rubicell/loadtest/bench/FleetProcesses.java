@@ -1,5 +1,6 @@
 package com.rubicell.loadtest.bench;
 
+import com.rubicell.node.cluster.CpuPriority;
 import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.node.cluster.NodeProcesses;
 import java.io.IOException;
@@ -55,6 +56,7 @@ final class FleetProcesses implements AutoCloseable {
               "--threads=" + threadCount,
               "--start-from-stdin"));
       command.addAll(fieldArguments);
+      command.addAll(0, CpuPriority.NORMAL.createCommandPrefix());
       processes.add(new ProcessBuilder(command).redirectError(getLogFile(part).toFile()).start());
     }
   }

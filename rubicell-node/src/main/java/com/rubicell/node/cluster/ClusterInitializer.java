@@ -166,12 +166,7 @@ public final class ClusterInitializer {
 
   /** Nice values have no effect between systemd services, so each node gets a drop-in file. */
   private static void writeCpuWeight(Path hostDirectory, NodeId node) throws IOException {
-    int weight =
-        switch (node.role()) {
-          case API, DISPATCH -> 800;
-          case GATEWAY, METERING -> 100;
-          case SETTLER -> 20;
-        };
+    int weight = CpuPriority.selectPriority(node.role()).weight;
     Path dropInDirectory = hostDirectory.resolve("rubicell@" + node + ".service.d");
     Files.writeString(
         Files.createDirectories(dropInDirectory).resolve("cpu-weight.conf"),

@@ -44,8 +44,11 @@ public final class NodeProcesses {
         createJavaCommand(
             List.of("@" + nodeDirectory.resolve(JvmOptions.FILE_NAME)), NodeMain.class.getName());
     command.add(nodeDirectory.toString());
+    command.addAll(0, CpuPriority.selectPriority(node.role()).createCommandPrefix());
+    var builder = new ProcessBuilder(command);
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2"); // As in the systemd unit.
     ProcessHandle process =
-        new ProcessBuilder(command)
+        builder
             .redirectErrorStream(true)
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.getLogFile(node).toFile()))

@@ -1,2 +1,0 @@
-/** Linux scheduling parameters of a server's threads. */
-package com.rubicell.node.scheduling;

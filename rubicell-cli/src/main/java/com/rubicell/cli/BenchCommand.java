@@ -7,6 +7,7 @@ import com.rubicell.loadtest.bench.BenchmarkOptions;
 import com.rubicell.loadtest.bench.RunDirectory;
 import com.rubicell.loadtest.workload.NamedWorkload;
 import com.rubicell.loadtest.workload.Workload;
+import com.rubicell.node.scheduling.ThreadScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +98,7 @@ public final class BenchCommand implements Callable<Integer> {
     var progress = new ProgressLog();
     progress.accept("Files and logs are in " + root);
     try (Benchmark benchmark = new Benchmark(workload, options, new RunDirectory(root), progress)) {
+      ThreadScheduler.startForOperator();
       report.setAll(benchmark.runWorkload());
     }
     int exitStatus = reportOption.writeReport(report);

@@ -10,6 +10,7 @@ import com.rubicell.loadtest.workload.NamedWorkload;
 import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.loadtest.workload.WorkloadEvent.Outage;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Credentials;
 import java.io.IOException;
@@ -65,6 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
     Workload workload =
         NamedWorkload.LEADER_PAUSE.generateWorkload(generatorOptions).addEvents(List.of(OUTAGE));
     try (Benchmark benchmark = new Benchmark(workload, OPTIONS, directory, new ProgressLog())) {
+      ThreadScheduler.startForOperator();
       JsonNode report = benchmark.runWorkload();
       printSummary(report, (int) generatorOptions.bursts().size().maximum(), directory);
       int exitStatus = ReportOption.reportFailures(report);

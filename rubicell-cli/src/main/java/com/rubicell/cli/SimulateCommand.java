@@ -13,6 +13,7 @@ import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.loadtest.workload.WorkloadDirectory;
 import com.rubicell.node.SoftHeapLimit;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.settlement.market.AcceptanceCsv;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -174,6 +175,7 @@ public final class SimulateCommand {
         new FleetRun.Options(partIndex, partCount, threadCount, fieldOptions.createConditions());
     try (FleetRun fleet =
         new FleetRun(run.openCluster(), run.readWorkload(), recording.historyDirectory, options)) {
+      ThreadScheduler.startForFleet();
       SoftHeapLimit.startAdjusting();
       fleet.waitUntilConnected();
       IO.println(FleetRun.READY_LINE);
@@ -196,6 +198,7 @@ public final class SimulateCommand {
               description = "Unmeasured load before offset 0.")
           int warmUpSeconds)
       throws IOException, InterruptedException {
+    ThreadScheduler.startForOperator();
     var operator = new OperatorRun(run.openCluster(), run.readWorkload(), new ProgressLog());
     Instant earliestStart = Instant.now().plusSeconds(warmUpSeconds + 2L);
     Instant start = recording.startTime.orElse(earliestStart);

@@ -2,6 +2,7 @@ package com.rubicell.node;
 
 import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.node.cluster.JvmOptions;
+import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class NodeMain {
     try {
       SoftHeapLimit heapLimit = SoftHeapLimit.startAdjusting();
       NodeContext context = startNode(nodeDirectory);
+      ThreadScheduler.startForNode(context.getNodeId().role());
       if (context.getNodeId().role() == NodeRole.DISPATCH) {
         heapLimit.enableHeapTouching();
       }

@@ -70,6 +70,7 @@ final class EpollStream implements ByteStream {
 
   @Override
   public void sendBytes(byte[] bytes, int length) {
+    poller.recordWrite();
     try {
       for (int offset = 0; offset < length && !isClosed; offset += MAX_TRANSFER_BYTES) {
         int byteCount = Math.min(length - offset, MAX_TRANSFER_BYTES);

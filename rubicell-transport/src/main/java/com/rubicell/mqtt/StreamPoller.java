@@ -43,6 +43,11 @@ final class StreamPoller implements EpollIoHandle {
 
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
 
+  private static final long YIELD_INTERVAL_NANOS = 1_000_000;
+
+  /** This many writes between two polls are a full slice, so more are likely to follow. */
+  private static final int MIN_BUSY_WRITE_COUNT = 24;
+
   private static final int EVENT_BYTES = Native.sizeofEpollEvent();
   private static final int DESCRIPTOR_OFFSET = Native.offsetofEpollData();
   private static final MethodHandle EPOLL_WAIT = linkEpollWait();
@@ -61,6 +66,8 @@ final class StreamPoller implements EpollIoHandle {
   private long lastPollNanos = System.nanoTime();
   private int eventCount;
   private int nextEventIndex;
+  private int writeCount;
+  private long nextYieldNanos = lastPollNanos;
   private boolean isPolling;
 
   private int streamCount;
@@ -120,6 +127,10 @@ final class StreamPoller implements EpollIoHandle {
     }
   }
 
+  void recordWrite() {
+    writeCount++;
+  }
+
   @Override
   public FileDescriptor fd() {
     return epoll;
@@ -169,6 +180,7 @@ final class StreamPoller implements EpollIoHandle {
     }
     boolean hasInput = eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount;
     if (isPolling) {
+      yieldIfBusy(hasInput, nowNanos);
       var _ =
           eventLoop.schedule(
               this::pollStreams, hasInput ? 0 : POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
@@ -192,6 +204,22 @@ final class StreamPoller implements EpollIoHandle {
       }
     }
     return nextEventIndex - firstIndex;
+  }
+
+  /**
+   * Without a yield, a thread that waits for this CPU gets it only at the next scheduler tick,
+   * which can be 4 ms away. But each yield forfeits a time slice, so a loop that is about to sleep
+   * must not yield. See journal/overload.md.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
+  private void yieldIfBusy(boolean hasInput, long nowNanos) {
+    if (!hasInput && writeCount < MIN_BUSY_WRITE_COUNT) {
+      nextYieldNanos = nowNanos + POLL_INTERVAL_NANOS / 2 + YIELD_INTERVAL_NANOS;
+    } else if (nowNanos - nextYieldNanos > 0) {
+      Thread.yield();
+      nextYieldNanos = System.nanoTime() + YIELD_INTERVAL_NANOS;
+    }
+    writeCount = 0;
   }
 
   private void recordFinishedBatch() {

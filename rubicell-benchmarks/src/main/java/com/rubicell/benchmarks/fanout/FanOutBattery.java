@@ -126,6 +126,11 @@ final class FanOutBattery extends ClientConnection implements CommandHandler {
   public void handleAttached(int slot) {}
 
   @Override
+  public void handleFailover() {
+    handleError("the gateway advised a failover");
+  }
+
+  @Override
   public void handleDetached(int slot, String reason) {
     handleError(reason);
   }

@@ -1,6 +1,5 @@
 package com.rubicell.loadtest.bench;
 
-import com.rubicell.node.cluster.CpuPriority;
 import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.node.cluster.NodeProcesses;
 import java.io.IOException;
@@ -56,7 +55,6 @@ final class FleetProcesses implements AutoCloseable {
               "--threads=" + threadCount,
               "--start-from-stdin"));
       command.addAll(fieldArguments);
-      command.addAll(0, CpuPriority.NORMAL.createCommandPrefix());
       processes.add(new ProcessBuilder(command).redirectError(getLogFile(part).toFile()).start());
     }
   }

@@ -166,7 +166,12 @@ public final class ClusterInitializer {
 
   /** Nice values have no effect between systemd services, so each node gets a drop-in file. */
   private static void writeCpuWeight(Path hostDirectory, NodeId node) throws IOException {
-    int weight = CpuPriority.selectPriority(node.role()).weight;
+    int weight =
+        switch (node.role()) {
+          case API, DISPATCH -> 800;
+          case GATEWAY, METERING -> 100;
+          case SETTLER -> 20;
+        };
     Path dropInDirectory = hostDirectory.resolve("rubicell@" + node + ".service.d");
     Files.writeString(
         Files.createDirectories(dropInDirectory).resolve("cpu-weight.conf"),

@@ -83,8 +83,6 @@ public final class JvmOptions {
     }
     if (role == NodeRole.GATEWAY && !sharesFewCores) {
       options.addAll(NO_SPECULATION_OPTIONS);
-      // Compiles while batteries connect, instead of under load; see journal/server-cost.md.
-      options.add("-XX:CompileThresholdScaling=0.2");
     }
     if (role == NodeRole.DISPATCH && !sharesFewCores) {
 

@@ -44,11 +44,8 @@ public final class NodeProcesses {
         createJavaCommand(
             List.of("@" + nodeDirectory.resolve(JvmOptions.FILE_NAME)), NodeMain.class.getName());
     command.add(nodeDirectory.toString());
-    command.addAll(0, CpuPriority.selectPriority(node.role()).createCommandPrefix());
-    var builder = new ProcessBuilder(command);
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2"); // As in the systemd unit.
     ProcessHandle process =
-        builder
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.getLogFile(node).toFile()))

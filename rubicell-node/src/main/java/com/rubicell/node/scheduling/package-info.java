@@ -1,0 +1,2 @@
+/** Linux scheduling parameters of a server's threads. */
+package com.rubicell.node.scheduling;

@@ -6,6 +6,7 @@ import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.model.battery.PayloadFormat;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,8 @@ import java.util.stream.IntStream;
 final class HiveMqBroker implements FanOutServer {
   private static final String SOURCE_DIRECTORY = "rubicell-benchmarks/hivemq/";
 
-  private final InetSocketAddress address = new InetSocketAddress("127.0.0.1", 1883);
+  private final InetSocketAddress address =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 1883);
   private final Process process;
   private final Map<EventLoop, ClientConnection> publishers = new ConcurrentHashMap<>();
 

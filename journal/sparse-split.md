@@ -85,13 +85,22 @@ throughput less a weight times the charge. Sorting by score was not tried: it wo
 | 1, 1/16 | 1.09 | 0.83 |
 | 1, 1/8 | 1.09 | 0.83 |
 | 2, 1/32 | 1.20 | 0.83 |
-| **2, 1/16** | 1.12 | 0.83, and 0.9 or more in 11 of 16 regions |
+| 2, 1/16 | 1.12 | 0.83, and 0.9 or more in 11 of 16 regions |
 | 4, 1/16 | 1.16 | 0.87 |
 | 4, 1/8 | 1.18 | 0.87 |
 
-The wear target of 1.15 is met. **The capacity target of 0.9 is missed** in five regions, with 4 to 14 cycles a week. Rotating faster
-changes nothing, so the rate is not the limit. The likely one, not proved, is that charge is journaled in sixteenths: pro rata keeps all
-batteries within one level, and rotation acts only on a difference of more than one.
+Rotating faster changed nothing, so the rate was not the limit. Half-hour capacity is concave in charge: it falls only within a quarter of empty
+or full. So the score now has an extra weight for those levels. These rows have the later order of batteries within a class:
+
+| Scarce levels at each end, extra weight | Worst wear ratio | Worst capacity |
+|---|---|---|
+| None | 1.16 | 0.83 |
+| 4, 8 | 1.17 | 0.88 |
+| 5, 16 | 1.26 | 0.90 |
+| **4, 32,** and exchanges from one level's difference | 1.22 | 0.90 |
+
+None of eleven settings met both targets. Capacity is what the operator can instruct, so it was preferred. **The wear target of 1.15 is missed**
+in two of the eleven regions with a cycle a week, both lightly used. Pro rata has 1.24 to 1.27.
 
 ## Real TCP
 

@@ -69,7 +69,7 @@ final class ConformanceTest {
               }
             });
     assertEquals(
-        22, lines.stream().filter(line -> line.startsWith("PASS")).count(), lines.getLast());
+        23, lines.stream().filter(line -> line.startsWith("PASS")).count(), lines.getLast());
   }
 
   @Test

@@ -52,7 +52,7 @@ The 31 s had two parts: the 6 s response timeout, and then a random choice that 
 | A shorter handshake timeout | Rejected. An overloaded gateway would never finish one. |
 | Sites by address prefix, or in a new protocol record | The first is a guess, and the second is unknown before the first connection. |
 | **Sites by host name** | Chosen. Resolved addresses keep their name, and with literal addresses it still avoids the failed host. |
-| TLS resumption on any gateway | Not built. It needs ticket keys that all gateways share and rotate, and a session for each simulated battery. At 0.7 ms a handshake, each of 10 surviving gateways spends about 4 core-seconds on 6,000 batteries, so it may matter at 180,000. |
+| TLS resumption on any gateway | [Prototyped and not kept](#tls-resumption). |
 | Running batteries first | Not built. Without a backoff it can only delay the idle ones, and a running battery holds its setpoint for 15 s. |
 
 One run each of `pause,site` for 35 s, with 9,000 batteries on 8 contended CPUs. The machine was busier during the first, and the second build also

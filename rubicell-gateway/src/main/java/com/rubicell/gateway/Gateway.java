@@ -173,7 +173,7 @@ public final class Gateway {
   private RecoveryGate.Activity classifyActivity() {
     long entryCount = delivery.getAppliedIndex() - tickAppliedIndex;
     tickAppliedIndex += entryCount;
-    if (entryCount >= MIN_BURST_ENTRIES_PER_TICK) {
+    if (RecoveryGate.MODE.equals("old") && entryCount >= MIN_BURST_ENTRIES_PER_TICK) {
       return RecoveryGate.Activity.BURST;
     }
     return writes.isBusy() ? RecoveryGate.Activity.FAN_OUT : RecoveryGate.Activity.IDLE;

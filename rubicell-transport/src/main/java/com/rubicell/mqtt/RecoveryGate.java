@@ -37,6 +37,7 @@ public final class RecoveryGate {
     BURST
   }
 
+  public static final String MODE = System.getenv().getOrDefault("GATE", "old");
   private final int holdMillis;
   private volatile CountDownLatch opening = new CountDownLatch(0);
   private long budgetMillis = MAX_CLOSED_MILLIS;
@@ -54,6 +55,21 @@ public final class RecoveryGate {
    * while it is behind with its input.
    */
   public void updateState(Activity activity, long nowMillis) {
+    if (!MODE.equals("old")) {
+      boolean isBusy =
+          !MODE.equals("none")
+              && ((MODE.equals("simple") && activity != Activity.IDLE)
+                  || ByteStream.getInputLagMillis() >= MAX_INPUT_LAG_MILLIS);
+      if (!isBusy) {
+        updateMillis = nowMillis;
+      }
+      if (!isBusy || (nowMillis - updateMillis) % 400 >= 300) {
+        opening.countDown();
+      } else if (isOpen()) {
+        opening = new CountDownLatch(1);
+      }
+      return;
+    }
     long elapsedMillis = nowMillis - updateMillis;
     updateMillis = nowMillis;
     budgetMillis =

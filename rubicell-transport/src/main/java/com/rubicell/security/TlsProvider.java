@@ -93,9 +93,18 @@ public final class TlsProvider {
   private static Contexts loadContexts(Path directory) throws IOException {
     Credentials credentials = Credentials.load(directory);
     checkKeyMatchesCertificate(credentials, directory);
+    SslContext server = credentials.createServerContext();
+    if (System.getenv("RESUME") != null) {
+      ((io.netty.handler.ssl.OpenSslServerSessionContext) server.sessionContext())
+          .setSessionIdContext(new byte[] {1});
+      ((io.netty.handler.ssl.OpenSslSessionContext) server.sessionContext())
+          .setTicketKeys(
+              new io.netty.handler.ssl.OpenSslSessionTicketKey(
+                  new byte[16], new byte[16], new byte[16]));
+    }
     return new Contexts(
         credentials,
-        credentials.createServerContext(),
+        server,
         credentials.createClientContext(),
         credentials.createServerBuilder().clientAuth(ClientAuth.OPTIONAL).build());
   }

@@ -41,7 +41,10 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
       throws CertificateException {
-    var server = new Server(engine.getPeerHost(), ByteBuffer.wrap(chain[0].getEncoded()));
+    var server =
+        new Server(
+            FleetCredentials.RESUME ? "" : engine.getPeerHost(),
+            ByteBuffer.wrap(chain[0].getEncoded()));
     if (!validatedServers.contains(server)) {
       delegate.checkServerTrusted(chain, authType, engine);
       validatedServers.add(server);

@@ -34,14 +34,15 @@ import org.jspecify.annotations.Nullable;
  * <p>The certificates share one key pair and one TLS context, which saves the simulator memory and
  * start-up time, and saves the gateway nothing: every handshake is a full one.
  */
-final class FleetCredentials {
+public final class FleetCredentials {
+  static final boolean RESUME = System.getenv("RESUME") != null;
   private final BulkCertificateIssuer issuer;
   private final PrivateKey privateKey;
   private final Map<String, X509Certificate> certificatesByAlias = new ConcurrentHashMap<>();
   private final Map<SSLEngine, String> aliasesByEngine = new ConcurrentHashMap<>();
   private final SslContext context;
 
-  FleetCredentials(Path authorityDirectory) throws IOException {
+  public FleetCredentials(Path authorityDirectory) throws IOException {
     CertificateAuthority authority = CertificateAuthority.load(authorityDirectory);
     KeyPair keyPair = CertificateAuthority.generateKeyPair();
     issuer = new BulkCertificateIssuer(authorityDirectory, keyPair.getPublic());
@@ -54,13 +55,14 @@ final class FleetCredentials {
             .keyManager(new EngineKeyManager())
             .trustManager(new CachingTrustManager(authority.getCertificate()))
             .option(OpenSslContextOption.USE_TASKS, false)
-            .endpointIdentificationAlgorithm("HTTPS")
+            .endpointIdentificationAlgorithm(RESUME ? null : "HTTPS")
+            .sessionCacheSize(100000)
             .build();
     // A resumed session would carry the identity of another battery.
-    ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
+    ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(RESUME);
   }
 
-  SslHandler createHandler(Identity identity, InetSocketAddress gateway) {
+  public SslHandler createHandler(Identity identity, InetSocketAddress gateway) {
     String alias = identity.toString();
     certificatesByAlias.computeIfAbsent(
         alias,
@@ -68,7 +70,10 @@ final class FleetCredentials {
             PemX509Certificate.valueOf(
                 issuer.issueCertificate(identity).getBytes(StandardCharsets.US_ASCII)));
     SslHandler handler =
-        context.newHandler(ByteBufAllocator.DEFAULT, gateway.getHostString(), gateway.getPort());
+        context.newHandler(
+            ByteBufAllocator.DEFAULT,
+            RESUME ? identity.name() : gateway.getHostString(),
+            RESUME ? 1 : gateway.getPort());
     aliasesByEngine.put(handler.engine(), alias);
     handler.handshakeFuture().addListener(_ -> aliasesByEngine.remove(handler.engine()));
     return handler;

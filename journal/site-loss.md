@@ -79,3 +79,64 @@ shorten that, but must first be shown harmless in a shard's outage.
 **Wrong guess:** that the 30 s backoff dominates a restart, so that retrying refused connections every 8 s would fix it. That gained nothing here, and the last
 battery was later. Another run of current firmware, stopped before its check, took 25 s for all. The fleet's first connection
 also takes about 20 s, with 23 cold processes on 8 CPUs, so CPU is the likely limit. It needs a run on separate machines.
+
+## A site that batteries still reach
+
+A gateway that is cut off from the other sites cannot ask its peers whether they are healthy, but its batteries can.
+
+| Option | Verdict |
+|---|---|
+| Treat a PINGRESP without a PUBACK as silence, or withhold the PINGRESP | Rejected. A gateway that loses its grant releases all batched PUBACKs after 0.5 s, so its clients would all move together, after 4.75 s. |
+| Disconnect without asking | Rejected. Every loss of the dispatch quorum would stop the readings too. |
+| **A `failover` record, 200 ms after the port closes** | Chosen. In a common outage every port is closed by then, so a client pays two refused TCP connections and stays. It answers a status, so the report phases spread it. |
+
+With 9,000 batteries holding one level, `partition,site` now takes 4.0 s, 5.0 s and 6.7 s (p50, p99, maximum), against 9.2, 10.5 and 12.5 s
+under `stress` before. That is one run, without a violation, and every region stayed between 99% and 100% of its level.
+
+Reading the client found more. These changes were not measured separately:
+
+- **A client failed over only once in its life.** Nothing counted down its interval of 30 s.
+- A starting gateway completed handshakes and then refused the CONNECT, which also doubled the backoff. Its port now stays closed.
+- A session that got a PUBACK but lasted under 30 s doubled the backoff, and the longer response timeout stayed for the whole next connection.
+- Refused connections are retried within 4 s, and a slow link waits two round trips for its PINGRESP.
+
+They did not cure a restart on one machine: with 23 processes starting on 12 shared CPUs, the first of 9,000 batteries returned after 14 s and the last after 39 s.
+Regions held their level for 8 s, fell to 0 W as the leases ended, and never exceeded 104%. An overshoot needs batteries to return while the others' leases
+still run; [outage-level.md](outage-level.md) has the reason, and nothing was changed for it.
+
+## TLS resumption
+
+The prototype is commit `112336a`. Gateways need the same session id context as well as the same ticket key; with the key alone, no session resumed on another gateway.
+
+| CPU time of one handshake in memory, in rounds of 3,000 after the first; both ran together on a busy machine | Gateway | Client |
+|---|---|---|
+| Full | 0.90 to 1.02 ms | 0.82 to 0.99 ms |
+| Resumed on another gateway | 0.41 to 0.59 ms | 0.51 to 0.74 ms |
+
+**Wrong guess:** that it would be three times cheaper. It saves about 40%, since the key exchange and the engine's set-up remain. Its effect on a whole site loss or on F2 was not measured,
+and neither were that commit's simpler versions of `RecoveryGate`.
+It was not kept, because that gain needs three more mechanisms. A shared key lets one stolen gateway forge any battery's session, so revoking a node must replace the key.
+Tickets are issued only at a handshake and last at most a week, so long-lived connections must reconnect to renew them. And keys that are never stored do not survive a restart of all nodes.
+
+## Separate machines
+
+Each figure is one run on virtual machines, with TLS and field links. Traffic crossed user-space tunnels, and processors differ by up to a factor of two.
+
+At 180,000 batteries, each site had two 8-core hosts for replicas and eight 4-core hosts with one gateway each, with 8 ms between sites.
+Twenty simulators and the operator had hosts of their own. The build was `112336a` with its switches off, the load `stress`, and the check used `--clock-error-ms 8`.
+In the second run the hosts withheld 10 to 15 of the 232 cores, and one clock sample had a bound of 9 ms.
+
+| The leader's site, or all | Partition for 20 s | Power loss for 17 s | Then a power loss of all nodes |
+|---|---|---|---|
+| Violations | 0 | 0 | 0 |
+| Refused instructions | 0 of 1,680 | 0 | 560 during the outage, and 1 for capacity after it |
+| Worst acknowledgement, ms | 450 | 366 | 1,070 after the restart |
+| Without a leader, ms | 175, with a split vote | 92 | |
+| Reconnection p50, p99, maximum | Not recorded; the longest `hold_overrun_ms` was 14,776 | 3.9, **27, 42 s** from the fault | 2.2, **28, 59 s** from `cluster status` showing all ready |
+| Power error in the seconds from the fault, % | 61, 60, 70, 58, 33, 30, 23, 12 | 29, 67, 40, 57, 24, 12 | 0 for 9 s; 100 after 14 s; as usual when all were ready |
+
+The power error is the sum of the regions' absolute errors over the sum of their absolute levels. Under `stress` it is 0% to 20% in most seconds without a fault, because levels change every 1.2 s.
+The partition could not be timed to a burst, so 12 s of instructions were sent evenly in the 4 s around it. For the power loss, the processes were stopped in the middle of a burst, and
+their hosts lost their network and unsynced writes in the next 3 s.
+
+**The reconnection targets are missed.** 90% of the lost site's batteries were back after 8 s, and 98% of the fleet 15 s after the restarted cluster was ready.

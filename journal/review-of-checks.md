@@ -110,4 +110,35 @@ refusal. But one accepted command stopped every region's dispatch without a warn
 
 The leader now refuses or postpones a switch to `gb-balancing/2` until every region has prices, and the simulated administrator no longer repeats
 the import for it. The released docs publish `gb-balancing/1` before its prices, so that order stays valid and gets a warning. The repeat is
-accepted for that version alone. Nobody has reviewed this narrowing.
+accepted for that version alone.
+
+## Changes from `2fcdfb6` to `23f2c79`
+
+A model that had written none of them reviewed these. It found no loss of data and no wrong answer.
+
+| Changed check or test | Verdict |
+|---|---|
+| The simulated administrator repeats a price import only for `gb-balancing/1` | Stricter. Once a seed has published `/1`, it repeats every late import, so only the other seeds test `/2` without the repeat |
+| The simulation's durability scan reads only segments and snapshots | At least as strict: the check fails when it finds no copy, and now searches fewer files. Every operation that changes a name marks it for the next directory sync |
+| Gateway tests declare Request Problem Information to get 0x90 and 0x99 in a PUBACK | As strict, and two new tests cover the DISCONNECT. The released behaviour changed; see below |
+| Market tests import prices before the switch | As strict: `missing_prices` is still asserted, for a region added later. `/2` is unreleased |
+| `SealWaitTest` asserts that no seal precedes the shard's return, instead of a cut above 0 | Accepted: that is the property in its name, and it still forbids `SealIncomplete` |
+| Regenerated files in `golden-formats/2` | Accepted. Only `dispatch-event` is stored, and its new subtype comes last. No file of version 1 changed |
+| `BatteryClientTest` expects a retry within 4 s, was 8 | Stricter |
+| `ConformanceTest` expects 23 passes, was 22 | The suite had gained a check, and the test failed. The reviewer made this change |
+
+**0x90 and 0x99 are not fully compatible.** Firmware that sends only valid messages is unaffected. But the docs of `e105f15` promise
+these codes in a PUBACK to every client. Firmware that relies on that without Request Problem Information is now disconnected
+for each invalid message at QoS 1. The alternative lets Paho 1.6 delete uncommitted readings, so the change stays. The changelog lists it.
+
+**Data of `2fcdfb6` opens.** A cluster of that commit ran `profiles` with bookings and segments of 64 KiB, so that the replicas wrote
+snapshots. `23f2c79` then started on its directories. `simulate check` verified 18 statements and found no violation in the older histories.
+
+| New code | Verdict |
+|---|---|
+| Grouped `carried.state` | Accepted. The digest covers the ungrouped encoding, members are validated as spans, and a large file of the older layout still decodes. An ordinary benchmark reaches it: 14 of 25 files in 240 s |
+| `IntervalStore` without a file limit | Accepted. The list still depends only on applied entries, and deletion gets a copy of it. Only the horizon and the disk bound its size |
+| `SetpointColumn` | Accepted. `sumRoom` never overstates the room, and eight rotations of the mask with a coprime stride visit every member, so `moveSetpoints` ends. The last pass has exact room. `scaleTo` adds at most 1 W to a setpoint that it lowered |
+| `DictionaryEncoder` | Accepted. At most 1,024 + 128 of 4,096 slots fill before it falls back, so probing ends. An empty slot matches no value |
+| The renewal authority as a second trust anchor | Accepted. Only the MQTT and EST listeners trust it, and both refuse other roles under it. A renewal keeps the first time of issue, so revoking the identity covers it |
+| Journal time after a majority restarts ahead | Accepted, with one risk that was not run. If the only replica that kept running had its clocks frozen during the outage, as a paused virtual machine may, the others take its late time. That delays seals, and a restart of all replicas corrects it |

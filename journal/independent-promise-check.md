@@ -84,3 +84,37 @@ because it neither rounded to whole seconds nor left out a cease. The released v
 - A dead battery that a re-split has left idle stays `available` until an instruction needs it again. The level holds meanwhile.
 - A region ran at up to 173% of its level for 2 s while three of its four hubs changed gateway, and 282% when all gateways were killed. That is the
   [documented](../docs/delivery.md#outages) overlap of leases and re-splits. Four instructions were refused for capacity in such changes.
+
+## Under load
+
+Another model that had written none of the code repeated the check with 9,000 batteries over field links, and 2,000 instructions a minute.
+The clients were the benchmark's, so only the checking was independent. Each run's records were checked three times:
+
+- The benchmark's checker ran every check of [the promises](../docs/promises.md).
+- The Python verifier replayed every bundle and found every receipt in the journal (P1, P4).
+- A separate script, which is not kept, decoded the histories. It compared answers with receipts and real-time order, and setpoints with ratings (P1);
+  starts, continuations and leases with acknowledgements (P2); and counts and joules with `batteries.csv` (P3). Every reading had to be acknowledged (P5).
+  It failed on a record with one wrong joule and 20 acknowledgements moved earlier.
+
+```sh
+bench="bin/rubicell bench --scale 0.05 --seed $SEED --keep $OUTPUT_DIRECTORY"
+$bench --workload random-faults --duration-s 240
+$bench --workload random-faults --duration-s 150 --batteries-per-connection 50
+$bench --workload emergency --quiet-s 30 --event 40000,kill,dispatch_leader,2000 \
+  --event 55000,kill,gateway,2000 --event 75000,kill,dispatch_leader,2000
+$bench --workload stress --duration-s 70 \
+  $(printf -- '--event %s,kill,dispatch_leader,2000 ' 6320 18776 30846 42131 54915 66481)
+```
+
+| Commit | Run | Seed | CPUs | Faults | Accepted of submitted | Readings | Revisions | Slowest answer | Failed checks |
+|---|---|---:|---:|---:|---:|---:|---:|---:|---|
+| 23f2c79 | `random-faults` | 91002 | 10 | 24 | 8,000 of 8,000 | 2,383,189 | 13 | 258 ms | None |
+| 23f2c79 | Hubs | 91003 | 10 | 15 | 5,000 of 5,000 | 1,519,850 | 7 | 257 ms | None |
+| 23f2c79 | `emergency` | 91001 | 10 | 3 | 2,027 of 2,027 | 1,022,534 | 5 | 215 ms | None |
+| 23f2c79 | Leader kills | 91004 | 10 | 6 | 2,360 of 2,360 | 867,933 | 7 | 162 ms | None |
+
+The six leader kills came in the middle of a burst. The slowest commit through each took 75 to 133 ms, and the slowest acknowledgement 134 to 162 ms.
+The two in that `emergency` run delayed no commit beyond 11 ms, so they do not time a failover. The simulation passed 1,000 seeds from 910001 at 23f2c79.
+
+In seed 91002, a gateway held 8,593 of the 9,000 connections 40 s after the other's rolling restart began. When it was then killed for 2 s,
+its batteries reconnected after 4.4 s at the median and 9.4 s at most.

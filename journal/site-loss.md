@@ -140,3 +140,23 @@ The partition could not be timed to a burst, so 12 s of instructions were sent e
 their hosts lost their network and unsynced writes in the next 3 s.
 
 **The reconnection targets are missed.** 90% of the lost site's batteries were back after 8 s, and 98% of the fleet 15 s after the restarted cluster was ready.
+The probable cause of the first tail is one gateway whose host withheld 1.6 of its 4 cores. It alone was still busy with handshakes 9 to 21 s after the fault, and 2,600 batteries
+returned together when their 20 s handshake timeout ended. A client should try a second gateway after a few seconds without abandoning the first; that is not built.
+
+### 2,000,000 connections: a failure
+
+Commit `51fba23` had 168 gateways, four shards and 6,000 instructions a minute, with no added delay between sites. Each of 56 hosts with 8 cores ran one gateway of each site and
+two simulators, so battery traffic stayed out of the tunnels. One site's processes were stopped, and its four replica hosts lost power. The check used `--clock-error-ms 10`.
+
+| Measure | Result | Target |
+|---|---|---|
+| Server cores before the fault | 101: gateways 92, of which compilers 13. Another run, without instructions, took 59 | 50 |
+| Worst acknowledgement before the fault | 1,293 ms | 500 |
+| Changes of leader in the 9 s before the fault | 7, of which 3 were handovers because the api nodes did not hear the leader | 0 |
+| Refused instructions | 2,811 of 4,520: nearly all from 2 s after the fault to the end, 28 s later | 0 |
+| Violations | 29 `P1_UNSENT` | 0 |
+| Readings acknowledged, and counted | 193,250,533 | |
+| Batteries that reconnected; p50 and maximum | 1,080,000; 40 s and 68 s | 667,000 |
+
+The leader was overloaded before the fault. After it, its node thread was busy or paused for up to 2.7 s at a time. The gateways then evidently had no grants and closed their ports, since almost no
+battery returned until the load ended. Without instructions, the same fault caused one election of 72 ms and no logged stall. No profile was taken, so the cause of the stalls is unknown.

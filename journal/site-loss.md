@@ -158,5 +158,8 @@ two simulators, so battery traffic stayed out of the tunnels. One site's process
 | Readings acknowledged, and counted | 193,250,533 | |
 | Batteries that reconnected; p50 and maximum | 1,080,000; 40 s and 68 s | 667,000 |
 
-The leader was overloaded before the fault. After it, its node thread was busy or paused for up to 2.7 s at a time. The gateways then evidently had no grants and closed their ports, since almost no
-battery returned until the load ended. Without instructions, the same fault caused one election of 72 ms and no logged stall. No profile was taken, so the cause of the stalls is unknown.
+Leadership was unstable before the fault, and had just moved to a surviving site. After the fault, that leader's node thread was busy or paused for up to 2.7 s at a time. The gateways then evidently had no grants and closed their ports, since almost no
+battery returned until the load ended. Without instructions, the same fault caused one election of 72 ms and no logged stall.
+No profile was taken. During the stalls the node thread ran for only 0.37 cores and the collector for 0.60, the keepalive thread stalled too, and the host withheld 1.7 cores. That resembles the
+[first use of memory](separate-machines.md#a-trace-at-1000000) on these machines. With three of five replicas left, the other two could not elect a successor without it.
+Gateways also logged 26 failures of `accept` at the limit of 20,000 open files.

@@ -112,9 +112,17 @@ $bench --workload stress --duration-s 70 \
 | 23f2c79 | Hubs | 91003 | 10 | 15 | 5,000 of 5,000 | 1,519,850 | 7 | 257 ms | None |
 | 23f2c79 | `emergency` | 91001 | 10 | 3 | 2,027 of 2,027 | 1,022,534 | 5 | 215 ms | None |
 | 23f2c79 | Leader kills | 91004 | 10 | 6 | 2,360 of 2,360 | 867,933 | 7 | 162 ms | None |
+| b426222 | `random-faults` | 92002 | 8 | 24 | 8,000 of 8,000 | 2,428,480 | 14 | 189 ms | None |
+| b426222 | Hubs, for 120 s | 92003 | 6 | 12 | 4,000 of 4,000 | 1,254,348 | 6 | 270 ms | None |
+| b426222 | `emergency` | 92001 | 6 | 3 | 1,942 of 2,007 | 1,018,656 | 7 | 269 ms | None, but 65 refusals |
 
 The six leader kills came in the middle of a burst. The slowest commit through each took 75 to 133 ms, and the slowest acknowledgement 134 to 162 ms.
 The two in that `emergency` run delayed no commit beyond 11 ms, so they do not time a failover. The simulation passed 1,000 seeds from 910001 at 23f2c79.
 
 In seed 91002, a gateway held 8,593 of the 9,000 connections 40 s after the other's rolling restart began. When it was then killed for 2 s,
 its batteries reconnected after 4.4 s at the median and 9.4 s at most.
+
+**A miss: seed 92001 refused 65 instructions as `insufficient_capacity`,** 6 to 10.7 s after one of its two gateways was killed. That gateway's 4,500
+batteries took up to 12.1 s to reconnect, while instructions asked for 80% to 95% of the power. A silent gateway's batteries stay available for only 6 s.
+With 10 CPUs and another seed, they took 4.1 s and nothing was refused. CPU time for handshakes is the likely cause, which was not isolated.
+A refusal breaks none of P1 to P5. One battery followed a superseded setpoint for 12.1 s, within its lease.

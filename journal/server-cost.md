@@ -105,5 +105,4 @@ The time is in the commit. In the third row's profile, the leader's thread had a
 and a burst brings one every 2.5 ms. Moving setpoints took 1,950, encoding them 1,650, and the two earlier passes 1,400. ZGC's
 entry barriers took 1,600, clearing new arrays 450, and merging results 440.
 
-Not tried: choosing batteries in strides, so that a pass visits only those that change; keeping the sums by class between splits; reusing the
-three arrays that each split allocates; and splitting a burst's regions in parallel.
+[acknowledgement-tail.md](acknowledgement-tail.md#behind-hubs) has the later attempts.

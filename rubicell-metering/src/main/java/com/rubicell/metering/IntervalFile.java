@@ -35,6 +35,11 @@ public record IntervalFile(
   /** A block then has about the size of a disk page. */
   private static final int BLOCK_BOUND_COUNT = 2048;
 
+  /**
+   * A replica that replays a page-out after an upgrade must compute the digest that its peers list.
+   */
+  private static final int DIRECTORY_VERSION = 2;
+
   /** Each array has one element for each block. */
   public record Directory(long[] firstKeys, long[] minSeconds, int[] endOffsets, int[] checksums) {}
 
@@ -80,7 +85,7 @@ public record IntervalFile(
       directory.endOffsets()[block] = output.position();
       directory.checksums()[block] = computeChecksum(blocks, startOffset, output.position());
     }
-    byte[] directoryBytes = VersionedCodec.of(Directory.class).encode(directory);
+    byte[] directoryBytes = VersionedCodec.of(Directory.class, DIRECTORY_VERSION).encode(directory);
     int directoryOffset = output.position();
     byte[] content = Arrays.copyOf(blocks, directoryOffset + directoryBytes.length);
     System.arraycopy(directoryBytes, 0, content, directoryOffset, directoryBytes.length);

@@ -16,15 +16,22 @@ public final class VersionedCodec<T> {
   private static final int PREFIX_BYTES = MAGIC.length + 1;
 
   private final Class<T> type;
+  private final int writerVersion;
   private final RecordCodec<T> writer;
 
-  private VersionedCodec(Class<T> type) {
+  private VersionedCodec(Class<T> type, int writerVersion) {
     this.type = type;
-    this.writer = RecordCodec.of(type, FormatVersion.COMMON);
+    this.writerVersion = writerVersion;
+    this.writer = RecordCodec.of(type, writerVersion);
   }
 
   public static <T> VersionedCodec<T> of(Class<T> type) {
-    return new VersionedCodec<>(type);
+    return of(type, FormatVersion.COMMON);
+  }
+
+  /** Encodes in {@code writerVersion}, for bytes that every later release must reproduce. */
+  public static <T> VersionedCodec<T> of(Class<T> type, int writerVersion) {
+    return new VersionedCodec<>(type, writerVersion);
   }
 
   /** Returns the format version of an encoded record. */
@@ -71,9 +78,9 @@ public final class VersionedCodec<T> {
         && Arrays.equals(bytes, 0, MAGIC.length, MAGIC, 0, MAGIC.length);
   }
 
-  private static byte[] allocateWithPrefix(int bodyBytes) {
+  private byte[] allocateWithPrefix(int bodyBytes) {
     byte[] bytes = Arrays.copyOf(MAGIC, Math.addExact(PREFIX_BYTES, bodyBytes));
-    bytes[MAGIC.length] = FormatVersion.COMMON;
+    bytes[MAGIC.length] = (byte) writerVersion;
     return bytes;
   }
 }

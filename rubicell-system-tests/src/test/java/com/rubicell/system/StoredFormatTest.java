@@ -18,19 +18,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens the data directories and bundles that format version 1 wrote. Every later release must pass
- * this test with the same fixture, unchanged or through a migration.
+ * Opens the data directories and bundles that each released format version wrote. Every later
+ * release must pass this test with the same fixtures, unchanged or through a migration.
  */
 class StoredFormatTest {
   @TempDir Path directory;
 
-  @Test
-  void verifiesTheStoredBundles() throws Exception {
-    extractFixture("/", directory);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void verifiesTheStoredBundles(int version) throws Exception {
+    extractFixture(version, "/", directory);
     String output =
         CommandResult.runRubicell(
                 "verify",
@@ -43,10 +45,11 @@ class StoredFormatTest {
     expectedDigests.forEach(digest -> assertTrue(output.contains(digest), digest));
   }
 
-  @Test
-  void startsReplicasOnTheStoredDataDirectories() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void startsReplicasOnTheStoredDataDirectories(int version) throws Exception {
     Path fixture = directory.resolve("fixture");
-    extractFixture("/", fixture);
+    extractFixture(version, "/", fixture);
     ClusterSettings settings =
         ClusterConfiguration.read(fixture.resolve("cluster.toml")).getSettings();
     try (LocalCluster cluster =
@@ -58,7 +61,8 @@ class StoredFormatTest {
               .toList();
       for (NodeId replica : replicas) {
         cluster.wipeDisk(replica);
-        extractFixture("/data/" + replica, cluster.getDirectory().getDataDirectory(replica));
+        extractFixture(
+            version, "/data/" + replica, cluster.getDirectory().getDataDirectory(replica));
         cluster.startNode(replica);
       }
       cluster.startNode(NodeId.parse("api-0"));
@@ -77,13 +81,19 @@ class StoredFormatTest {
     }
   }
 
-  private static void extractFixture(String sourceDirectory, Path outputDirectory)
+  private static void extractFixture(int version, String sourceDirectory, Path outputDirectory)
       throws Exception {
     try (var archive =
             FileSystems.newFileSystem(
-                Path.of(StoredFormatTest.class.getResource("/format-1.zip").toURI()));
+                Path.of(
+                    StoredFormatTest.class.getResource("/format-" + version + ".zip").toURI()));
         Stream<Path> paths = Files.walk(archive.getPath(sourceDirectory))) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+      // A fixture has no private key, so its data opens under the authority of a new cluster.
+      for (Path file :
+          paths
+              .filter(Files::isRegularFile)
+              .filter(path -> !path.toString().contains("/cluster-authority-"))
+              .toList()) {
         Path outputFile =
             outputDirectory.resolve(archive.getPath(sourceDirectory).relativize(file).toString());
         Files.createDirectories(outputFile.getParent());

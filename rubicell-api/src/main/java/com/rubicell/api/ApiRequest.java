@@ -29,6 +29,8 @@ public final class ApiRequest {
                       StreamReadConstraints.builder()
                           .maxNestingDepth(16)
                           .maxNumberLength(40)
+                          // All parsers share one table of up to 6,000 field names.
+                          .maxNameLength(256)
                           .build())
                   .build())
           .enable(

@@ -16,9 +16,14 @@ import java.util.List;
 /** Reads one JSON object or an array of them. Unknown and repeated fields are errors. */
 final class JsonFieldReader extends FieldReader {
   private static final int MAX_QUOTED_LENGTH = 64;
+
+  /**
+   * Canonicalization would keep every client's field names in one table that each parser copies.
+   */
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
               JsonFactory.builder()
+                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(8).build())
                   .build())

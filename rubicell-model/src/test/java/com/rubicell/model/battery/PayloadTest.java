@@ -2,11 +2,13 @@ package com.rubicell.model.battery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.protocol.FormatException;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,23 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class PayloadTest {
   private final List<String> calls = new ArrayList<>();
+
+  /** A parser that canonicalizes names keeps their interned strings in a table that all share. */
+  @Test
+  void retainsNoFieldNameOfARejectedPayload() {
+    WeakReference<String> name = decodeUnknownField("unknown".repeat(9).intern());
+
+    System.gc();
+
+    assertNull(name.get());
+  }
+
+  private static WeakReference<String> decodeUnknownField(String name) {
+    byte[] payload = ("{\"" + name + "\":0}").getBytes(UTF_8);
+    assertThrows(
+        FormatException.class, () -> new JsonFieldReader(payload, 0, payload.length).beginRecord());
+    return new WeakReference<>(name);
+  }
 
   @ParameterizedTest
   @EnumSource(PayloadFormat.class)

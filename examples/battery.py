@@ -32,6 +32,7 @@ PORT_CHECK_TIMEOUT_S = 0.5
 FAILOVER_FEATURE = 4
 NO_POWER_LIMIT_W = 2**31 - 1
 MAX_BACKWARD_STEP_MS = 75
+MIN_BACKWARD_STEP_INTERVAL_MS = 1_100
 MAX_UNACKNOWLEDGED_COUNT = (
     16  # Paho queues the QoS 1 messages beyond 20, with any status in them.
 )
@@ -79,6 +80,7 @@ class Battery:
         self.charge_j = charge_wh * 3600.0
         self.setpoint: Record | None = None
         self.unix_offset_ms: int | None = None
+        self.next_backward_step_ms = 0
         self.backlog: list[Record] = []
         self.open_second = 0
         self.energy_j = 0.0
@@ -140,10 +142,14 @@ class Battery:
 
     def set_time(self, unix_ms: int) -> None:
         """Limits a backward step, which would put more than a second's energy in one reading."""
-        offset_ms = unix_ms - get_uptime_ms()
+        uptime_ms = get_uptime_ms()
+        offset_ms = unix_ms - uptime_ms
         if self.unix_offset_ms is None:
             self.open_second = unix_ms // 1000
-        else:
+        elif offset_ms < self.unix_offset_ms:
+            if uptime_ms < self.next_backward_step_ms:
+                return
+            self.next_backward_step_ms = uptime_ms + MIN_BACKWARD_STEP_INTERVAL_MS
             offset_ms = max(offset_ms, self.unix_offset_ms - MAX_BACKWARD_STEP_MS)
         self.unix_offset_ms = offset_ms
 

@@ -40,7 +40,13 @@ final class DeviceConnection extends MqttConnection {
       TOPICS.matchFilter("+/+/command") | TOPICS.matchFilter("+/+/reply");
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int TIME_INTERVAL_MILLIS = 60_000;
-  private static final int MIN_TIME_INTERVAL_MILLIS = 1000;
+
+  /**
+   * A client steps back by up to 75 ms for each time record. Two steps in one second would put a
+   * reading above 110% of the rating, and one in 1,500 ms would not follow a slewing journal time.
+   */
+  private static final int MIN_TIME_INTERVAL_MILLIS = 1250;
+
   private static final int FAILOVER_INTERVAL_MILLIS = 5000;
 
   /** A client that leaves this much output unread is disconnected. */
@@ -80,6 +86,7 @@ final class DeviceConnection extends MqttConnection {
   private int maxCommandBytes;
   private int unacknowledgedCount;
   private boolean hasOutput;
+  private boolean isTimeScheduled;
   private boolean checksReasonCodes;
   private boolean wasBlockedOnResend;
   private long publishCount;
@@ -169,12 +176,18 @@ final class DeviceConnection extends MqttConnection {
     }
   }
 
-  /** Sends the time {@code recordCount} times, unless it was sent in the last second. */
-  void correctTime(int recordCount) {
-    if (gateway.getTickMillis() - timeSentMillis >= MIN_TIME_INTERVAL_MILLIS) {
-      for (int count = 0; count < recordCount; count++) {
-        sendTime();
-      }
+  /** Sends the time as soon as {@link #MIN_TIME_INTERVAL_MILLIS} allows. */
+  void correctTime() {
+    if (!isTimeScheduled) {
+      isTimeScheduled = true;
+      gateway.scheduleTask(
+          Math.max(0, timeSentMillis + MIN_TIME_INTERVAL_MILLIS - gateway.getTickMillis()),
+          () -> {
+            isTimeScheduled = false;
+            if (isSubscriber()) {
+              sendTime();
+            }
+          });
     }
   }
 
@@ -304,7 +317,7 @@ final class DeviceConnection extends MqttConnection {
         terminate(Disconnect.KEEP_ALIVE_TIMEOUT, "no packet arrived in " + timeoutMillis + " ms");
       }
     } else if (nowMillis - timeSentMillis >= TIME_INTERVAL_MILLIS && isSubscriber()) {
-      sendTime();
+      correctTime();
     }
   }
 

@@ -81,7 +81,7 @@ public final class Gateway {
     revocationFollower = new RevocationFollower(environment, leaderTracker, revocations::revoke);
     delivery = new GatewayDelivery(environment, settings, leaderTracker, writes);
     uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, submitter);
-    clocks = new BatteryClocks(delivery);
+    clocks = new BatteryClocks();
     environment.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);
     environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
@@ -154,6 +154,10 @@ public final class Gateway {
    */
   boolean hasStarted() {
     return delivery.isReady() && revocationFollower.hasLoaded();
+  }
+
+  void scheduleTask(long delayMillis, Runnable task) {
+    environment.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
   }
 
   void stopNode(Throwable cause) {

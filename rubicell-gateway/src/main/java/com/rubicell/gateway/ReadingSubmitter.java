@@ -114,9 +114,6 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   void submitMessage() {
-    if (isLive) {
-      gateway.clocks.correctClock(getSource(), readings, journalSecond);
-    }
     if (held != null) {
       registerMessage(held);
     }

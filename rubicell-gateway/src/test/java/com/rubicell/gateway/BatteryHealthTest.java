@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a battery's reports do to its availability and to its region's telemetry. */
@@ -57,16 +56,31 @@ class BatteryHealthTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40, 30", "5000, 1"})
-  void earlyClockIsSteppedBackAsFastAsItsRatingAllows(int joules, int expectedRecordCount) {
+  @ValueSource(ints = {40, 5000})
+  void earlyClockIsSteppedBackAtMostOnceInEachOfItsSeconds(int joules) {
     fixture.simulation.runFor(Duration.ofSeconds(2));
-    sendReports(1, 20, joules);
+    sendReports(20, 20, joules);
 
     int recordCount = 0;
-    for (; battery.findEvent("time").isPresent(); recordCount++) {
-      battery.awaitEvent("time");
+    for (long previousMillis = 0; battery.findEvent("time").isPresent(); recordCount++) {
+      long unixMillis = battery.awaitEvent("time").get("unix_ms").asLong();
+      assertTrue(
+          unixMillis - previousMillis > 1200, "interval_ms=" + (unixMillis - previousMillis));
+      previousMillis = unixMillis;
     }
-    assertEquals(expectedRecordCount, recordCount);
+    // Steps of 75 ms must exceed the 50 ms a second at which journal time slews.
+    assertTrue(recordCount * 75 > 20 * 50, "recordCount=" + recordCount);
+  }
+
+  @Test
+  void sendsTheTimeForAnEarlyReadingThatIsNotTheLastOfItsMessage() {
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    long second = fixture.getSecond();
+
+    battery.sendReport(
+        List.of(formatReading(0, second + 20, 1), formatReading(0, second - 1, 1)).toString());
+
+    battery.awaitEvent("time");
   }
 
   @Test

@@ -33,6 +33,9 @@ public final class BatteryClient {
   /** Covers a minute's drift, and keeps the lengthened second within the gateway's rating check. */
   private static final int MAX_BACKWARD_STEP_MILLIS = 75;
 
+  /** Longer than a lengthened second, so that none holds two steps. */
+  private static final long MIN_BACKWARD_STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1100);
+
   private static final int MIN_RESPONSE_TIMEOUT_SECONDS = 6;
   private static final int MIN_BACKOFF_MILLIS = 1000;
   private static final int MAX_BACKOFF_MILLIS = 30_000;
@@ -91,6 +94,7 @@ public final class BatteryClient {
 
   private boolean hasJournalTime;
   private long journalOffsetMillis;
+  private long nextBackwardStepNanos = Long.MIN_VALUE;
   private long reportedSecond;
 
   /**
@@ -210,8 +214,14 @@ public final class BatteryClient {
   /** Delay only ever makes a time record too early, so a large step back is never applied. */
   void setJournalTime(long unixMillis) {
     long stepMillis = unixMillis - getJournalTimeMillis();
-    journalOffsetMillis +=
-        hasJournalTime ? Math.max(stepMillis, -MAX_BACKWARD_STEP_MILLIS) : stepMillis;
+    if (hasJournalTime && stepMillis < 0) {
+      if (getTimerNanos() < nextBackwardStepNanos) {
+        return;
+      }
+      nextBackwardStepNanos = getTimerNanos() + MIN_BACKWARD_STEP_INTERVAL_NANOS;
+      stepMillis = Math.max(stepMillis, -MAX_BACKWARD_STEP_MILLIS);
+    }
+    journalOffsetMillis += stepMillis;
     if (!hasJournalTime) {
       hasJournalTime = true;
       scheduleTick();

@@ -133,14 +133,28 @@ class BatteryClientTest {
   }
 
   @Test
+  void stepsBackOnceForTimeRecordsThatArriveWithinOneSecond() {
+    long previousMillis = client.toJournalTimeMillis(0);
+    unixMillis -= 5000;
+
+    sendTime();
+    runSeconds(1);
+    sendTime();
+    assertEquals(previousMillis - 75, client.toJournalTimeMillis(0));
+    runSeconds(1);
+    sendTime();
+    assertEquals(previousMillis - 150, client.toJournalTimeMillis(0));
+  }
+
+  @Test
   void reportsEarlyUntilAPingShowsThatTheLinkIsFast() {
     long initialPhaseMillis = client.computePhaseMillis();
     loop.advanceTimeBy(1400, TimeUnit.MILLISECONDS);
     sendPacket(0x20, "\0\0\0");
     assertEquals(20, client.computePhaseMillis());
 
-    for (int second = 0; second < 10 && !stream.hasSent(PING_REQUEST); second++) {
-      runSeconds(1);
+    for (int step = 0; step < 1000 && !stream.hasSent(PING_REQUEST); step++) {
+      runMillis(10);
     }
     sendPacket(0xD0, "");
 
@@ -366,11 +380,9 @@ class BatteryClientTest {
     }
   }
 
+  /** In whole-second steps, a tick could run so late that the client takes it for an early one. */
   private void runSeconds(int secondCount) {
-    for (int second = 0; second < secondCount; second++) {
-      loop.advanceTimeBy(1010, TimeUnit.MILLISECONDS);
-      loop.runPendingTasks();
-    }
+    runMillis(secondCount * 1010);
   }
 
   /** Sends the readings with the answer to a probe in a new second. */

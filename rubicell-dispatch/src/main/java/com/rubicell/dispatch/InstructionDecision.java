@@ -330,16 +330,19 @@ final class InstructionDecision {
   private Refusal createOutOfOrderRefusal(int[] regionIndexes) {
     String otherIds =
         Arrays.stream(regionIndexes)
+            .limit(Refusal.MAX_LISTED_REGION_COUNT)
             .skip(1)
             .mapToObj(this::getRegionId)
             .collect(Collectors.joining(", "));
+    int omittedCount = regionIndexes.length - Refusal.MAX_LISTED_REGION_COUNT;
     return createRefusal(
         RefusalReason.OUT_OF_ORDER,
         "region "
             + getRegionId(regionIndexes[0])
             + " has accepted an instruction issued later, at "
             + Instant.ofEpochMilli(schedule.getIssueOrder().getLatestIssueMillis(regionIndexes[0]))
-            + (otherIds.isEmpty() ? "" : "; so have: " + otherIds));
+            + (otherIds.isEmpty() ? "" : "; so have: " + otherIds)
+            + (omittedCount > 0 ? " and " + omittedCount + " more" : ""));
   }
 
   private Refusal createCapacityRefusal(

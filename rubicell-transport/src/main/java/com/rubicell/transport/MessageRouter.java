@@ -36,6 +36,15 @@ final class MessageRouter {
         }
       };
 
+  /** A message exceeds {@link Environment#MAX_MESSAGE_BYTES}. */
+  static final class OversizedMessageException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    OversizedMessageException(String message) {
+      super(message);
+    }
+  }
+
   private record Route<M extends Message>(
       Class<M> type, Set<NodeRole> allowedSources, MessageHandler<M> handler) {
 
@@ -83,7 +92,7 @@ final class MessageRouter {
     var codec = (RecordCodec<Message>) RecordCodec.of(message.getClass(), version);
     int bodyBytes = codec.computeSize(message);
     if (bodyBytes > Environment.MAX_MESSAGE_BYTES) {
-      throw new IllegalArgumentException(
+      throw new OversizedMessageException(
           message.getClass().getSimpleName()
               + " has "
               + bodyBytes

@@ -279,8 +279,9 @@ final class PeerLinks {
         try {
           readyChannel.write(
               MessageRouter.encodeFrame(message, formatVersion), readyChannel.voidPromise());
-        } catch (UnsupportedVersionException e) {
-          unsupportedMessages.increment();
+        } catch (UnsupportedVersionException | MessageRouter.OversizedMessageException e) {
+          (e instanceof UnsupportedVersionException ? unsupportedMessages : droppedFrames)
+              .increment();
           logWarning("dropping a message for {}: {}", Objects.requireNonNull(key).peer(), e);
           return;
         }

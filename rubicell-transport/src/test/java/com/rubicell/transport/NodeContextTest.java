@@ -49,6 +49,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
@@ -359,6 +360,28 @@ class NodeContextTest {
         "rw-------",
         PosixFilePermissions.toString(
             Files.getPosixFilePermissions(server.getNodeDirectory().resolve("key.pem"))));
+  }
+
+  @Test
+  void dropsAnOversizedMessageAndKeepsRunning() throws Exception {
+    startNode(
+        CLIENT,
+        context -> {
+          Environment environment = context.getEnvironment();
+          environment.registerHandler(
+              Echo.class,
+              Set.of(NodeRole.API),
+              (_, echo) -> {
+                if (echo.payload().length == 0) {
+                  environment.send(SERVER, new Echo(new byte[Environment.MAX_MESSAGE_BYTES]));
+                  environment.send(SERVER, new Echo(new byte[1]));
+                } else {
+                  received.add(echo.payload().length);
+                }
+              });
+          environment.send(SERVER, new Echo(new byte[0]));
+        });
+    assertEquals(1, received.poll(30, TimeUnit.SECONDS));
   }
 
   @Test

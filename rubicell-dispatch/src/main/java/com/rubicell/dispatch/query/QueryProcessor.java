@@ -23,6 +23,7 @@ import com.rubicell.dispatch.split.Direction;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.Span;
+import com.rubicell.protocol.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,8 +40,11 @@ public final class QueryProcessor {
   private static final long PAUSE_NANOS_PER_BATTERY = 80;
   private static final long PAUSE_NANOS_PER_PROJECTED_BATTERY = 400;
 
-  /** A page ends with the event that brings it to this many rows, which bounds the reply's size. */
+  /** A page ends with the event that brings it to this many rows, or to {@link #MAX_PAGE_BYTES}. */
   private static final int MAX_PAGE_ROW_COUNT = 20_000;
+
+  private static final int MAX_PAGE_BYTES = 8 << 20;
+  private static final int MAX_REGION_ID_BYTES = 64;
 
   private final LeaderLog log;
   private final DispatchState state;
@@ -169,8 +173,8 @@ public final class QueryProcessor {
       case DispatchRequest.ListEvents(Optional<Long> afterIndex, int limit) ->
           describeEvents(
               afterIndex.isPresent()
-                  ? events.listEventsAfter(afterIndex.get(), limit)
-                  : events.listLatestEvents(limit));
+                  ? limitPage(events.listEventsAfter(afterIndex.get(), limit))
+                  : limitPage(events.listLatestEvents(limit).reversed()).reversed());
       case DispatchRequest.GetFleet fleetQuery -> describeFleet(fleetQuery);
       case DispatchRequest.GetSchedule(String regionId) -> describeSchedule(regionId);
       case DispatchRequest.FindBatteries(List<String> batteryIds) ->
@@ -199,12 +203,35 @@ public final class QueryProcessor {
     };
   }
 
+  /** Returns the first of {@code events} that fit in one reply. */
+  private static List<EventStatus> limitPage(List<EventStatus> events) {
+    int eventCount = 0;
+    int rowCount = 0;
+    long byteCount = 0;
+    while (eventCount < events.size()
+        && rowCount < MAX_PAGE_ROW_COUNT
+        && byteCount < MAX_PAGE_BYTES) {
+      EventStatus status = events.get(eventCount++);
+      rowCount += countRows(status);
+      byteCount += estimateBytes(status);
+    }
+    return events.subList(0, eventCount);
+  }
+
+  /** Includes the region ids that the api node substitutes for region indexes. */
+  private static long estimateBytes(EventStatus status) {
+    long regionCount =
+        status.spans().stream().mapToLong(span -> span.regionIndexes().length).sum()
+            + status.getChange().displaced().stream()
+                .mapToLong(displaced -> displaced.regionIndexes().length)
+                .sum();
+    return RecordCodec.of(EventStatus.class).computeSize(status)
+        + regionCount * MAX_REGION_ID_BYTES;
+  }
+
   private DispatchReply.Events describeEvents(List<EventStatus> events) {
     List<EventStatus> page = new ArrayList<>();
-    int rowCount = 0;
-    for (int i = 0; i < events.size() && rowCount < MAX_PAGE_ROW_COUNT; i++) {
-      EventStatus status = events.get(i);
-      rowCount += countRows(status);
+    for (EventStatus status : events) {
       page.add(
           new EventStatus(
               status.index(),

@@ -19,8 +19,8 @@ public record Refusal(
     implements DispatchEntry {
   private static final String REGIONS_PREFIX = "; requested regions: ";
 
-  /** Bounds the size of a refusal, which is retained for a day, at about 4 KiB. */
-  private static final int MAX_LISTED_REGION_COUNT = 64;
+  /** Bounds each list of regions in a refusal, which is retained for a day, at about 4 KiB. */
+  public static final int MAX_LISTED_REGION_COUNT = 64;
 
   /**
    * Returns the end of the {@code detail} for a request of {@code regionIds}, which is empty for

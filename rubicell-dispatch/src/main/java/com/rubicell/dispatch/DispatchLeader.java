@@ -87,7 +87,9 @@ final class DispatchLeader {
             market,
             new RulesetPlanner(state, instructions::getAppendedSchedule));
     queries = new QueryProcessor(log, state, delivery, seals, transfers);
-    resplits = new ResplitPlanner(log, state, splitter, delivery::getRegionOutput);
+    resplits =
+        new ResplitPlanner(
+            log, state, instructions.getAppendedSchedule(), splitter, delivery::getRegionOutput);
     appendSetupEntries(settings, firstAlgorithmVersion);
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
   }

@@ -22,11 +22,9 @@ public final class LeaderLog {
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final TreeMap<Long, List<Runnable>> tasksByIndex = new TreeMap<>();
-  private final Map<Integer, Long> lastSplitIndexByRegion = new TreeMap<>();
   private final Map<Integer, AppendedSetpoints> lastSetpointsByRegion = new TreeMap<>();
   private long appliedIndex;
   private long lastInstructionMillis;
-  private long lastCancellationIndex;
   private boolean isStopped;
 
   private record AppendedSetpoints(long setpointIndex, long instructionIndex) {}
@@ -74,7 +72,6 @@ public final class LeaderLog {
     if (instruction != null) {
       lastInstructionMillis = timeMillis;
       for (RegionSplit split : instruction.regions()) {
-        lastSplitIndexByRegion.put(split.regionIndex(), index);
         if (instruction.startMillis() <= timeMillis) {
           recordAssignment(split, index, index);
         }
@@ -83,22 +80,16 @@ public final class LeaderLog {
       Resplit resplit = entry.findResplit().get();
       recordAssignment(resplit.split(), index, resplit.instructionIndex());
     } else if (entry instanceof Cancellation cancellation) {
-      lastCancellationIndex = index;
-      cancellation
-          .stops()
-          .forEach(stop -> recordAssignment(stop, index, cancellation.targetIndex()));
+      cancellation.stops().forEach(stop -> recordAssignment(stop, index, 0));
     }
     return index;
   }
 
-  /** Returns whether an unapplied entry may change the region's schedule or setpoints. */
-  public boolean hasUnappliedSplit(int regionIndex) {
-    return Math.max(lastCancellationIndex, lastSplitIndexByRegion.getOrDefault(regionIndex, 0L))
-        > appliedIndex;
-  }
-
-  /** Returns the instruction of the region's newest setpoints, if they are not yet applied. */
-  OptionalLong findUnappliedAssignment(int regionIndex) {
+  /**
+   * Returns the instruction of the region's newest setpoints, if they are not yet applied, or 0 if
+   * those are a cancellation's stop.
+   */
+  public OptionalLong findUnappliedAssignment(int regionIndex) {
     AppendedSetpoints setpoints = lastSetpointsByRegion.get(regionIndex);
     return setpoints != null && setpoints.setpointIndex() > appliedIndex
         ? OptionalLong.of(setpoints.instructionIndex())
@@ -139,7 +130,6 @@ public final class LeaderLog {
   }
 
   private void recordAssignment(RegionSplit split, long index, long instructionIndex) {
-    lastSplitIndexByRegion.put(split.regionIndex(), index);
     lastSetpointsByRegion.put(split.regionIndex(), new AppendedSetpoints(index, instructionIndex));
   }
 

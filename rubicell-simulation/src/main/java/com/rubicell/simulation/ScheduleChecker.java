@@ -3,6 +3,7 @@ package com.rubicell.simulation;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.battery.SetpointView;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -57,6 +58,7 @@ final class ScheduleChecker {
   private static final class ModelRegion {
     final List<ModelSpan> spans = new ArrayList<>();
     long assignedIndex;
+    long assignedEndMillis;
     long powerEndMillis;
     int lagRecordCount;
 
@@ -69,6 +71,7 @@ final class ScheduleChecker {
     void recordSetpoints(
         long instructionIndex, long startMillis, int[] offsetsMillis, long[] watts) {
       assignedIndex = instructionIndex;
+      assignedEndMillis = startMillis + Arrays.stream(offsetsMillis).max().orElse(0);
       lagRecordCount = 0;
       powerEndMillis = 0;
       for (int point = 1; point < watts.length; point++) {
@@ -266,9 +269,10 @@ final class ScheduleChecker {
   }
 
   /**
-   * Returns whether the points are those of the level from {@code timeMillis} on. If another span
-   * was adjacent, the last point may instead hold the level's last power for a short time past its
-   * end.
+   * Returns whether the points describe the level from {@code timeMillis} on: each of its own
+   * points in order, and others only on its segments. They may end early only if they fill a
+   * setpoint. If another span was adjacent, the last point may instead hold the level's last power
+   * for a short time past its end.
    */
   private static boolean isRemainderOfLevel(
       ModelSpan span, long startMillis, int[] offsetsMillis, long[] watts, long timeMillis) {
@@ -276,24 +280,44 @@ final class ScheduleChecker {
         Arrays.stream(span.instruction.pointOffsetsMillis())
             .mapToLong(offset -> span.instruction.startMillis() + offset)
             .toArray();
-    int first =
-        (int) Arrays.stream(levelTimesMillis).filter(time -> time <= timeMillis).count() - 1;
+    int next = (int) Arrays.stream(levelTimesMillis).filter(time -> time <= timeMillis).count();
+    if (startMillis < levelTimesMillis[next - 1]
+        || startMillis > timeMillis
+        || startMillis + offsetsMillis[1] <= timeMillis) {
+      return false;
+    }
     int last = watts.length - 1;
-    for (int point = 0; point < last; point++) {
-      if (first + point >= levelTimesMillis.length
-          || startMillis + offsetsMillis[point] != levelTimesMillis[first + point]
-          || watts[point] != span.levelWatts[first + point]) {
+    long overlapMillis = startMillis + offsetsMillis[last] - span.instruction.getEndMillis();
+    for (int point = 0; point < (overlapMillis > 0 ? last : watts.length); point++) {
+      long pointMillis = startMillis + offsetsMillis[point];
+      if (next == levelTimesMillis.length || pointMillis > levelTimesMillis[next]) {
+        return false;
+      }
+      if (pointMillis == levelTimesMillis[next]) {
+        if (watts[point] != span.levelWatts[next++]) {
+          return false;
+        }
+        continue;
+      }
+      double fraction =
+          (double) (pointMillis - levelTimesMillis[next - 1])
+              / (double) (levelTimesMillis[next] - levelTimesMillis[next - 1]);
+      double errorWatts =
+          (double) (watts[point] - span.levelWatts[next - 1])
+              - fraction * (double) (span.levelWatts[next] - span.levelWatts[next - 1]);
+      // A point inside a segment is rounded to a watt at most twice.
+      if (Math.abs(errorWatts) >= (fraction == 0 ? 1 : 2)) {
         return false;
       }
     }
-    long overlapMillis = startMillis + offsetsMillis[last] - span.instruction.getEndMillis();
-    return first + last >= levelTimesMillis.length - 1
+    if (overlapMillis <= 0) {
+      return next == levelTimesMillis.length || watts.length == SetpointView.MAX_POINT_COUNT;
+    }
+    return next >= levelTimesMillis.length - 1
         && watts[last] == span.levelWatts[levelTimesMillis.length - 1]
-        && (overlapMillis == 0
-            || (span.mayOverlap
-                && overlapMillis > 0
-                && overlapMillis <= MAX_OVERLAP_MILLIS
-                && watts[last] == watts[last - 1]));
+        && span.mayOverlap
+        && overlapMillis <= MAX_OVERLAP_MILLIS
+        && watts[last] == watts[last - 1];
   }
 
   /** Checks that a working leader starts each span, and stops setpoints that have none. */
@@ -303,7 +327,8 @@ final class ScheduleChecker {
     boolean isCurrent =
         expectedIndex == 0
             ? region.powerEndMillis <= header.timeMillis()
-            : region.assignedIndex == expectedIndex;
+            : region.assignedIndex == expectedIndex
+                && region.assignedEndMillis > header.timeMillis();
     region.lagRecordCount = isCurrent ? 0 : region.lagRecordCount + 1;
     Check.P1_SCHEDULE.require(
         region.lagRecordCount <= MAX_LAG_RECORD_COUNT,

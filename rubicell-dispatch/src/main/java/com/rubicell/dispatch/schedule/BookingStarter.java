@@ -4,6 +4,7 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.dispatch.split.ResplitPlanner;
+import com.rubicell.model.dispatch.InstructionRequest;
 
 /**
  * Journals the re-splits that make a region's setpoints follow its schedule from one span to the
@@ -18,21 +19,22 @@ public final class BookingStarter {
   static final int OVERLAP_MILLIS = 5_000;
 
   private final DispatchState state;
+  private final Schedule appendedSchedule;
   private final ResplitPlanner resplits;
 
-  public BookingStarter(DispatchState state, ResplitPlanner resplits) {
+  public BookingStarter(DispatchState state, Schedule appendedSchedule, ResplitPlanner resplits) {
     this.state = state;
+    this.appendedSchedule = appendedSchedule;
     this.resplits = resplits;
   }
 
   /**
    * Appends the region's next re-split if the schedule calls for one, and returns whether it did.
-   * Every appended change of the region's schedule must be applied.
+   * The region's newest setpoints must be applied.
    */
   public boolean followSchedule(int regionIndex, long timeMillis) {
-    Schedule schedule = state.getSchedule();
-    Level level = schedule.findLevelInForce(regionIndex, timeMillis).orElse(null);
-    Assignment assignment = schedule.findAssignment(regionIndex).orElse(null);
+    Level level = appendedSchedule.findLevelInForce(regionIndex, timeMillis).orElse(null);
+    Assignment assignment = state.getSchedule().findAssignment(regionIndex).orElse(null);
     if (level == null) {
       return assignment != null && stopAssignment(assignment, timeMillis);
     }
@@ -45,13 +47,16 @@ public final class BookingStarter {
       resplits.appendResplit(level.getRemainder(timeMillis, endMillis), Long.MAX_VALUE, timeMillis);
       return true;
     }
-    if (assignment.profile().getEndMillis() >= endMillis
-        || timeMillis < level.span().endMillis() - OVERLAP_MILLIS) {
+    long assignedEndMillis = assignment.profile().getEndMillis();
+    if (assignedEndMillis >= endMillis
+        || timeMillis < Math.min(assignedEndMillis, level.span().endMillis()) - OVERLAP_MILLIS
+        || assignment.profile().dropSegmentsBefore(timeMillis).watts().length
+            == InstructionRequest.MAX_POINT_COUNT) {
       return false;
     }
-    // The adjacent span was booked after these setpoints were computed.
+    // These setpoints had no room for all points, or the adjacent span was booked after them.
     Level extended = level.getRemainder(timeMillis, endMillis);
-    if (extended.profile().getEndMillis() < endMillis) {
+    if (extended.profile().getEndMillis() <= assignedEndMillis) {
       return false;
     }
     resplits.appendResplit(extended, assignment.startIndex(), timeMillis);
@@ -82,8 +87,7 @@ public final class BookingStarter {
   private long computeSetpointEndMillis(Level level) {
     long endMillis = level.span().endMillis();
     long nextWatts =
-        state
-            .getSchedule()
+        appendedSchedule
             .findLevelInForce(level.regionIndex(), endMillis)
             .map(next -> next.profile().computeWatts(endMillis))
             .orElse(0L);

@@ -7,10 +7,15 @@ import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /** Power that is linear between points, whose offsets count from {@code startMillis}. */
 public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
+  /** A shorter ramp through 0 W ends before the batteries could respond to a further point. */
+  private static final int MIN_DIVIDED_SEGMENT_MILLIS = 10_000;
 
   public static Profile createConstant(long startMillis, int durationMillis, long watts) {
     return new Profile(startMillis, new int[] {0, durationMillis}, new long[] {watts, watts});
@@ -83,7 +88,7 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
   }
 
   /** Returns the power at a time in the segment from point {@code index}, its end included. */
-  long interpolateWatts(int index, long timeMillis) {
+  public long interpolateWatts(int index, long timeMillis) {
     int segmentMillis = offsetsMillis[index + 1] - offsetsMillis[index];
     return watts[index]
         + Proportions.scaleValue(
@@ -96,7 +101,7 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
    * Returns the profile without the segments that ended by {@code timeMillis}. The last segment
    * always remains.
    */
-  Profile dropSegmentsBefore(long timeMillis) {
+  public Profile dropSegmentsBefore(long timeMillis) {
     int first = findSegment(timeMillis);
     int shiftMillis = offsetsMillis[first];
     return new Profile(
@@ -105,6 +110,44 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
             .map(offset -> offset - shiftMillis)
             .toArray(),
         Arrays.copyOfRange(watts, first, watts.length));
+  }
+
+  /**
+   * Returns the time strictly inside the segment from point {@code index} at which it passes {@code
+   * crossedWatts}, rounded towards its end point {@code nearIndex}.
+   */
+  public OptionalLong findCrossingMillis(int index, long crossedWatts, int nearIndex) {
+    int farIndex = 2 * index + 1 - nearIndex;
+    long nearWatts = watts[nearIndex] - crossedWatts;
+    long farWatts = watts[farIndex] - crossedWatts;
+    if (Long.signum(nearWatts) * Long.signum(farWatts) >= 0) {
+      return OptionalLong.empty();
+    }
+    long distanceMillis =
+        Proportions.scaleValue(
+            (long) offsetsMillis[farIndex] - offsetsMillis[nearIndex],
+            nearWatts,
+            nearWatts - farWatts);
+    return distanceMillis == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(startMillis + offsetsMillis[nearIndex] + distanceMillis);
+  }
+
+  /**
+   * Returns this profile with a point where each long ramp passes 0 W. Without one, a battery that
+   * has a setpoint at only one end would move energy throughout the ramp, against the others.
+   */
+  public Profile divideAtZero() {
+    var newOffsetsMillis = new IntArrayList(offsetsMillis);
+    var newWatts = new LongArrayList(watts);
+    for (int i = watts.length - 2; i >= 0; i--) {
+      OptionalLong crossingMillis = findCrossingMillis(i, 0, i);
+      if (crossingMillis.isPresent() && isDivisible(i)) {
+        newOffsetsMillis.add(i + 1, (int) (crossingMillis.getAsLong() - startMillis));
+        newWatts.add(i + 1, interpolateWatts(i, crossingMillis.getAsLong()));
+      }
+    }
+    return new Profile(startMillis, newOffsetsMillis.toIntArray(), newWatts.toLongArray());
   }
 
   public int findNearestPoint(long timeMillis) {
@@ -135,13 +178,18 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
     return peakIndex;
   }
 
+  /** Returns the greatest magnitude of power in a direction, which may be 0. */
+  public long computePeakWatts(Direction direction) {
+    return Arrays.stream(watts).map(direction::getMagnitude).max().orElseThrow();
+  }
+
   /**
    * Returns how long the peak power in a direction takes to move the energy that the profile moves
    * in that direction from {@code fromMillis}. It is an upper bound: flow in the other direction is
-   * not credited.
+   * not credited. It assumes setpoints with the points of {@link #divideAtZero}.
    */
   public long computeFullPowerMillis(Direction direction, long fromMillis) {
-    long peakWatts = direction.getMagnitude(watts[findPeakIndex(direction)]);
+    long peakWatts = computePeakWatts(direction);
     long totalMillis = 0;
     for (int i = 0; i + 1 < watts.length; i++) {
       long segmentStartMillis = startMillis + offsetsMillis[i];
@@ -149,6 +197,12 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
           startMillis + offsetsMillis[i + 1] - Math.max(fromMillis, segmentStartMillis);
       if (remainingMillis > 0) {
         long firstWatts = fromMillis > segmentStartMillis ? computeWatts(fromMillis) : watts[i];
+        if (Long.signum(firstWatts) * Long.signum(watts[i + 1]) < 0 && isDivisible(i)) {
+          long oppositeWatts = direction.getMagnitude(firstWatts) > 0 ? watts[i + 1] : firstWatts;
+          remainingMillis -=
+              Proportions.scaleValue(
+                  remainingMillis, Math.abs(oppositeWatts), Math.abs(firstWatts - watts[i + 1]));
+        }
         // Rounding the unused time down rounds the result up.
         totalMillis +=
             remainingMillis
@@ -170,5 +224,9 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
       index++;
     }
     return index;
+  }
+
+  private boolean isDivisible(int index) {
+    return offsetsMillis[index + 1] - offsetsMillis[index] >= MIN_DIVIDED_SEGMENT_MILLIS;
   }
 }

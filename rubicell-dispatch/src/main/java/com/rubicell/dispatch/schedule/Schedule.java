@@ -58,7 +58,7 @@ public final class Schedule {
      * last at least until {@code endMillis}.
      */
     public Level getRemainder(long timeMillis, long endMillis) {
-      Profile remainder = profile.dropSegmentsBefore(timeMillis).extendTo(endMillis);
+      Profile remainder = profile.divideAtZero().dropSegmentsBefore(timeMillis).extendTo(endMillis);
       return new Level(
           regionIndex, instructionIndex, issuedAtMillis, remainder, span, setpointCount);
     }

@@ -11,6 +11,7 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.TrimmedResplit;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -33,6 +34,7 @@ public final class ResplitPlanner {
 
   private final LeaderLog log;
   private final DispatchState state;
+  private final Schedule appendedSchedule;
   private final BookingStarter starter;
   private final Splitter splitter;
   private final IntFunction<RegionOutput> outputByRegion;
@@ -62,13 +64,15 @@ public final class ResplitPlanner {
   public ResplitPlanner(
       LeaderLog log,
       DispatchState state,
+      Schedule appendedSchedule,
       Splitter splitter,
       IntFunction<RegionOutput> outputByRegion) {
     this.log = log;
     this.splitter = splitter;
     this.outputByRegion = outputByRegion;
     this.state = state;
-    starter = new BookingStarter(state, this);
+    this.appendedSchedule = appendedSchedule;
+    starter = new BookingStarter(state, appendedSchedule, this);
     startMillis = log.getTimeMillis();
     trims = new TrimController(startMillis);
   }
@@ -86,8 +90,8 @@ public final class ResplitPlanner {
         i++) {
       int regionIndex = nextRegionIndex % regionCount;
       nextRegionIndex = regionIndex + 1;
-      // A re-split after an unapplied instruction would bring back the level that it replaces.
-      if (!log.hasUnappliedSplit(regionIndex)
+      // Levels are read as of the last appended entry, but setpoints from the applied state.
+      if (log.findUnappliedAssignment(regionIndex).isEmpty()
           && (starter.followSchedule(regionIndex, timeMillis)
               || (log.isOpen() && planRegion(regionIndex, timeMillis)))) {
         batteryCount += state.getBatteryCount(regionIndex);
@@ -98,7 +102,8 @@ public final class ResplitPlanner {
   /** Returns whether the region's batteries had to be read. */
   private boolean planRegion(int regionIndex, long timeMillis) {
     Schedule schedule = state.getSchedule();
-    Schedule.Level accepted = schedule.findLevelInForce(regionIndex, timeMillis).orElse(null);
+    Schedule.Level accepted =
+        appendedSchedule.findLevelInForce(regionIndex, timeMillis).orElse(null);
     if (accepted == null || !schedule.isAssigned(accepted)) {
       return false;
     }
@@ -129,7 +134,9 @@ public final class ResplitPlanner {
               region.getChangeCount(),
               assignment.setpointIndex(),
               trimThousandths,
-              assessMisfit(region, level.profile().addTrim(trimThousandths), assignment));
+              lacksZeroPoint(assignment)
+                  ? Misfit.MATERIAL
+                  : assessMisfit(region, level.profile(), trimThousandths, assignment, timeMillis));
       lastCheckByRegion.put(regionIndex, check);
       hasReadBatteries = true;
     }
@@ -139,9 +146,9 @@ public final class ResplitPlanner {
       appendSplit(
           level,
           splitter.splitLevel(
-              regionIndex,
+              level,
               assignment.startIndex(),
-              level.profile().addTrim(trimThousandths),
+              trimThousandths,
               Splitter.Cause.CORRECTION,
               timeMillis),
           trimThousandths,
@@ -151,34 +158,63 @@ public final class ResplitPlanner {
     return hasReadBatteries;
   }
 
+  /** An instruction's own entry has only the points that the operator gave. */
+  private static boolean lacksZeroPoint(Schedule.Assignment assignment) {
+    return assignment.setpointIndex() == assignment.instructionIndex()
+        && assignment.profile().divideAtZero().watts().length > assignment.profile().watts().length;
+  }
+
   /**
    * Compares setpoints with capacities at the remaining peak in each direction. The error is the
    * power that is assigned but cannot be delivered, or is not needed, or that could be delivered in
-   * addition, whichever is greater.
+   * addition, whichever is greater. A peak at the capacity hides a change of trim, so the present
+   * power is compared too.
    */
   private static Misfit assessMisfit(
-      Region region, Profile remaining, Schedule.Assignment assignment) {
-    int droppedPointCount = assignment.profile().watts().length - remaining.watts().length;
-    Misfit misfit = Misfit.NONE;
+      Region region,
+      Profile level,
+      int trimThousandths,
+      Schedule.Assignment assignment,
+      long timeMillis) {
+    Map<Direction, Capacity> capacities = new EnumMap<>(Direction.class);
+    long minWatts = 0;
+    long maxWatts = 0;
     for (Direction direction : Direction.values()) {
-      int peakIndex = remaining.findPeakIndex(direction);
-      if (peakIndex < 0) {
-        continue;
+      if (level.findPeakIndex(direction) >= 0) {
+        Capacity capacity =
+            region.computeResplitCapacity(
+                direction, Splitter.MIN_HORIZON_MILLIS, assignment.startIndex());
+        capacities.put(direction, capacity);
+        minWatts = Math.min(minWatts, direction.getSign() * capacity.totalWatts());
+        maxWatts = Math.max(maxWatts, direction.getSign() * capacity.totalWatts());
       }
-      int[] setpoints = assignment.split().decodeSetpoints(droppedPointCount + peakIndex);
-      Capacity capacity =
-          region.computeResplitCapacity(
-              direction, Splitter.MIN_HORIZON_MILLIS, assignment.startIndex());
+    }
+    Profile feasible =
+        LimitedLevel.limitLevel(level, trimThousandths, minWatts, maxWatts, timeMillis).toProfile();
+    Profile assigned = assignment.profile().dropSegmentsBefore(timeMillis);
+    int droppedPointCount = assignment.profile().watts().length - assigned.watts().length;
+    Misfit misfit = Misfit.NONE;
+    for (Map.Entry<Direction, Capacity> entry : capacities.entrySet()) {
+      Direction direction = entry.getKey();
+      Capacity capacity = entry.getValue();
+      int peakIndex = assigned.findPeakIndex(direction);
+      int[] setpoints =
+          peakIndex < 0
+              ? new int[0]
+              : assignment.split().decodeSetpoints(droppedPointCount + peakIndex);
       long deliverableWatts = 0;
       for (int i = 0; i < setpoints.length; i++) {
         deliverableWatts += Math.min(Math.abs(setpoints[i]), capacity.getWatts(i));
       }
-      long peakWatts = Math.abs(remaining.watts()[peakIndex]);
-      long assignedWatts = Math.abs(assignment.profile().watts()[droppedPointCount + peakIndex]);
+      long peakWatts = level.addTrim(trimThousandths).computePeakWatts(direction);
       long errorWatts =
-          Math.max(assignedWatts, Math.min(peakWatts, capacity.totalWatts()))
+          Math.max(assigned.computePeakWatts(direction), feasible.computePeakWatts(direction))
               - Math.min(peakWatts, deliverableWatts);
-      if (errorWatts * MATERIAL_ERROR_DIVISOR > peakWatts
+      long presentErrorWatts =
+          Math.abs(
+              direction.getMagnitude(assigned.computeWatts(timeMillis))
+                  - direction.getMagnitude(feasible.computeWatts(timeMillis)));
+      if (Math.max(errorWatts, presentErrorWatts) * MATERIAL_ERROR_DIVISOR > peakWatts
           || region.hasSetpointOutOfService(setpoints)) {
         return Misfit.MATERIAL;
       }
@@ -202,12 +238,7 @@ public final class ResplitPlanner {
     int trimThousandths = trims.getTrim(level.regionIndex(), level.instructionIndex());
     appendSplit(
         level,
-        splitter.splitLevel(
-            level.regionIndex(),
-            startIndex,
-            level.profile().addTrim(trimThousandths),
-            cause,
-            timeMillis),
+        splitter.splitLevel(level, startIndex, trimThousandths, cause, timeMillis),
         trimThousandths,
         timeMillis);
   }
@@ -225,17 +256,14 @@ public final class ResplitPlanner {
   /** Returns whether any battery changed. */
   private boolean rotateBatteries(
       Schedule.Level level, Schedule.Assignment assignment, int trimThousandths, long timeMillis) {
-    RegionSplit split =
+    Splitter.LevelSplit rotated =
         splitter.splitLevel(
-            level.regionIndex(),
-            assignment.startIndex(),
-            level.profile().addTrim(trimThousandths),
-            Splitter.Cause.ROTATION,
-            timeMillis);
+            level, assignment.startIndex(), trimThousandths, Splitter.Cause.ROTATION, timeMillis);
     boolean isChanged =
-        !Arrays.deepEquals(split.columns().toArray(), assignment.split().columns().toArray());
+        !Arrays.deepEquals(
+            rotated.split().columns().toArray(), assignment.split().columns().toArray());
     if (isChanged) {
-      appendSplit(level, split, trimThousandths, timeMillis);
+      appendSplit(level, rotated, trimThousandths, timeMillis);
     }
     return isChanged;
   }
@@ -244,8 +272,9 @@ public final class ResplitPlanner {
    * Records as a trim what exceeds the level or was left out on purpose, and the rest as shortfall.
    */
   private void appendSplit(
-      Schedule.Level level, RegionSplit split, int trimThousandths, long timeMillis) {
-    Profile remaining = level.profile();
+      Schedule.Level level, Splitter.LevelSplit result, int trimThousandths, long timeMillis) {
+    Profile remaining = result.level();
+    RegionSplit split = result.split();
     long[] requiredWatts = remaining.addTrim(Math.min(0, trimThousandths)).watts();
     long[] shortfallWatts = new long[requiredWatts.length];
     long[] trimWatts = new long[requiredWatts.length];

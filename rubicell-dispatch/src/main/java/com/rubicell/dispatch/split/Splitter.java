@@ -69,6 +69,9 @@ public final class Splitter {
   public record Infeasible(long requestedWatts, long availableWatts, long durationMillis)
       implements Result {}
 
+  /** A split, with the accepted level at each of its points. */
+  record LevelSplit(Profile level, RegionSplit split) {}
+
   /** Splits an instruction that starts now, and must be feasible for its whole duration. */
   public Result splitInstruction(int[] regionIndexes, Profile profile) {
     Fleet fleet = state.getFleet();
@@ -120,11 +123,13 @@ public final class Splitter {
    * the level to its end, they hold it for as long as they can: capacity may return before they are
    * empty.
    */
-  RegionSplit splitLevel(
-      int regionIndex, long startIndex, Profile level, Cause cause, long timeMillis) {
+  LevelSplit splitLevel(
+      Schedule.Level accepted, long startIndex, int trimThousandths, Cause cause, long timeMillis) {
+    int regionIndex = accepted.regionIndex();
+    Profile level = accepted.profile().addTrim(trimThousandths);
     Region region = state.getFleet().getRegion(regionIndex);
     Capacity[] capacities = new Capacity[Direction.values().length];
-    long[] levelWatts = level.watts().clone();
+    long[] limitWatts = new long[capacities.length];
     for (Direction direction : Direction.values()) {
       int peakIndex = level.findPeakIndex(direction);
       if (peakIndex < 0) {
@@ -139,19 +144,24 @@ public final class Splitter {
         capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
       }
       capacities[getCapacityIndex(peakWatts)] = capacity;
-      for (int point = 0; point < levelWatts.length; point++) {
-        if (direction.getMagnitude(levelWatts[point]) > capacity.totalWatts()) {
-          levelWatts[point] = direction.getSign() * capacity.totalWatts();
-        }
-      }
+      limitWatts[getCapacityIndex(peakWatts)] = direction.getSign() * capacity.totalWatts();
     }
-    return splitRegion(
-        regionIndex,
-        getHistory(regionIndex),
-        new Profile(level.startMillis(), level.offsetsMillis(), levelWatts),
-        capacities,
-        cause,
-        timeMillis);
+    LimitedLevel limited =
+        LimitedLevel.limitLevel(
+            accepted.profile(),
+            trimThousandths,
+            limitWatts[getCapacityIndex(-1)],
+            limitWatts[getCapacityIndex(1)],
+            timeMillis);
+    return new LevelSplit(
+        limited.level(),
+        splitRegion(
+            regionIndex,
+            getHistory(regionIndex),
+            limited.toProfile(),
+            capacities,
+            cause,
+            timeMillis));
   }
 
   private static int getCapacityIndex(long watts) {

@@ -140,8 +140,19 @@ class SplitterTest {
             point == 0
                 ? 0
                 : (profile.offsetsMillis()[point] - profile.offsetsMillis()[point - 1]) / 3.6e6;
-        exportWattHours += hours * (Math.max(0.0, watts) + Math.max(0.0, previousWatts)) / 2;
-        importWattHours -= hours * (Math.min(0.0, watts) + Math.min(0.0, previousWatts)) / 2;
+        double previousHours = hours;
+        // In a ramp of 10 s or more, a re-split makes every battery pass 0 W when the level does.
+        if (hours >= 10 / 3600.0
+            && profile.watts()[point] * Long.signum(profile.watts()[point - 1]) < 0) {
+          hours *=
+              (double) profile.watts()[point]
+                  / (double) (profile.watts()[point] - profile.watts()[point - 1]);
+          previousHours -= hours;
+        }
+        exportWattHours +=
+            (hours * Math.max(0.0, watts) + previousHours * Math.max(0.0, previousWatts)) / 2;
+        importWattHours -=
+            (hours * Math.min(0.0, watts) + previousHours * Math.min(0.0, previousWatts)) / 2;
         previousWatts = watts;
       }
       // Rounding adds at most 2 W over the 2 hours.

@@ -6,8 +6,7 @@ import java.util.Optional;
  * Divides an instruction's level in one region anew, when the instruction starts or the region's
  * availability changes. Settlement ignores it and uses the accepted level.
  *
- * @param startMillis the time of the first point. Points are those of the instruction, from the
- *     last one that is not after the entry's time.
+ * @param startMillis the time of the first point. It is not after the entry's time.
  * @param shortfallWatts by point, the accepted level minus the level of {@code split}
  */
 public record Resplit(

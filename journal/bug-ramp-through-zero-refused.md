@@ -1,0 +1,12 @@
+# A feasible ramp through 0 W was refused
+
+- **Found by** a model that tested dispatch.
+- **Symptom.** A ramp from +50 to -50 kW over 4 hours got `insufficient_capacity`. The same power with a point at 0 W was accepted.
+- **Cause.** The energy of each direction was counted as a triangle over the whole segment.
+- **Failed attempt.** Ending the triangle at the crossing is not enough, and `SplitterTest` showed it. Batteries are chosen
+  separately for each direction, so one with a setpoint at only one end does ramp over the whole segment, against the others.
+- **Fix.** For a segment of 10 s or more, the triangle ends at the crossing, and every re-split has a point there. An immediate
+  instruction's entry must keep the operator's points, so a re-split follows it after 250 ms. Shorter segments keep the old bound.
+  `SplitterTest` integrates each battery's energy over those setpoints, with the same limits as before.
+- **Cost.** One more re-split for each region of such an immediate instruction.
+- **Tests.** `RampResplitTest.acceptsARampThroughZeroThatFitsTheEnergy` and `keepsEveryBatteryInTheDirectionOfARampThroughZero`.

@@ -3,8 +3,10 @@ package com.rubicell.cli;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.node.restore.ClusterRestorer;
 import com.rubicell.node.restore.RestoreReport;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,6 +70,14 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private ClusterRestorer createRestorer(ClusterDirectory cluster) throws IOException {
+    Optional<NodeId> runningNode = new NodeProcesses(cluster).findListeningNode();
+    if (runningNode.isPresent()) {
+      throw new IOException(
+          runningNode.get()
+              + " is running at "
+              + cluster.getAdminEndpoint(runningNode.get())
+              + "; stop every node before a restore");
+    }
     return new ClusterRestorer(
         cluster,
         epoch == null ? cluster.configuration().getSettings().epoch() + 1 : epoch,
@@ -142,6 +153,18 @@ public final class RestoreCommand implements Callable<Integer> {
     report
         .annulledSeals()
         .forEach(seal -> lost.add("seal " + seal + ", which covers lost readings"));
+    if (!report.missingSeals().isEmpty()) {
+      lost.add(
+          "the entries and statements of "
+              + report.missingSeals().size()
+              + " seals from "
+              + report.missingSeals().getFirst()
+              + " to "
+              + report.missingSeals().getLast());
+    }
+    report
+        .missingRestrictions()
+        .forEach(path -> lost.add("the exclusion or revocation in " + path));
     report.lostInstructionIds().forEach(id -> lost.add("acknowledged instruction " + id));
     printSection("Recovered", recovered, output);
     printSection("Kept, but not known to have been acknowledged", uncertain, output);

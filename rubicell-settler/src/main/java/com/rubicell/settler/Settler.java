@@ -104,7 +104,9 @@ public final class Settler {
             sources,
             catalog,
             () -> keyRing);
-    restrictions = new UnsealedRestrictions(archive, context.getSettings().epoch());
+    restrictions =
+        new UnsealedRestrictions(
+            archive, context.getSettings().epoch(), context.getNodeId(), directory);
     storage =
         Storage.createStorage(
             sources,
@@ -158,7 +160,8 @@ public final class Settler {
     registerGauge("archive.lost.files", () -> storage.writer().listLostPaths().size());
     registerGauge("archive.repaired.files", storage.writer()::getRepairCount);
     startLoop("archive", deferUntilCaughtUp(storage::archiveAndEvict));
-    startLoop("restrictions", restrictions::uploadRestrictions);
+    startLoop(
+        "restrictions", () -> restrictions.uploadRestrictions(archiver.getLastArchivedSeal()));
     startLoop("snapshots", () -> snapshots.archiveSnapshots(archiver.getLastArchivedSeal()));
     startLoop(
         "scrub",

@@ -32,8 +32,8 @@ final class DisasterRecovery {
   private final RunContext context;
   private final SimulatedCluster cluster;
 
-  /** The index of the restore's own cease, which follows its epoch change. */
-  private long ceaseIndex = Long.MAX_VALUE;
+  /** The index of the epoch change, which precedes every instruction of the new epoch. */
+  private long epochIndex = Long.MAX_VALUE;
 
   DisasterRecovery(RunContext context, SimulatedCluster cluster) {
     this.context = context;
@@ -41,7 +41,7 @@ final class DisasterRecovery {
     cluster.journals.addDispatchListener(
         (header, payload) -> {
           if (payload instanceof EpochChange) {
-            ceaseIndex = header.index() + 1;
+            epochIndex = header.index();
           }
         });
   }
@@ -78,7 +78,7 @@ final class DisasterRecovery {
       List<String> runningIds =
           cluster.listBatteriesInService(
               battery ->
-                  battery.getPowerWatts() != 0 && battery.getInstructionIndex() <= ceaseIndex);
+                  battery.getPowerWatts() != 0 && battery.getInstructionIndex() < epochIndex);
       Check.P2_STALE_START.require(
           runningIds.isEmpty(),
           () -> runningIds + " resumed an instruction from before the restore");

@@ -4,7 +4,6 @@ import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Cancellation;
-import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
@@ -13,6 +12,7 @@ import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.SpanInstruction;
+import com.rubicell.node.restore.ClusterRestorer;
 import com.rubicell.protocol.Digest;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,9 +34,6 @@ final class OutcomeChecker {
   private final Set<Digest> unforwardedDigests = new HashSet<>();
   private final Map<Integer, Long> lastIssuedMillisByRegion = new HashMap<>();
 
-  /** The index of the one instruction that no operator requested. */
-  private long restoreCeaseIndex;
-
   OutcomeChecker(CommittedJournals journals) {
     journals.addDispatchListener(
         (header, payload) -> {
@@ -45,7 +42,8 @@ final class OutcomeChecker {
             recordDecision(
                 instruction.instructionId(),
                 new Decision(header, instruction.requestDigest(), null));
-            if (header.index() != restoreCeaseIndex) {
+            // No operator requests the restore's cease.
+            if (!instruction.caller().equals(ClusterRestorer.CALLER)) {
               checkInstruction(header, instruction, payload instanceof SpanInstruction);
             }
           } else if (payload instanceof Cancellation cancellation) {
@@ -53,8 +51,6 @@ final class OutcomeChecker {
                 cancellation.instructionId(),
                 new Decision(header, cancellation.requestDigest(), null));
             checkCancellation(cancellation);
-          } else if (payload instanceof EpochChange) {
-            restoreCeaseIndex = header.index() + 1;
           } else if (payload instanceof Refusal refusal) {
             recordDecision(
                 refusal.instructionId(),

@@ -57,6 +57,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeContext implements AutoCloseable {
   public static final String DATA_DIRECTORY = "data";
+  public static final String LOCK_FILE = "node.lock";
   private static final int WARM_UP_CONNECTION_COUNT = 40;
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeContext.class);
 
@@ -112,9 +113,7 @@ public final class NodeContext implements AutoCloseable {
             : Optional.of(new TlsProvider(nodeDirectory));
     lockFile =
         FileChannel.open(
-            nodeDirectory.resolve("node.lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
+            nodeDirectory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockFile.tryLock() == null) {
       throw new IOException("another process is running the node in " + nodeDirectory);
     }

@@ -78,6 +78,10 @@ public enum DispatchEntryType {
     return number;
   }
 
+  public boolean hasPayloadType(Class<?> type) {
+    return type.isAssignableFrom(payloadClass);
+  }
+
   DispatchEntry decodePayload(byte[] payload) {
     return RecordCodec.of(payloadClass).decode(payload);
   }

@@ -5,6 +5,13 @@ import com.rubicell.node.NodeMain;
 import com.rubicell.protocol.NodeId;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +26,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Starts, finds and signals the node processes of a cluster directory on this machine. */
 public final class NodeProcesses {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
   private final ClusterDirectory directory;
 
   public NodeProcesses(ClusterDirectory directory) {
@@ -75,6 +84,23 @@ public final class NodeProcesses {
             process ->
                 isRunning(process)
                     && Math.abs(getStartMillis(process) - Long.parseLong(lines.get(1))) <= 2000);
+  }
+
+  /** Finds a node whose address is on this machine and accepts connections, whoever started it. */
+  public Optional<NodeId> findListeningNode() throws IOException {
+    for (NodeId node : directory.getTopology().getNodes()) {
+      InetSocketAddress address = directory.getTopology().getAdminAddress(node);
+      try (var socket = new Socket()) {
+        InetAddress host = InetAddress.getByName(address.getHostString());
+        if (host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null) {
+          socket.connect(new InetSocketAddress(host, address.getPort()), CONNECT_TIMEOUT_MILLIS);
+          return Optional.of(node);
+        }
+      } catch (SocketException | SocketTimeoutException | UnknownHostException _) {
+        // The node is stopped, or its host no longer exists.
+      }
+    }
+    return Optional.empty();
   }
 
   /** Waits until each of {@code processes} reports that it is ready. Fails at once if one exits. */

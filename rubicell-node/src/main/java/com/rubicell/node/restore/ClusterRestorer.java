@@ -10,24 +10,26 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.dispatch.EpochChange;
+import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.StoredSeal;
-import com.rubicell.settler.history.UnsealedRestrictions;
 import com.rubicell.settler.snapshot.ArchivedSnapshots;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +38,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,10 +48,13 @@ import java.util.stream.Stream;
  * has been read and checked. An instance is used once. See journal/restore.md.
  */
 public final class ClusterRestorer {
-  private static final String CALLER = "administrator:restore";
+  /** The caller of the cease that a restore journals. */
+  public static final String CALLER = "administrator:restore";
 
+  private final ClusterDirectory oldCluster;
   private final ClusterDirectory cluster;
   private final ClusterSettings settings;
+  private final List<FileSource> archives;
   private final List<FileSource> stores;
   private final ArchivedHistory history;
   private final ArchivedSnapshots snapshots;
@@ -71,6 +77,7 @@ public final class ClusterRestorer {
       List<Receipt> receipts,
       boolean acceptsGaps)
       throws IOException {
+    this.oldCluster = oldCluster;
     this.receipts = receipts;
     this.acceptsGaps = acceptsGaps;
     previousEpoch = oldCluster.configuration().getSettings().epoch();
@@ -83,7 +90,15 @@ public final class ClusterRestorer {
                 .edit(document -> document.withObjectProperty("cluster").put("epoch", epoch)));
     settings = cluster.configuration().getSettings();
     TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
-    stores = listStores(cluster, archive);
+    var archiveConfiguration =
+        cluster
+            .configuration()
+            .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class);
+    archives =
+        addDirectories(
+            List.of(archive),
+            settler -> archiveConfiguration.resolveDirectory(cluster.getHostDirectory(settler)));
+    stores = addDirectories(archives, cluster::getDataDirectory);
     history = new ArchivedHistory(stores, trustFile);
     snapshots = new ArchivedSnapshots(stores, trustFile, history.getLastManifestNumber());
     lastArchivedSeal = new ArchivedHistory(List.of(archive), trustFile).findLastSignedSeal();
@@ -91,33 +106,60 @@ public final class ClusterRestorer {
 
   /** Does everything that {@link #restoreCluster} does, except for writing. */
   public RestoreReport checkRestore() throws IOException {
-    return rebuildJournals(_ -> List.of());
-  }
-
-  public RestoreReport restoreCluster() throws IOException {
-    try (var stagingArea = new StagingArea(cluster)) {
-      RestoreReport report = rebuildJournals(stagingArea::createSeeders);
-      stagingArea.installDirectories();
-      return report;
+    try (var locks = new NodeLocks()) {
+      locks.acquireLocks(cluster, /* createsFiles= */ false);
+      return rebuildJournals(_ -> List.of());
     }
   }
 
-  /** Returns the archive, each settler's data directory, and each host's own archive directory. */
-  private static List<FileSource> listStores(ClusterDirectory cluster, FileSource archive) {
-    var configuration =
-        cluster
-            .configuration()
-            .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class);
+  public RestoreReport restoreCluster() throws IOException {
+    try (var locks = new NodeLocks()) {
+      locks.acquireLocks(cluster, /* createsFiles= */ true);
+      try (var stagingArea = new StagingArea(oldCluster, cluster)) {
+        RestoreReport report = rebuildJournals(stagingArea::createSeeders);
+        stagingArea.installDirectories();
+        return report;
+      }
+    }
+  }
+
+  /** Returns {@code sources}, followed by each settler's directory that exists. */
+  private List<FileSource> addDirectories(
+      List<FileSource> sources, Function<NodeId, Path> directoryOfSettler) {
     Stream<FileSource> directories =
         cluster.getTopology().getNodes(NodeRole.SETTLER).stream()
-            .flatMap(
-                settler ->
-                    Stream.of(
-                        cluster.getDataDirectory(settler),
-                        configuration.resolveDirectory(cluster.getHostDirectory(settler))))
-            .filter(Files::isDirectory)
+            .map(directoryOfSettler)
+            .filter(directory -> !Files.notExists(directory))
             .map(DirectoryArchive::new);
-    return Stream.concat(Stream.of(archive), directories).distinct().toList();
+    return Stream.concat(sources.stream(), directories).distinct().toList();
+  }
+
+  /**
+   * Returns the signed seals that neither an archive nor a disk holds. A journal starts from a
+   * snapshot, so nothing else would show that an archive was left out.
+   */
+  private List<Long> checkArchivedSeals() throws IOException {
+    long lastSealNumber = 0;
+    for (FileSource archive : archives) {
+      lastSealNumber = Math.max(lastSealNumber, ManifestFiles.findLastSealNumber(archive));
+    }
+    List<Long> missingSeals =
+        history.listMissingSeals(
+            lastSealNumber + 1,
+            journals.stream().map(RecoveredJournal::getFirstRetainedIndex).toList());
+    if (!acceptsGaps && !missingSeals.isEmpty()) {
+      throw new IOException(
+          "the entries of seal "
+              + missingSeals.getFirst()
+              + " and of "
+              + (missingSeals.size() - 1)
+              + " later seals are in none of "
+              + history
+              + ". Supply the archive: if each host has its own, copy it into "
+              + cluster.root().resolve("hosts/HOST")
+              + ". If it is lost, pass --accept-gaps to restore without the statements of those seals");
+    }
+    return missingSeals;
   }
 
   private RestoreReport rebuildJournals(IntFunction<List<ReplicaSeeder>> seedersOfJournal)
@@ -135,6 +177,8 @@ public final class ClusterRestorer {
           "the entries of seal " + (lastSealNumber + 1), lastSealNumber + 1);
     }
 
+    List<Long> missingSeals = checkArchivedSeals();
+
     var builder = new SnapshotBuilder(settings, JournalIds.DISPATCH);
     var rebuilder =
         new JournalRebuilder(dispatch, builder, seedersOfJournal.apply(JournalIds.DISPATCH));
@@ -145,10 +189,11 @@ public final class ClusterRestorer {
             entry -> DispatchTail.annulLaterSeal(entry, lastSealNumber));
     DispatchReplica state = builder.getDispatchReplica();
     requireMatchingConfiguration(state);
-    List<DispatchEntry> restrictions = readLostRestrictions(state, signedSealNumber);
+    LostRestrictions restrictions = readLostRestrictions(state, signedSealNumber);
     boolean isComplete =
         intersectsEveryMajority(dispatch)
-            && restrictions.isEmpty()
+            && restrictions.entries().isEmpty()
+            && restrictions.missingPaths().isEmpty()
             && shardTails.stream()
                 .allMatch(tail -> tail.getMaxInstructionIndex() <= dispatch.getLastIndex());
     // A lost entry may have ended any instruction, so billing stops where certainty does.
@@ -157,7 +202,10 @@ public final class ClusterRestorer {
             ? journals.stream().mapToLong(RecoveredJournal::getLastTimeMillis).max().orElseThrow()
             : dispatch.getLastTimeMillis();
     for (DispatchEntry entry :
-        Stream.concat(createFirstEntries(state, idleMillis).stream(), restrictions.stream())
+        Stream.concat(
+                createFirstEntries(state, idleMillis).stream(),
+                restrictions.entries().stream()
+                    .map(entry -> removeUnenrolledBatteries(entry, state.getBatteryCount())))
             .toList()) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }
@@ -187,7 +235,9 @@ public final class ClusterRestorer {
         dispatchTail.listInstructionIdsAfter(dispatch.getCommitIndex()),
         annulledSeals,
         dispatchTail.listInstructionIdsAfter(lastUnchangedIndex),
-        restrictions.size(),
+        restrictions.entries().size(),
+        restrictions.missingPaths(),
+        missingSeals,
         ignoredDisks);
   }
 
@@ -208,7 +258,7 @@ public final class ClusterRestorer {
 
   private void scanTail(int journalId, Consumer<Entry> consumer) throws IOException {
     List<SurvivingReplica> replicas =
-        SurvivingReplica.findReplicas(cluster, journalId, ignoredDisks::add);
+        SurvivingReplica.findReplicas(oldCluster, journalId, ignoredDisks::add);
     for (SurvivingReplica replica : replicas) {
       requireNewEpoch(settings.epoch(), replica.epoch(), replica.dataDirectory().toString());
       previousEpoch = Math.max(previousEpoch, replica.epoch());
@@ -235,34 +285,43 @@ public final class ClusterRestorer {
         intersectsEveryMajority(journal), snapshotIndex, tail.getDiscardedReadingCount());
   }
 
-  /** Returns the archived exclusions and revocations that the recovered journal lacks. */
-  private List<DispatchEntry> readLostRestrictions(DispatchReplica state, long signedSealNumber)
+  private LostRestrictions readLostRestrictions(DispatchReplica state, long signedSealNumber)
       throws IOException {
-    var restrictions = new ArrayList<DispatchEntry>();
-    for (int epoch = state.getEpoch();
-        epoch <= Math.max(state.getEpoch(), previousEpoch);
-        epoch++) {
-      UnsealedRestrictions.readRestrictions(stores, epoch, signedSealNumber).stream()
-          .filter(entry -> entry.header().index() > journals.getFirst().getLastIndex())
-          .map(entry -> DispatchEntry.decode(entry).orElseThrow())
-          .map(
-              entry ->
-                  entry instanceof BatteryExclusion(String caller, boolean excluded, int[] indexes)
-                      ? new BatteryExclusion(
-                          caller,
-                          excluded,
-                          Arrays.stream(indexes)
-                              .filter(index -> index < state.getBatteryCount())
-                              .toArray())
-                      : entry)
-          .forEach(restrictions::add);
+    var restrictions =
+        LostRestrictions.findRestrictions(
+            journals.getFirst(),
+            stores,
+            settings.getSettlers(),
+            state.getEpoch(),
+            Math.max(state.getEpoch(), previousEpoch),
+            signedSealNumber);
+    if (!acceptsGaps && !restrictions.missingPaths().isEmpty()) {
+      throw new IOException(
+          "no intact copy exists of the exclusion or revocation in "
+              + restrictions.missingPaths().getFirst()
+              + ". Supply one, or pass --accept-gaps and repeat it after the restore; with --dry-run, that lists every such object");
     }
     return restrictions;
   }
 
-  /** Returns the start of the new epoch, and a cease that ends every instruction and booking. */
+  private static DispatchEntry removeUnenrolledBatteries(DispatchEntry entry, int batteryCount) {
+    UnaryOperator<int[]> filter =
+        indexes -> Arrays.stream(indexes).filter(index -> index < batteryCount).toArray();
+    return switch (entry) {
+      case BatteryExclusion(String caller, boolean excluded, int[] indexes) ->
+          new BatteryExclusion(caller, excluded, filter.apply(indexes));
+      case ExclusionExpiry(long untilMillis, int[] indexes) ->
+          new ExclusionExpiry(untilMillis, filter.apply(indexes));
+      default -> entry;
+    };
+  }
+
+  /**
+   * Returns a cease that ends every instruction and booking. The first leader journals the new
+   * epoch, because that entry's time must follow every lost instruction.
+   */
   private List<DispatchEntry> createFirstEntries(DispatchReplica state, long timeMillis) {
-    var entries = new ArrayList<DispatchEntry>(List.of(new EpochChange(settings.epoch())));
+    var entries = new ArrayList<DispatchEntry>();
     int[] regionSizes = state.listRegionSizes();
     if (regionSizes.length > 0) {
       var cease =
@@ -305,13 +364,8 @@ public final class ClusterRestorer {
   private long findFirstLogIndex(RecoveredJournal journal) {
     Function<StoredSeal, Long> nextIndexOfSeal =
         seal -> seal.getCut(journal.getJournalId()).index() + 1;
-    long firstRetainedIndex =
-        journal.getReplicas().stream()
-            .mapToLong(replica -> replica.log().getMetadata().anchor().firstIndex())
-            .min()
-            .orElse(Long.MAX_VALUE);
     return Math.clamp(
-        firstRetainedIndex,
+        journal.getFirstRetainedIndex(),
         lastArchivedSeal.map(nextIndexOfSeal).orElse(1L),
         history.findLastSignedSeal().map(nextIndexOfSeal).orElse(1L));
   }

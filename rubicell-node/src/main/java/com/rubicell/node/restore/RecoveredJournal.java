@@ -14,6 +14,7 @@ import com.rubicell.protocol.Digest;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.EntrySource;
 import com.rubicell.settler.history.JournalMerger;
+import com.rubicell.settler.history.UnsealedRestrictions;
 import com.rubicell.settler.snapshot.ArchivedSnapshots;
 import java.io.IOException;
 import java.time.Instant;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +49,7 @@ final class RecoveredJournal {
 
   private final NavigableMap<Long, Gap> gapByLastIndex = new TreeMap<>();
   private final Set<String> sourceNames = new TreeSet<>();
+  private final List<Entry> tailRestrictions = new ArrayList<>();
   private Optional<EntryHeader> lastHeader = Optional.empty();
   private long commitIndex;
 
@@ -79,11 +82,17 @@ final class RecoveredJournal {
       if (entry.isPresent()) {
         hashByIndex.put(index, entry.get().header().computeHash());
         lastHeader = Optional.of(entry.get().header());
+        recordRestriction(entry.get());
         consumer.accept(entry.get());
       } else if (index > recordedCommitIndex) {
         break;
       } else if (journalId == JournalIds.DISPATCH) {
         addGap(index, recordedCommitIndex);
+        JournalMerger laterEntries = openMerger();
+        LongStream.rangeClosed(index + 1, recordedCommitIndex)
+            .forEach(
+                laterIndex ->
+                    laterEntries.readEntry(laterIndex).ifPresent(this::recordRestriction));
         break;
       } else {
         addGap(index, index);
@@ -93,6 +102,17 @@ final class RecoveredJournal {
     for (SurvivingReplica replica : replicas) {
       requireSameHistory(replica);
     }
+  }
+
+  private void recordRestriction(Entry entry) {
+    if (UnsealedRestrictions.isRestriction(entry)) {
+      tailRestrictions.add(entry);
+    }
+  }
+
+  /** Returns the exclusions and revocations of the tail, including those that follow a gap. */
+  List<Entry> getTailRestrictions() {
+    return tailRestrictions;
   }
 
   /**
@@ -222,7 +242,10 @@ final class RecoveredJournal {
                 .filter(
                     replica ->
                         replica.epoch() == epoch
+                            && replica.hasRun()
                             && !replica.log().getMetadata().voterState().blank())
+                .map(SurvivingReplica::node)
+                .distinct()
                 .count()
             >= replicaCount - replicaCount / 2
         && gapByLastIndex.higherEntry(getLastIndex()) == null;
@@ -232,8 +255,12 @@ final class RecoveredJournal {
     return journalId;
   }
 
-  List<SurvivingReplica> getReplicas() {
-    return replicas;
+  /** Returns the first index in any replica's log, or {@link Long#MAX_VALUE}. */
+  long getFirstRetainedIndex() {
+    return replicas.stream()
+        .mapToLong(replica -> replica.log().getMetadata().anchor().firstIndex())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   Cut getSignedEnd() {
@@ -270,7 +297,7 @@ final class RecoveredJournal {
         discardedReadingCount);
   }
 
-  private boolean hasTailEntry(long index, Digest hash) {
+  boolean hasTailEntry(long index, Digest hash) {
     return hash.equals(hashByIndex.get(index));
   }
 

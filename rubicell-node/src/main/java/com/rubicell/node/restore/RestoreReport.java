@@ -14,6 +14,8 @@ import java.util.List;
  * @param rehashedInstructionIds the instructions after the first annulled seal. They are kept, but
  *     no longer have the entry hash of their receipts.
  * @param repeatedRestrictionCount the lost exclusions and revocations that were journaled again
+ * @param missingRestrictions the archive objects of those that have no intact copy
+ * @param missingSeals signed seals whose entries are in no archive and on no disk
  * @param ignoredDisks the reason for each replica whose data was not used
  */
 public record RestoreReport(
@@ -27,6 +29,8 @@ public record RestoreReport(
     List<Long> annulledSeals,
     List<String> rehashedInstructionIds,
     int repeatedRestrictionCount,
+    List<String> missingRestrictions,
+    List<Long> missingSeals,
     List<String> ignoredDisks) {
 
   /** Entries that no copy holds intact, although a later entry is known to be committed. */

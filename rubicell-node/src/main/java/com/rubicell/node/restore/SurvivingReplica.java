@@ -24,58 +24,123 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The data directory of a stopped replica. */
-record SurvivingReplica(Path dataDirectory, int epoch, Disk disk, StoredLog log) {
+record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, StoredLog log) {
   /** Raft's order: the log with the greater last term, and then the longer, is more up to date. */
   private static final Comparator<EntryBoundary> LOG_ORDER =
       Comparator.comparingLong(EntryBoundary::term).thenComparingLong(EntryBoundary::index);
 
   /**
    * Returns a journal's replicas of the newest epoch that any has, the most up to date first.
-   * {@code ignoredDisks} receives the reason for each other replica.
+   * {@code ignoredDisks} receives the reason for each other replica. {@code cluster} has the
+   * configuration from before the restore.
    */
   static List<SurvivingReplica> findReplicas(
       ClusterDirectory cluster, int journalId, Consumer<String> ignoredDisks) throws IOException {
-    X509Certificate authority =
-        Pem.readCertificate(cluster.getAuthorityDirectory().resolve(Credentials.AUTHORITY_FILE));
     ClusterSettings settings = cluster.configuration().getSettings();
     var replicas = new ArrayList<SurvivingReplica>();
     for (NodeId node : JournalIds.getReplicas(settings, journalId)) {
-      Path directory = cluster.getDataDirectory(node);
-      var disk = new FileDisk(directory.resolve(Replicas.JOURNAL_DIRECTORY), Runnable::run);
-      try {
-        Optional<StoredLog> log = StoredLog.openLog(disk);
-        if (log.isEmpty()) {
-          ignoredDisks.accept(directory + " holds no journal");
-          continue;
-        }
-        String owner = log.get().getMetadata().owner();
-        String ownerPrefix = node + " of cluster " + settings.clusterId() + " in epoch ";
-        if (new ClusterMarker(directory, authority).isForeign()) {
-          ignoredDisks.accept(
-              directory + " belongs to a cluster with another certificate authority");
-        } else if (owner.startsWith(ownerPrefix)) {
-          int epoch = Integer.parseInt(owner.substring(ownerPrefix.length()));
-          replicas.add(new SurvivingReplica(directory, epoch, disk, log.get()));
-        } else {
-          ignoredDisks.accept(directory + " belongs to " + owner);
-        }
-      } catch (UncheckedIOException e) {
-        throw new UncheckedIOException(
-            e.getMessage() + "; make " + directory + " readable or move it aside", e.getCause());
+      SurvivingReplica replica =
+          openReplica(cluster, node, cluster.getDataDirectory(node), ignoredDisks).orElse(null);
+      if (replica != null && !replica.isOutputOfInterruptedRestore(cluster)) {
+        replicas.add(replica);
+      }
+      for (Path directory : StagingArea.listRenamedDirectories(cluster, node)) {
+        // A restore that finished has raised the configured epoch above that of its sources.
+        boolean isPending =
+            StagingArea.listPendingNames(cluster).contains(String.valueOf(directory.getFileName()));
+        openReplica(cluster, node, directory, _ -> {})
+            .filter(renamed -> isPending || renamed.epoch >= settings.epoch())
+            .ifPresent(replicas::add);
       }
     }
+    List<SurvivingReplica> newest = selectNewestEpoch(replicas);
+    for (SurvivingReplica replica : replicas) {
+      if (replica.epoch < newest.getFirst().epoch) {
+        if (newest.stream().noneMatch(SurvivingReplica::hasRun)) {
+          replica.requireRestoredIn(newest.getFirst());
+        }
+        ignoredDisks.accept(replica.dataDirectory + " is of the earlier epoch " + replica.epoch);
+      }
+    }
+    return newest;
+  }
+
+  private static List<SurvivingReplica> selectNewestEpoch(List<SurvivingReplica> replicas) {
     int newestEpoch = replicas.stream().mapToInt(SurvivingReplica::epoch).max().orElse(0);
-    replicas.stream()
-        .filter(replica -> replica.epoch < newestEpoch)
-        .forEach(
-            replica ->
-                ignoredDisks.accept(
-                    replica.dataDirectory + " is of the earlier epoch " + replica.epoch));
     return replicas.stream()
         .filter(replica -> replica.epoch == newestEpoch)
         .sorted(
             Comparator.comparing(replica -> replica.log.getLastBoundary(), LOG_ORDER.reversed()))
         .toList();
+  }
+
+  static Optional<SurvivingReplica> openReplica(
+      ClusterDirectory cluster, NodeId node, Path directory, Consumer<String> ignoredDisks)
+      throws IOException {
+    X509Certificate authority =
+        Pem.readCertificate(cluster.getAuthorityDirectory().resolve(Credentials.AUTHORITY_FILE));
+    var disk = new FileDisk(directory.resolve(Replicas.JOURNAL_DIRECTORY), Runnable::run);
+    try {
+      Optional<StoredLog> log = StoredLog.openLog(disk);
+      if (log.isEmpty()) {
+        ignoredDisks.accept(directory + " holds no journal");
+        return Optional.empty();
+      }
+      String owner = log.get().getMetadata().owner();
+      String ownerPrefix =
+          node + " of cluster " + cluster.configuration().getSettings().clusterId() + " in epoch ";
+      if (new ClusterMarker(directory, authority).isForeign()) {
+        ignoredDisks.accept(directory + " belongs to a cluster with another certificate authority");
+      } else if (owner.startsWith(ownerPrefix)) {
+        int epoch = Integer.parseInt(owner.substring(ownerPrefix.length()));
+        var replica = new SurvivingReplica(node, directory, epoch, disk, log.get());
+        if (replica.hasRun() || log.get().getLastBoundary().index() > 0) {
+          return Optional.of(replica);
+        }
+        ignoredDisks.accept(directory + " is empty, and no node has run on it");
+      } else {
+        ignoredDisks.accept(directory + " belongs to " + owner);
+      }
+      return Optional.empty();
+    } catch (UncheckedIOException e) {
+      throw new UncheckedIOException(
+          e.getMessage() + "; make " + directory + " readable or move it aside", e.getCause());
+    }
+  }
+
+  /**
+   * Returns false for a directory as {@code cluster init} or a restore wrote it, since a replica
+   * stores a leader's term before its entries. The node may have run on a copy of such a directory.
+   */
+  boolean hasRun() {
+    return log.getMetadata().sequence() > 0;
+  }
+
+  boolean isOutputOfInterruptedRestore(ClusterDirectory cluster) throws IOException {
+    return !hasRun()
+        && epoch > cluster.configuration().getSettings().epoch()
+        && !StagingArea.listPendingNames(cluster).isEmpty();
+  }
+
+  /** Only the operator knows whether nodes have run on copies of {@code restored}. */
+  private void requireRestoredIn(SurvivingReplica restored) throws IOException {
+    EntryBoundary last = log.getLastBoundary();
+    if (last.index() >= restored.log.getMetadata().anchor().firstIndex()
+        && restored
+            .log
+            .readEntry(last.index())
+            .filter(entry -> entry.header().computeHash().equals(last.hash()))
+            .isEmpty()) {
+      throw new IOException(
+          dataDirectory
+              + " holds entry "
+              + last.index()
+              + " of epoch "
+              + epoch
+              + ", which the restore to epoch "
+              + restored.epoch
+              + " lacks. If no node has run since that restore, put the other replicas' data.before-restore-* directories in place of their data, and remove the data of those without one. Otherwise move this directory aside");
+    }
   }
 
   EntrySource openCommittedEntries() {

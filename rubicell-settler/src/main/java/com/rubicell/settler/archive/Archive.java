@@ -1,6 +1,8 @@
 package com.rubicell.settler.archive;
 
+import com.rubicell.protocol.Digest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The long-term copy of sealed entries, statements and manifests. Settlers may share one. */
@@ -12,6 +14,22 @@ public interface Archive extends FileSource {
    * Creates {@code path} atomically and durably. Returns false, and changes nothing, if it exists.
    */
   boolean createFile(String path, byte[] content) throws IOException;
+
+  /** Writes {@code content} to {@code path} and reads it back, unless it is already there. */
+  default void ensureContent(String path, byte[] content, Path temporaryFile) throws IOException {
+    var file = new StoredFile(path, content.length, Digest.compute(content).toHex());
+    if (hasIntactFile(file)) {
+      return;
+    }
+    createFile(path, content);
+    if (!hasIntactFile(file)) {
+      try {
+        uploadAndVerify(file, Files.write(temporaryFile, content));
+      } finally {
+        Files.deleteIfExists(temporaryFile);
+      }
+    }
+  }
 
   /** Uploads {@code source}, which has the content of {@code file}, and reads it back. */
   default void uploadAndVerify(StoredFile file, Path source) throws IOException {

@@ -13,7 +13,8 @@ import java.nio.file.Path;
 import java.security.ProviderException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * An archive in an S3-compatible bucket. It contacts only {@code endpoint}, and reads the
@@ -24,9 +25,8 @@ final class S3Archive implements Archive {
   private static final long IDLE_TIMEOUT_MILLIS = 30_000;
   private static final long PART_BYTES = 32 << 20;
 
-  /** The errors of a conditional write whose object exists, or is being written concurrently. */
-  private static final Set<String> EXISTING_OBJECT_CODES =
-      Set.of("PreconditionFailed", "ConditionalRequestConflict");
+  private static final int MAX_CONFLICT_COUNT = 10;
+  private static final long CONFLICT_DELAY_MILLIS = 200;
 
   private final MinioClient client;
   private final String bucket;
@@ -75,21 +75,28 @@ final class S3Archive implements Archive {
 
   @Override
   public boolean createFile(String path, byte[] content) throws IOException {
-    try {
-      client.putObject(
-          PutObjectArgs.builder()
-              .bucket(bucket)
-              .object(keyPrefix + path)
-              .data(content, content.length)
-              .extraHeaders(Map.of("If-None-Match", "*"))
-              .build());
-      return true;
-    } catch (MinioException | IllegalStateException | ProviderException e) {
-      if (e instanceof ErrorResponseException response
-          && EXISTING_OBJECT_CODES.contains(response.errorResponse().code())) {
-        return false;
+    for (int attempt = 1; ; attempt++) {
+      try {
+        client.putObject(
+            PutObjectArgs.builder()
+                .bucket(bucket)
+                .object(keyPrefix + path)
+                .data(content, content.length)
+                .extraHeaders(Map.of("If-None-Match", "*"))
+                .build());
+        return true;
+      } catch (MinioException | IllegalStateException | ProviderException e) {
+        String code =
+            e instanceof ErrorResponseException response ? response.errorResponse().code() : "";
+        if ("PreconditionFailed".equals(code)) {
+          return false;
+        }
+        // A conflict is a concurrent upload, which may still fail.
+        if (!"ConditionalRequestConflict".equals(code) || attempt == MAX_CONFLICT_COUNT) {
+          throw new IOException("cannot write " + this + path + ": " + e.getMessage(), e);
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CONFLICT_DELAY_MILLIS));
       }
-      throw new IOException("cannot write " + this + path + ": " + e.getMessage(), e);
     }
   }
 

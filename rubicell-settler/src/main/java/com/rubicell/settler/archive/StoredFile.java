@@ -20,6 +20,11 @@ public record StoredFile(String path, long sizeBytes, String sha256) {
     return path.endsWith(".headers") || path.endsWith(".payloads");
   }
 
+  /** Returns whether this file holds headers or payloads of journal {@code journalId}. */
+  public boolean isOfJournal(int journalId) {
+    return path.matches(".*/journal-" + journalId + "[.-].*");
+  }
+
   /** Reads {@code input} to its end, closes it and describes its content. */
   public static StoredFile describeStream(String path, InputStream input) throws IOException {
     return copyStream(path, input, OutputStream.nullOutputStream());

@@ -1,13 +1,16 @@
 package com.rubicell.settler.history;
 
+import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settler.archive.DamagedFileException;
 import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.archive.SealManifest;
+import com.rubicell.settler.archive.StoredFile;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.store.SpoolPaths;
 import java.io.IOException;
@@ -18,13 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The journals as archives and settlers' data directories hold them. These stores have one layout,
- * and a file that is missing or damaged in one is read from another.
+ * and a file that is missing or damaged in one is read from another. A persistent read error proves
+ * neither, so it is thrown.
  */
 public final class ArchivedHistory {
   private final List<FileSource> stores;
@@ -33,8 +38,8 @@ public final class ArchivedHistory {
   private final long lastStoredSealNumber;
   private final Optional<StoredSeal> lastSignedSeal;
 
-  public ArchivedHistory(List<FileSource> stores, TrustFile trustFile) throws IOException {
-    this.stores = stores;
+  public ArchivedHistory(List<FileSource> sources, TrustFile trustFile) throws IOException {
+    stores = sources.stream().<FileSource>map(RetryingFileSource::new).toList();
     this.trustFile = trustFile;
     long sealNumber = 0;
     for (FileSource store : stores) {
@@ -153,34 +158,106 @@ public final class ArchivedHistory {
     return stores.stream().flatMap(store -> StoredSeal.readSeal(store, sealNumber).stream());
   }
 
-  /** Fails if there are manifests and all are rejected, as those of another cluster are. */
+  /**
+   * Returns the signed seals from {@code firstSealNumber} that lack a file of entries in every
+   * store.
+   *
+   * @param firstRetainedIndexes by journal id, the index from which entries have another copy
+   */
+  public List<Long> listMissingSeals(long firstSealNumber, List<Long> firstRetainedIndexes)
+      throws IOException {
+    var missingSeals = new ArrayList<Long>();
+    long lastSealNumber = lastSignedSeal.map(seal -> seal.seal().number()).orElse(0L);
+    Optional<SealManifest> previous =
+        firstSealNumber > 1 ? findManifest(firstSealNumber - 1, _ -> {}) : Optional.empty();
+    for (long sealNumber = firstSealNumber; sealNumber <= lastSealNumber; sealNumber++) {
+      Optional<SealManifest> manifest = findManifest(sealNumber, _ -> {});
+      List<Long> previousCuts = previous.map(SealManifest::cutIndexes).orElse(List.of());
+      for (int journalId = 0; journalId < firstRetainedIndexes.size(); journalId++) {
+        long firstIndex = 1 + (journalId < previousCuts.size() ? previousCuts.get(journalId) : 0);
+        if (firstIndex < firstRetainedIndexes.get(journalId)
+            && (manifest.isEmpty() || !hasRangeFiles(manifest.get(), journalId))) {
+          missingSeals.add(sealNumber);
+          break;
+        }
+      }
+      previous = manifest.isPresent() ? manifest : previous;
+    }
+    return missingSeals;
+  }
+
+  private boolean hasRangeFiles(SealManifest manifest, int journalId) throws IOException {
+    for (StoredFile file : manifest.files()) {
+      if (file.isOfJournal(journalId) && !hasFile(file.path())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasFile(String path) throws IOException {
+    for (FileSource store : stores) {
+      if (store.hasFile(path)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Fails if there are manifests and all are damaged. */
   private Optional<StoredSeal> readLastSignedSeal() throws IOException {
-    IOException firstError = null;
+    var damageErrors = new ArrayList<IOException>();
     for (long sealNumber = lastManifestNumber; sealNumber > 0; sealNumber--) {
-      for (FileSource store : stores) {
-        try {
-          Optional<SealManifest> manifest =
-              ManifestFiles.readSignedManifest(store, sealNumber, trustFile);
-          if (manifest.isPresent()) {
-            Digest signedHash =
-                manifest.get().statements().getFirst().parseAttestation().claim().sealHash();
-            Optional<StoredSeal> seal =
-                streamSealCopies(sealNumber)
-                    .filter(copy -> copy.getHeader().computeHash().equals(signedHash))
-                    .findFirst();
-            if (seal.isPresent()) {
-              return seal;
-            }
-          }
-        } catch (IOException e) {
-          firstError = Objects.requireNonNullElse(firstError, e);
+      Optional<SealManifest> manifest = findManifest(sealNumber, damageErrors::add);
+      if (manifest.isPresent()) {
+        Digest signedHash =
+            manifest.get().statements().getFirst().parseAttestation().claim().sealHash();
+        Optional<StoredSeal> seal =
+            streamSealCopies(sealNumber)
+                .filter(copy -> copy.getHeader().computeHash().equals(signedHash))
+                .findFirst();
+        if (seal.isPresent()) {
+          return seal;
         }
       }
     }
-    if (firstError != null) {
-      throw firstError;
+    if (!damageErrors.isEmpty()) {
+      throw damageErrors.getFirst();
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns empty only if every copy is absent or damaged. An intact manifest that the trust file
+   * rejects is an error, because the trust file may be outdated.
+   */
+  private Optional<SealManifest> findManifest(long sealNumber, Consumer<IOException> damageListener)
+      throws IOException {
+    IOException firstError = null;
+    for (FileSource store : stores) {
+      try {
+        Optional<SealManifest> manifest =
+            ManifestFiles.readSignedManifest(store, sealNumber, trustFile);
+        if (manifest.isPresent()) {
+          return manifest;
+        }
+      } catch (DamagedFileException e) {
+        damageListener.accept(e);
+      } catch (IOException e) {
+        firstError = Objects.requireNonNullElse(firstError, e);
+      }
+    }
+    if (firstError == null) {
+      return Optional.empty();
+    }
+    throw firstError.getCause() instanceof AttestationException
+        ? new IOException(
+            firstError.getMessage()
+                + ". It belongs to another cluster, or "
+                + TrustFile.FILE_NAME
+                + " predates a rotate-key",
+            firstError)
+        : firstError;
   }
 
   @Override

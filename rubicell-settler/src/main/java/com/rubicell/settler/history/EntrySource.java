@@ -8,7 +8,7 @@ import java.util.function.LongFunction;
  * A copy of part of one journal.
  *
  * @param isCommitted whether its entries are known to be committed
- * @param reader returns the entry at an index, or empty if it is absent or unreadable. Indexes must
+ * @param reader returns the entry at an index, or empty if it is absent or damaged. Indexes must
  *     ascend from call to call.
  */
 public record EntrySource(String name, boolean isCommitted, LongFunction<Optional<Entry>> reader) {

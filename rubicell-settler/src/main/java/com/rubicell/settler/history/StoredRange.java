@@ -6,6 +6,7 @@ import com.rubicell.model.dispatch.Cut;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.settler.archive.FileSource;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +22,8 @@ import java.util.function.LongFunction;
 
 /**
  * Consecutive entries that are stored as one file of headers and a file of payloads for each
- * period. A damaged payload costs only its own entry.
+ * period. A damaged payload costs only its own entry. A read error is an {@link
+ * UncheckedIOException}.
  */
 final class StoredRange {
   static final StoredRange EMPTY = new StoredRange(_ -> Optional.empty(), List.of(), _ -> "");
@@ -52,7 +54,7 @@ final class StoredRange {
     }
   }
 
-  /** Reads the headers up to the first that is torn, unreadable or breaks the hash chain. */
+  /** Reads the headers up to the first that is torn or breaks the hash chain. */
   static StoredRange openRange(
       FileSource store, String headersPath, LongFunction<String> payloadsPathOfPeriod) {
     var headers = new ArrayList<EntryHeader>();
@@ -70,8 +72,10 @@ final class StoredRange {
         }
         headers.add(header);
       }
-    } catch (IOException | FormatException _) {
+    } catch (FormatException _) {
       // The entries from here on are absent from this copy.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return new StoredRange(store, headers, payloadsPathOfPeriod);
   }
@@ -134,9 +138,11 @@ final class StoredRange {
         closeFile(openFileByPeriod.firstEntry().getKey());
       }
       return Optional.of(payload);
-    } catch (IOException _) {
+    } catch (EOFException _) {
       closeFile(period);
       return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

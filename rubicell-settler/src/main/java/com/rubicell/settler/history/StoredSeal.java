@@ -13,6 +13,7 @@ import com.rubicell.verifier.bundle.SealFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,7 @@ import java.util.Optional;
  * The content of a seal's file: the dispatch entries after its cut, the last of which is the seal.
  */
 public record StoredSeal(Seal seal, List<Entry> entries) {
-  /** Returns empty if the file is absent, unreadable or not a hash chain from the seal's cut. */
+  /** Returns empty if the file is absent or not a hash chain from the seal's cut. */
   static Optional<StoredSeal> readSeal(FileSource store, long sealNumber) {
     try (InputStream file =
         store.openFile(SealFiles.getSealPath(sealNumber)).orElseGet(InputStream::nullInputStream)) {
@@ -34,8 +35,10 @@ public record StoredSeal(Seal seal, List<Entry> entries) {
       Seal seal = RecordCodec.of(Seal.class).decode(entries.getLast().payload());
       return Optional.of(new StoredSeal(seal, entries))
           .filter(stored -> seal.number() == sealNumber && stored.isIntact());
-    } catch (IOException | FormatException _) {
+    } catch (FormatException _) {
       return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -4,17 +4,19 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.DispatchEntryType;
-import com.rubicell.protocol.FormatException;
+import com.rubicell.model.dispatch.RevocationEntry;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settler.archive.Archive;
-import com.rubicell.settler.archive.FileSource;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Copies each exclusion and revocation to the archive as soon as it commits, without waiting for
@@ -25,32 +27,39 @@ import java.util.function.Consumer;
  * settlers write the same objects, and a restore finds them without listing a bucket.
  */
 public final class UnsealedRestrictions {
-  /** How many seals a restore searches after the last signed one; a working archive lags by one. */
-  private static final int SEARCHED_SEAL_COUNT = 64;
+  /** Bounds the requests with which one {@link #uploadRestrictions} reads earlier uploads back. */
+  private static final int MAX_CHECK_COUNT = 4;
+
+  private record Restriction(RestrictionIndex.Item item, Entry entry) {}
 
   private final Archive archive;
   private final int epoch;
-  private final NavigableMap<Long, Map.Entry<String, Entry>> waitingByIndex =
-      new ConcurrentSkipListMap<>();
+  private final NodeId settler;
+  private final Path temporaryFile;
+  private final NavigableMap<Long, Restriction> waitingByIndex = new ConcurrentSkipListMap<>();
 
-  public UnsealedRestrictions(Archive archive, int epoch) {
+  /** In the order of their last check. Used only by the thread that uploads. */
+  private final LinkedHashMap<Long, Restriction> uploadedByIndex = new LinkedHashMap<>();
+
+  public UnsealedRestrictions(Archive archive, int epoch, NodeId settler, Path storeDirectory) {
     this.archive = archive;
     this.epoch = epoch;
+    this.settler = settler;
+    temporaryFile = storeDirectory.resolve("restriction.tmp");
   }
 
-  /** Returns the restrictions of {@code epoch} that follow seal {@code sealNumber}, in order. */
-  public static List<Entry> readRestrictions(List<FileSource> archives, int epoch, long sealNumber)
-      throws IOException {
-    var entryByIndex = new TreeMap<Long, Entry>();
-    for (FileSource archive : archives) {
-      for (long number = sealNumber; number < sealNumber + SEARCHED_SEAL_COUNT; number++) {
-        for (int position = 1; archive.hasFile(formatPath(epoch, number, position)); position++) {
-          Entry entry = readEntry(archive, formatPath(epoch, number, position));
-          entryByIndex.put(entry.header().index(), entry);
-        }
-      }
-    }
-    return List.copyOf(entryByIndex.values());
+  /** Returns whether a dispatch entry is an exclusion, the end time of one, or a revocation. */
+  public static boolean isRestriction(Entry entry) {
+    return DispatchEntryType.findByNumber(entry.header().type())
+        .filter(
+            type ->
+                switch (type) {
+                  case BATTERY_EXCLUSION ->
+                      RecordCodec.of(BatteryExclusion.class).decode(entry.payload()).excluded();
+                  case EXCLUSION_EXPIRY -> true;
+                  default -> type.hasPayloadType(RevocationEntry.class);
+                })
+        .isPresent();
   }
 
   /** Returns a listener for the entries of all journals after the cuts of seal {@code lastSeal}. */
@@ -68,48 +77,53 @@ public final class UnsealedRestrictions {
           sealNumber++;
           position = 0;
         } else if (sealNumber >= lastSeal && isRestriction(entry)) {
-          waitingByIndex.put(
-              entry.header().index(), Map.entry(formatPath(epoch, sealNumber, ++position), entry));
+          var item = new RestrictionIndex.Item(sealNumber, ++position, entry.header().index());
+          waitingByIndex.put(item.entryIndex(), new Restriction(item, entry));
         }
       }
     };
   }
 
-  /** Uploads the restrictions that listeners have received. */
-  public void uploadRestrictions() throws IOException {
+  /**
+   * Uploads the restrictions that listeners have received. Checks and repairs some of the earlier
+   * ones that follow {@code lastArchivedSeal}.
+   */
+  public void uploadRestrictions(long lastArchivedSeal) throws IOException {
     while (!waitingByIndex.isEmpty()) {
-      Map.Entry<String, Entry> waiting = waitingByIndex.firstEntry().getValue();
-      archive.createFile(waiting.getKey(), RecordCodec.of(Entry.class).encode(waiting.getValue()));
-      waitingByIndex.remove(waiting.getValue().header().index());
+      Map.Entry<Long, Restriction> waiting = waitingByIndex.firstEntry();
+      writeRestriction(waiting.getValue());
+      waitingByIndex.remove(waiting.getKey());
+    }
+    uploadedByIndex.values().removeIf(uploaded -> uploaded.item().sealNumber() < lastArchivedSeal);
+    if (!uploadedByIndex.isEmpty()) {
+      writeIndex(lastArchivedSeal);
+    }
+    for (Restriction uploaded : uploadedByIndex.values().stream().limit(MAX_CHECK_COUNT).toList()) {
+      writeRestriction(uploaded);
     }
   }
 
-  private static Entry readEntry(FileSource archive, String path) throws IOException {
-    String message =
-        path
-            + " in "
-            + archive
-            + " is damaged; repair it, or remove it and repeat that exclusion or revocation";
-    try {
-      return archive
-          .readFile(path)
-          .map(RecordCodec.of(Entry.class)::decode)
-          .filter(Entry::isPayloadIntact)
-          .filter(UnsealedRestrictions::isRestriction)
-          .orElseThrow(() -> new IOException(message));
-    } catch (FormatException e) {
-      throw new IOException(message, e);
-    }
+  private void writeRestriction(Restriction restriction) throws IOException {
+    RestrictionIndex.Item item = restriction.item();
+    archive.ensureContent(
+        RestrictionIndex.formatEntryPath(epoch, item.sealNumber(), item.position()),
+        RecordCodec.of(Entry.class).encode(restriction.entry()),
+        temporaryFile);
+    uploadedByIndex.putLast(item.entryIndex(), restriction);
   }
 
-  private static boolean isRestriction(Entry entry) {
-    int type = entry.header().type();
-    return type == DispatchEntryType.REVOCATION.getNumber()
-        || (type == DispatchEntryType.BATTERY_EXCLUSION.getNumber()
-            && RecordCodec.of(BatteryExclusion.class).decode(entry.payload()).excluded());
-  }
-
-  private static String formatPath(int epoch, long sealNumber, int position) {
-    return "restrictions/" + epoch + "-" + sealNumber + "-" + position + ".entry";
+  /** Keeps the items of an earlier process, since a listener starts at the last complete seal. */
+  private void writeIndex(long lastArchivedSeal) throws IOException {
+    List<RestrictionIndex.Item> items =
+        Stream.concat(
+                RestrictionIndex.readIndex(archive, epoch, settler).items().stream(),
+                uploadedByIndex.values().stream().map(Restriction::item))
+            .filter(item -> item.sealNumber() >= lastArchivedSeal)
+            .distinct()
+            .toList();
+    archive.ensureContent(
+        RestrictionIndex.formatPath(epoch, settler),
+        new RestrictionIndex(items).encodeDocument(),
+        temporaryFile);
   }
 }

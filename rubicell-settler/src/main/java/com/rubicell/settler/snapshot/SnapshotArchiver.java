@@ -8,6 +8,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.MeteringStateMachine;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.Storage;
@@ -17,9 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -41,7 +40,6 @@ public final class SnapshotArchiver {
   private final Storage.Sources sources;
   private final Catalog catalog;
   private final Supplier<KeyRing> keyRing;
-  private final Set<String> archivedIntervalFiles = new HashSet<>();
   private long lastHandledSeal;
 
   public SnapshotArchiver(
@@ -107,9 +105,10 @@ public final class SnapshotArchiver {
                 .addSignature(settings.clusterId(), key);
         sources
             .archive()
-            .createFile(
+            .ensureContent(
                 SnapshotDescriptor.formatPath(sealNumber, journalId),
-                StatementJson.encodeValue(descriptor));
+                StatementJson.encodeValue(descriptor),
+                file);
         return;
       }
     }
@@ -121,13 +120,16 @@ public final class SnapshotArchiver {
         number > Math.max(0, sealNumber - MAX_SEAL_INTERVAL)
             && journalBytes < JOURNAL_BYTES_PER_SNAPSHOT_BYTE * snapshotBytes;
         number--) {
-      if (sources.archive().hasFile(SnapshotDescriptor.formatPath(number, journalId))) {
+      Optional<SnapshotDescriptor> descriptor =
+          SnapshotDescriptor.readDescriptor(
+              sources.archive(), number, journalId, keyRing.get().trustFile());
+      if (descriptor.isPresent() && sources.archive().hasIntactFile(descriptor.get().file())) {
         return false;
       }
       journalBytes +=
           catalog.listManifests(number).stream()
               .flatMap(manifest -> manifest.listAllFiles().stream())
-              .filter(file -> file.path().matches(".*/journal-" + journalId + "[.-].*"))
+              .filter(file -> file.isOfJournal(journalId))
               .mapToLong(StoredFile::sizeBytes)
               .sum();
     }
@@ -163,13 +165,16 @@ public final class SnapshotArchiver {
   private void archiveIntervalFiles(NodeId replica, Snapshot snapshot, Path file)
       throws IOException, InterruptedException {
     for (String name : MeteringStateMachine.listSnapshotFiles(snapshot.state())) {
+      boolean isArchived =
+          sources
+              .archive()
+              .readFile(SnapshotDescriptor.DIRECTORY + name)
+              .filter(copy -> name.endsWith(Digest.compute(copy).toHex()))
+              .isPresent();
       Optional<byte[]> content =
-          archivedIntervalFiles.contains(name)
-              ? Optional.empty()
-              : client.fetchIntervalFile(replica, name);
+          isArchived ? Optional.empty() : client.fetchIntervalFile(replica, name);
       if (content.isPresent()) {
         uploadFile(name.substring(0, name.lastIndexOf('-') + 1), Files.write(file, content.get()));
-        archivedIntervalFiles.add(name);
       }
     }
   }

@@ -1,0 +1,163 @@
+package com.rubicell.node.restore;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.attestation.SigningKey;
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.archive.Directories;
+import com.rubicell.settler.archive.FileSource;
+import com.rubicell.verifier.trust.TrustInputs;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Restores a cluster with two signed seals from an archive that is unreliable or absent. */
+class RestoreArchiveTest extends RestoreFixture {
+  @BeforeEach
+  void appendTwoSeals() {
+    for (int sealNumber = 1; sealNumber <= 2; sealNumber++) {
+      appendReadings(0);
+      appendSeal(sealNumber);
+    }
+  }
+
+  static List<String> listRequiredPaths() {
+    return List.of(
+        "seals/2/journal-0.headers",
+        "seals/1/journal-1.headers",
+        "seals/1/journal-0.payloads",
+        "seals/2/seal.entries",
+        "manifests/0000000002.json");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRequiredPaths")
+  void resumesADownloadThatFails(String path) throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    RestoreReport expected = openRestorer(new FailingArchive(path, 0), true).checkRestore();
+
+    assertEquals(2, expected.lastSeal());
+    assertEquals(expected, openRestorer(new FailingArchive(path, 1), true).checkRestore());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRequiredPaths")
+  void reportsAPersistentReadErrorInsteadOfALoss(String path) throws IOException {
+    publishSeals(getArchive().rootDirectory());
+
+    assertFailure(
+        "cannot read " + path,
+        () -> openRestorer(new FailingArchive(path, Integer.MAX_VALUE), true).checkRestore());
+  }
+
+  @Test
+  void readsAnotherCopyOfATruncatedFile() throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    publishSeals(cluster.getDataDirectory(NodeId.parse("settler-0")));
+    for (String path : listRequiredPaths()) {
+      Path file = getArchive().rootDirectory().resolve(path);
+      Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 3));
+    }
+
+    RestoreReport report = openRestorer().checkRestore();
+
+    assertEquals(2, report.lastSeal());
+    assertEquals(dispatchLog.size(), report.journals().getFirst().lastIndex());
+  }
+
+  @Test
+  void refusesATrustFileThatRejectsTheLastManifest() throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
+    for (NodeId settler : settings.getSettlers()) {
+      trustFile =
+          trustFile.rotateKey(
+              settler, SigningKey.generate(new SecureRandom()).getVerificationKey(), 2);
+    }
+    Files.writeString(cluster.getTrustFile(), trustFile.format());
+
+    assertRefused("manifests/0000000002.json");
+  }
+
+  @Test
+  void refusesWithoutTheHostArchiveThatHoldsAnEvictedSeal() throws IOException {
+    NodeId settler = NodeId.parse("settler-0");
+    Files.writeString(
+        cluster.root().resolve(ClusterConfiguration.FILE_NAME),
+        cluster.configuration().edit(document -> document.remove("archive")).format());
+    publishSeals(cluster.getDataDirectory(settler));
+    publishSeals(getArchive().rootDirectory());
+    // This leaves replicas that have a snapshot, and no sealed entry.
+    openRestorer().restoreCluster();
+    Directories.deleteRecursively(cluster.getDataDirectory(settler).resolve("seals/1"));
+    Path hostArchive = Files.move(getArchive().rootDirectory(), directory.resolve("host-archive"));
+
+    assertFailure("the entries of seal 1", () -> openRestorer().restoreCluster());
+    assertEquals(List.of(1L), openRestorer(getArchive(), true).checkRestore().missingSeals());
+
+    Files.move(hostArchive, cluster.getHostDirectory(settler).resolve("archive"));
+    assertEquals(List.of(), openRestorer().restoreCluster().missingSeals());
+  }
+
+  @Test
+  void needsNoArchiveWhileReplicasHoldEveryEntry() throws IOException {
+    Path store = cluster.getDataDirectory(NodeId.parse("settler-0"));
+    publishSeals(store);
+    Directories.deleteRecursively(store.resolve("seals/1"));
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+    writeReplica("metering-0-0", shardLog, shardLog.size());
+
+    openRestorer().restoreCluster();
+
+    assertLogStartsWith(dispatchLog, "dispatch-4");
+  }
+
+  /** An archive in which the first {@code failureCount} downloads of one file fail halfway. */
+  private final class FailingArchive implements FileSource {
+    private final String failingPath;
+    private int failureCount;
+
+    FailingArchive(String failingPath, int failureCount) {
+      this.failingPath = failingPath;
+      this.failureCount = failureCount;
+    }
+
+    @Override
+    public Optional<InputStream> openFile(String path) throws IOException {
+      if (!path.equals(failingPath) || failureCount == 0) {
+        return getArchive().openFile(path);
+      }
+      byte[] content = getArchive().readFile(path).orElseThrow();
+      return Optional.of(
+          new FilterInputStream(new ByteArrayInputStream(content, 0, content.length / 2)) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+              if (available() == 0) {
+                failureCount--;
+                throw new EOFException("connection closed");
+              }
+              return super.read(buffer, offset, length);
+            }
+          });
+    }
+
+    @Override
+    public String toString() {
+      return "archive";
+    }
+  }
+}

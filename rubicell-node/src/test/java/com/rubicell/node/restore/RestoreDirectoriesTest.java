@@ -1,0 +1,147 @@
+package com.rubicell.node.restore;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.consensus.storage.TestMetadata;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.node.cluster.LocalTopology;
+import com.rubicell.node.cluster.NodeProcesses;
+import com.rubicell.node.storage.Replicas;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.archive.Directories;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Which data directories a restore counts as surviving replicas, and when it may replace them. */
+class RestoreDirectoriesTest extends RestoreFixture {
+  @Test
+  void doesNotCountFormattedDirectoriesTowardCompleteness() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    for (int journalId : List.of(JournalIds.DISPATCH, SHARD)) {
+      for (NodeId node : JournalIds.getReplicas(settings, journalId)) {
+        if (Files.notExists(cluster.getDataDirectory(node))) {
+          Replicas.format(cluster.getDataDirectory(node), settings, node);
+        }
+      }
+    }
+
+    RestoreReport report = openRestorer().checkRestore();
+
+    assertEquals(List.of(false, false), listCompleteFlags(report));
+    assertEquals(7, report.ignoredDisks().size());
+  }
+
+  @Test
+  void doesNotCountTheOutputOfAnEarlierRestoreTowardCompleteness() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    openRestorer().restoreCluster();
+
+    assertEquals(List.of(false, false), listCompleteFlags(openRestorer().restoreCluster()));
+    assertLogStartsWith(dispatchLog, "dispatch-4");
+  }
+
+  @Test
+  void refusesToIgnoreADiskThatWasFoundAfterARestore() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    openRestorer().restoreCluster();
+    enrolBattery(1, List.of());
+    Directories.deleteRecursively(cluster.getDataDirectory(NodeId.parse("dispatch-1")));
+    writeReplica("dispatch-1", dispatchLog, 3);
+
+    assertFailure("dispatch-1/data holds entry 3", () -> openRestorer().checkRestore());
+  }
+
+  @Test
+  void readsADiskThatAnInterruptedRestoreRenamed() throws IOException {
+    writeReplica("dispatch-1", dispatchLog, 2);
+    enrolBattery(1, List.of());
+    writeReplica("dispatch-0", dispatchLog, 3);
+    Path dataDirectory = cluster.getDataDirectory(NodeId.parse("dispatch-0"));
+    Files.move(dataDirectory, dataDirectory.resolveSibling("data.before-restore-1"));
+
+    assertEquals(3, openRestorer().checkRestore().journals().getFirst().lastIndex());
+    openRestorer().restoreCluster();
+
+    assertLogStartsWith(dispatchLog, "dispatch-4");
+  }
+
+  @Test
+  void repeatsARestoreThatFailedAfterItsRenames() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      writeReplica("dispatch-" + i, dispatchLog, 2);
+    }
+    Path hostFile =
+        cluster
+            .getHostDirectory(NodeId.parse("dispatch-0"))
+            .resolve(ClusterConfiguration.FILE_NAME);
+    Files.delete(hostFile);
+    Files.createDirectory(hostFile);
+    assertThrows(IOException.class, () -> openRestorer().restoreCluster());
+    Files.delete(hostFile);
+
+    RestoreReport report = openRestorer().restoreCluster();
+
+    assertEquals(2, report.epoch());
+    assertEquals(2, report.journals().getFirst().lastIndex());
+    assertEquals(List.of(true, false), listCompleteFlags(report));
+  }
+
+  @Test
+  void countsTwoCopiesOfAReplicaOnce() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    writeReplica("dispatch-1", dispatchLog, 2);
+    Path copy =
+        cluster.getNodeDirectory(NodeId.parse("dispatch-0")).resolve("data.before-restore-1");
+    seedDirectory(copy, "dispatch-0", dispatchLog);
+    TestMetadata.rewriteMetadata(Replicas.openDisk(copy));
+
+    assertEquals(List.of(false, false), listCompleteFlags(openRestorer().checkRestore()));
+  }
+
+  @Test
+  void refusesWhileANodeHoldsItsLock() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    Path lockFile = cluster.getNodeDirectory(NodeId.parse("gateway-0")).resolve("node.lock");
+    try (FileChannel channel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = channel.lock()) {
+      assertRefused("gateway-0 is running");
+      assertFailure("gateway-0 is running", () -> openRestorer().checkRestore());
+    }
+    assertEquals(2, openRestorer().restoreCluster().epoch());
+  }
+
+  @Test
+  void findsALocalNodeThatRunsFromAnotherDirectory() throws IOException {
+    NodeId node = cluster.getTopology().getNodes().getFirst();
+    try (var local =
+        LocalCluster.create(directory.resolve("local"), LocalTopology.createDocument(1, 1, 1))) {
+      ClusterDirectory installed = local.getDirectory();
+      var processes = new NodeProcesses(installed);
+      assertEquals(Optional.empty(), processes.findListeningNode());
+      try (var _ =
+          new ServerSocket(
+              installed.getTopology().getAdminAddress(node).getPort(),
+              1,
+              InetAddress.getLoopbackAddress())) {
+        assertEquals(Optional.of(node), processes.findListeningNode());
+      }
+    }
+  }
+
+  private static List<Boolean> listCompleteFlags(RestoreReport report) {
+    return report.journals().stream().map(RestoreReport.Journal::complete).toList();
+  }
+}

@@ -1,0 +1,322 @@
+package com.rubicell.node.restore;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.attestation.Attestation;
+import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.attestation.SignedCheckpoint;
+import com.rubicell.attestation.SigningKey;
+import com.rubicell.attestation.StatementClaim;
+import com.rubicell.attestation.TrustedKey;
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.storage.ReplicaSeeder;
+import com.rubicell.consensus.storage.SegmentFormat;
+import com.rubicell.consensus.storage.StoredLog;
+import com.rubicell.consensus.storage.TestMetadata;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.ClusterInitializer;
+import com.rubicell.node.cluster.LocalTopology;
+import com.rubicell.node.storage.Replicas;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.archive.Catalog;
+import com.rubicell.settler.archive.Directories;
+import com.rubicell.settler.archive.DirectoryArchive;
+import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.SealManifest;
+import com.rubicell.settler.archive.StoredFile;
+import com.rubicell.verifier.store.RangeSpool;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A stopped cluster without data, and the logs from which a test writes its disks. */
+abstract class RestoreFixture {
+  static final int SHARD = JournalIds.forShard(0);
+
+  final List<Entry> dispatchLog = new ArrayList<>();
+  final List<Entry> shardLog = new ArrayList<>();
+  @TempDir Path directory;
+  ClusterDirectory cluster;
+  ClusterSettings settings;
+  long timeMillis;
+
+  @BeforeEach
+  void createClusterWithoutData() throws IOException {
+    cluster =
+        ClusterInitializer.createCluster(
+            directory.resolve("cluster"),
+            new ClusterConfiguration(LocalTopology.createDocument(1, 1, 1)));
+    settings = cluster.configuration().getSettings();
+    for (NodeId node : cluster.getTopology().getNodes()) {
+      Directories.deleteRecursively(cluster.getDataDirectory(node));
+    }
+    timeMillis = settings.settlementStartSecond() * 1000;
+    appendEntry(
+        dispatchLog,
+        1,
+        new Genesis(
+            settings.clusterId(), settings.periodSeconds(), settings.settlementStartSecond(), 1));
+    enrolBattery(0, List.of("north"));
+  }
+
+  ClusterRestorer createRestorer(boolean acceptsGaps) throws IOException {
+    return new ClusterRestorer(
+        cluster, 2, new DirectoryArchive(directory.resolve("archive")), List.of(), acceptsGaps);
+  }
+
+  void assertRefused(String expectedMessage) {
+    var error = assertThrows(IOException.class, () -> createRestorer(false).restoreCluster());
+    assertTrue(error.getMessage().contains(expectedMessage), error.getMessage());
+    assertFalse(Files.exists(cluster.getDataDirectory(NodeId.parse("dispatch-4"))));
+  }
+
+  void assertLogStartsWith(List<Entry> expectedEntries, String node) {
+    assertEquals(
+        expectedEntries.stream().map(Entry::header).toList(),
+        readLog(node).stream().limit(expectedEntries.size()).map(Entry::header).toList());
+  }
+
+  void enrolBattery(int batteryIndex, List<String> newRegionIds) {
+    var battery =
+        new Enrolment.Battery(
+            "battery-" + batteryIndex, 0, 0, new BatteryRating(5000, 5000, 9000, ""));
+    appendEntry(
+        dispatchLog,
+        1,
+        new Enrolment(
+            "test",
+            settings.settlementStartSecond(),
+            newRegionIds,
+            batteryIndex,
+            List.of(battery)));
+  }
+
+  void appendReadings(int... batteryIndexes) {
+    var builder = new ReadingBatchBuilder();
+    Arrays.stream(batteryIndexes)
+        .forEach(battery -> builder.addReading(battery, shardLog.size(), 100, 0));
+    appendEntry(
+        shardLog,
+        SHARD,
+        1,
+        ReadingBatch.ENTRY_TYPE,
+        settings.settlementStartSecond() / settings.periodSeconds(),
+        builder.encode());
+  }
+
+  void appendEntry(List<Entry> log, long term, DispatchEntry entry) {
+    appendEntry(
+        log, JournalIds.DISPATCH, term, entry.getType(), entry.getHeaderPeriod(), entry.encode());
+  }
+
+  void appendEntry(
+      List<Entry> log, int journalId, long term, int type, long period, byte[] payload) {
+    timeMillis += 1000;
+    log.add(
+        Entry.create(
+            journalId,
+            log.size() + 1L,
+            term,
+            timeMillis,
+            type,
+            period,
+            payload,
+            log.isEmpty() ? Digest.ZERO : createCut(log).hash()));
+  }
+
+  static Cut createCut(List<Entry> log) {
+    EntryHeader header = log.getLast().header();
+    return new Cut(header.journalId(), header.index(), header.computeHash());
+  }
+
+  /** Combines the segment of the whole log with the metadata of its committed part. */
+  void writeReplica(String node, List<Entry> log, int commitIndex) throws IOException {
+    Path dataDirectory = cluster.getDataDirectory(NodeId.parse(node));
+    seedDirectory(dataDirectory, node, log);
+    seedDirectory(directory.resolve(node), node, log.subList(0, commitIndex));
+    Files.copy(
+        directory.resolve(node).resolve("journal/metadata"),
+        dataDirectory.resolve("journal/metadata"),
+        StandardCopyOption.REPLACE_EXISTING);
+    TestMetadata.rewriteMetadata(Replicas.openDisk(dataDirectory));
+  }
+
+  void seedDirectory(Path dataDirectory, String node, List<Entry> log) {
+    ReplicaSeeder seeder =
+        JournalReplica.createSeeder(Replicas.openDisk(dataDirectory), settings, NodeId.parse(node));
+    log.forEach(seeder::addEntry);
+    seeder.finish();
+  }
+
+  void damagePayload(String node, List<Entry> log, int index) throws IOException {
+    Path segment =
+        cluster.getDataDirectory(NodeId.parse(node)).resolve("journal/segment-000000000000000001");
+    byte[] bytes = Files.readAllBytes(segment);
+    long endOffset =
+        log.stream()
+            .limit(index)
+            .map(Entry::header)
+            .mapToLong(SegmentFormat::computeFrameBytes)
+            .sum();
+    bytes[(int) endOffset - 1] ^= 1;
+    Files.write(segment, bytes);
+  }
+
+  List<Entry> readLog(String node) {
+    StoredLog log =
+        StoredLog.openLog(Replicas.openDisk(cluster.getDataDirectory(NodeId.parse(node))))
+            .orElseThrow();
+    return LongStream.rangeClosed(1, log.getCommitBoundary().index())
+        .mapToObj(index -> log.readEntry(index).orElseThrow())
+        .toList();
+  }
+
+  /** Opens the cluster directory again, as each run of the command does. */
+  ClusterRestorer openRestorer(FileSource archive, boolean acceptsGaps) throws IOException {
+    ClusterDirectory current = ClusterDirectory.open(cluster.root());
+    return new ClusterRestorer(
+        current,
+        current.configuration().getSettings().epoch() + 1,
+        archive,
+        List.of(),
+        acceptsGaps);
+  }
+
+  ClusterRestorer openRestorer() throws IOException {
+    return openRestorer(getArchive(), false);
+  }
+
+  DirectoryArchive getArchive() {
+    return new DirectoryArchive(directory.resolve("archive"));
+  }
+
+  static void assertFailure(String expectedMessage, Executable action) {
+    var error = assertThrows(Exception.class, action);
+    assertTrue(String.valueOf(error.getMessage()).contains(expectedMessage), error.toString());
+  }
+
+  /** Appends a seal whose cuts are the ends of both logs. */
+  void appendSeal(long sealNumber) {
+    long period = settings.settlementStartSecond() / settings.periodSeconds() + sealNumber - 1;
+    appendEntry(
+        dispatchLog,
+        1,
+        new Seal(
+            sealNumber,
+            Digest.ZERO,
+            period,
+            period,
+            List.of(createCut(dispatchLog), createCut(shardLog)),
+            new long[] {period},
+            false,
+            Digest.ZERO));
+  }
+
+  /** Writes the files and the signed manifest of each seal in the logs to {@code store}. */
+  void publishSeals(Path store) throws IOException {
+    var spool = new RangeSpool(store, 0, List.of());
+    for (Entry entry : Stream.concat(dispatchLog.stream(), shardLog.stream()).toList()) {
+      spool.appendEntry(entry);
+    }
+    var catalog = new Catalog(store);
+    for (Entry entry : dispatchLog) {
+      if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
+        SealManifest manifest =
+            signManifest(
+                store, spool.completeNextSeal().orElseThrow(), entry.header().computeHash());
+        catalog.openSeal(manifest);
+        catalog.completeSeal(manifest.sealNumber());
+      }
+    }
+  }
+
+  private SealManifest signManifest(Path store, RangeSpool.SealedRange range, Digest sealHash)
+      throws IOException {
+    Seal seal = range.seal();
+    var checkpoint =
+        new Checkpoint(
+            settings.clusterId(), 0, MerkleFrontier.EMPTY.computeRootHash(), seal.number());
+    var claim =
+        new StatementClaim(
+            settings.clusterId(),
+            seal.lastClosedPeriod(),
+            0,
+            seal.number(),
+            sealHash,
+            Digest.ZERO,
+            Digest.ZERO,
+            Digest.ZERO);
+    var checkpointSignatures = new ArrayList<SignedCheckpoint.NoteSignature>();
+    var claimSignatures = new ArrayList<byte[]>();
+    for (NodeId settler : settings.getSettlers()) {
+      SigningKey key =
+          SigningKey.parsePem(
+              Files.readString(cluster.getNodeDirectory(settler).resolve(SigningKey.FILE_NAME)));
+      checkpointSignatures.add(
+          SignedCheckpoint.NoteSignature.create(
+              TrustedKey.createUnbounded(settler, key.getVerificationKey()),
+              key.signMessage(checkpoint.encodeSignedMessage())));
+      claimSignatures.add(key.signMessage(Attestation.encodeSignedMessage(claim)));
+    }
+    var files = new ArrayList<StoredFile>();
+    for (String path : range.paths()) {
+      files.add(StoredFile.describeStream(path, Files.newInputStream(store.resolve(path))));
+    }
+    var statement =
+        new SealManifest.PublishedStatement(
+            new StatementSummary(
+                claim.period(),
+                0,
+                seal.number(),
+                Digest.ZERO.toHex(),
+                "",
+                "",
+                1,
+                "0",
+                0,
+                0,
+                List.of()),
+            new String(
+                new Attestation(claim, claimSignatures).encodeEnvelope(), StandardCharsets.UTF_8),
+            List.of());
+    return new SealManifest(
+        seal.number(),
+        seal.cuts().stream().map(Cut::index).toList(),
+        MerkleFrontier.EMPTY.format(),
+        MerkleFrontier.EMPTY.format(),
+        new SignedCheckpoint(checkpoint, checkpointSignatures).format(),
+        files,
+        List.of(statement),
+        List.of());
+  }
+}

@@ -1,0 +1,158 @@
+package com.rubicell.node.restore;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.ExclusionExpiry;
+import com.rubicell.model.dispatch.IdentityRevocation;
+import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.model.dispatch.RevocationEntry;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.archive.Directories;
+import com.rubicell.settler.history.UnsealedRestrictions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Exclusions and revocations that a settler archived, and that no surviving replica holds. */
+class RestoreRestrictionsTest extends RestoreFixture {
+  private long lastArchivedSeal;
+
+  @Test
+  void repeatsAnIdentityRevocation() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    var revocation = new IdentityRevocation("test", "operator", "former", 1);
+    appendEntry(dispatchLog, 1, revocation);
+    archiveRestrictions();
+
+    assertEquals(List.of(revocation), restoreEntries(RevocationEntry.class, false));
+  }
+
+  @Test
+  void repeatsTheEndOfAnExclusion() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    appendEntry(dispatchLog, 1, new BatteryExclusion("test", true, new int[] {0}));
+    appendEntry(dispatchLog, 1, new ExclusionExpiry(123, new int[] {0}));
+    archiveRestrictions();
+
+    assertEquals(
+        List.of(123L),
+        restoreEntries(ExclusionExpiry.class, false).stream()
+            .map(ExclusionExpiry::untilMillis)
+            .toList());
+  }
+
+  @Test
+  void repeatsARestrictionAtTheIndexOfADeposedLeadersEntry() throws IOException {
+    var deposedLog = new ArrayList<>(dispatchLog);
+    appendEntry(deposedLog, 1, new AvailabilityEntry(List.of()));
+    writeReplica("dispatch-0", deposedLog, 2);
+    List<Revocation> revocations = appendRevocations(1);
+    archiveRestrictions();
+
+    assertEquals(revocations, restoreEntries(Revocation.class, false));
+  }
+
+  @Test
+  void findsARestrictionLongAfterTheLastSignedSeal() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    appendReadings(0);
+    LongStream.rangeClosed(1, 200).forEach(this::appendSeal);
+    List<Revocation> revocations = appendRevocations(1);
+    archiveRestrictions();
+
+    assertEquals(revocations, restoreEntries(Revocation.class, false));
+  }
+
+  @Test
+  void findsRestrictionsThatNoIndexLists() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    List<Revocation> revocations = appendRevocations(3);
+    archiveRestrictions();
+    Files.writeString(resolveObject("1-settler-0.index"), "damaged");
+    Files.delete(resolveObject("1-0-1.entry"));
+
+    assertEquals(revocations.subList(1, 3), restoreEntries(Revocation.class, false));
+  }
+
+  @Test
+  void repairsMissingAndDamagedObjectsUntilTheirSealIsArchived() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    List<Revocation> revocations = appendRevocations(20);
+    UnsealedRestrictions restrictions = archiveRestrictions();
+    Files.delete(resolveObject("1-0-1.entry"));
+    Files.writeString(resolveObject("1-0-20.entry"), "damaged");
+
+    for (int i = 0; i < revocations.size(); i++) {
+      restrictions.uploadRestrictions(lastArchivedSeal);
+    }
+
+    assertEquals(revocations, restoreEntries(Revocation.class, false));
+    lastArchivedSeal = 1;
+    Directories.deleteRecursively(resolveObject(""));
+    restrictions.uploadRestrictions(lastArchivedSeal);
+    assertFalse(Files.exists(resolveObject("")));
+  }
+
+  @Test
+  void namesLostObjectsAndKeepsTheLaterOnes() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    List<Revocation> revocations = appendRevocations(20);
+    archiveRestrictions();
+    for (int position = 1; position < 19; position++) {
+      Files.delete(resolveObject("1-0-" + position + ".entry"));
+    }
+    Files.writeString(resolveObject("1-0-19.entry"), "damaged");
+
+    assertRefused("restrictions/1-0-1.entry");
+    assertEquals(List.of(revocations.getLast()), restoreEntries(Revocation.class, true));
+  }
+
+  @Test
+  void keepsARestrictionAfterAGapInTheDispatchJournal() throws IOException {
+    appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of()));
+    List<Revocation> revocations = appendRevocations(2);
+    writeReplica("dispatch-0", dispatchLog, 5);
+    damagePayload("dispatch-0", dispatchLog, 3);
+
+    assertEquals(revocations, restoreEntries(Revocation.class, true));
+  }
+
+  private List<Revocation> appendRevocations(int count) {
+    List<Revocation> revocations =
+        IntStream.rangeClosed(1, count)
+            .mapToObj(serial -> new Revocation("test", Integer.toHexString(serial)))
+            .toList();
+    revocations.forEach(revocation -> appendEntry(dispatchLog, 2, revocation));
+    return revocations;
+  }
+
+  private UnsealedRestrictions archiveRestrictions() throws IOException {
+    var restrictions =
+        new UnsealedRestrictions(getArchive(), 1, NodeId.parse("settler-0"), directory);
+    dispatchLog.forEach(restrictions.createListener(0));
+    restrictions.uploadRestrictions(lastArchivedSeal);
+    return restrictions;
+  }
+
+  private Path resolveObject(String name) {
+    return getArchive().rootDirectory().resolve("restrictions").resolve(name);
+  }
+
+  private <T> List<T> restoreEntries(Class<T> type, boolean acceptsGaps) throws IOException {
+    createRestorer(acceptsGaps).restoreCluster();
+    return readLog("dispatch-4").stream()
+        .flatMap(entry -> DispatchEntry.decode(entry).stream())
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+}

@@ -131,6 +131,50 @@ class BookedEnergyTest {
   }
 
   @Test
+  void warnsOfAnExclusionThatTakesThePowerOfABooking() {
+    fixture.bookNorth("booking", 600, 900, 40_000);
+    fixture.cluster.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test",
+            DispatchRequest.BatteryAction.EXCLUDE,
+            List.of("north-0", "north-1", "north-2")));
+    assertEquals(
+        1,
+        fixture
+            .cluster
+            .runQuery(new DispatchRequest.ListWarnings(), DispatchReply.Warnings.class)
+            .messages()
+            .size());
+  }
+
+  @Test
+  void countsNoArrivalForASpanThatStartsBeforeItsMove() {
+    fixture.bookNorth("booking", 20, 20 + 4 * BookingFixture.HOUR, 20_000);
+    fixture.cluster.importRows(
+        List.of(
+            new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING),
+            new FleetImportPart.Row("south-0", "north", DispatchFixture.RATING)),
+        true);
+    assertEquals(
+        8_000, (double) fixture.fetchNorthSchedule().spans().getFirst().missingWattHours(), 10);
+  }
+
+  @Test
+  void pausesQueriesByTheNumberOfSpansThatTheyProjected() {
+    for (int i = 0; i < 500; i++) {
+      fixture.bookNorth("b" + i, 7_200 + 300 * i, 7_500 + 300 * i, 1_800);
+    }
+    var query = new DispatchRequest.GetFleet(1_800, Optional.of(fixture.originMillis + 600_000));
+    fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
+    long startMillis = fixture.getNowMillis();
+    fixture.fetchStatus("b0");
+    assertTrue(fixture.getNowMillis() - startMillis < 8);
+    fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
+    // In simulated time: 16 steps of a bisection over 500 spans.
+    assertTrue(fixture.getNowMillis() - startMillis >= 8);
+  }
+
+  @Test
   void warnsOfBookingsWhoseBatteriesMoveAway() {
     cluster.requireAccepted(fixture.createBooking("before", 20, 30, 50_000, "south"));
     cluster.requireAccepted(fixture.createBooking("small", 30, 40, 30_000, "south"));

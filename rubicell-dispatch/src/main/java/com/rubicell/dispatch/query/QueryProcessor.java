@@ -39,6 +39,7 @@ public final class QueryProcessor {
   private static final long PAUSE_NANOS_PER_ROW = 20_000;
   private static final long PAUSE_NANOS_PER_BATTERY = 80;
   private static final long PAUSE_NANOS_PER_PROJECTED_BATTERY = 400;
+  private static final long PAUSE_NANOS_PER_PROJECTED_LEVEL = 1_200;
 
   /** A page ends with the event that brings it to this many rows, or to {@link #MAX_PAGE_BYTES}. */
   private static final int MAX_PAGE_ROW_COUNT = 20_000;
@@ -52,8 +53,40 @@ public final class QueryProcessor {
   private final SealCoordinator seals;
   private final PlannedTransfers transfers;
 
-  private final FairQueryQueue queue = new FairQueryQueue();
-  private boolean isPausing;
+  private final PacedQueue generalQueries = new PacedQueue();
+
+  /**
+   * The pause after a query for a booking's capacity can exceed a second, so others do not wait for
+   * it.
+   */
+  private final PacedQueue capacityQueries = new PacedQueue();
+
+  /** Those that the present query has used. */
+  private final List<BookingPlanner> planners = new ArrayList<>();
+
+  private final class PacedQueue {
+    private final FairQueryQueue queue = new FairQueryQueue();
+    private boolean isPausing;
+
+    void addWaiter(String caller, FairQueryQueue.Waiter waiter) {
+      queue.addWaiter(caller, waiter);
+      if (!isPausing) {
+        answerNextQuery();
+      }
+    }
+
+    private void answerNextQuery() {
+      isPausing = false;
+      queue.serveNextQuery(
+          log.getTimeMillis(),
+          (query, responders) -> {
+            isPausing = true;
+            long pauseNanos = answerQuery(query, responders);
+            log.schedule(pauseNanos, this::answerNextQuery);
+            return pauseNanos;
+          });
+    }
+  }
 
   public QueryProcessor(
       LeaderLog log,
@@ -74,29 +107,25 @@ public final class QueryProcessor {
       DispatchRequest.Query query,
       Consumer<DispatchReply> responder,
       Runnable discardHandler) {
+    PacedQueue queue =
+        query instanceof DispatchRequest.GetFleet fleetQuery && fleetQuery.startMillis().isPresent()
+            ? capacityQueries
+            : generalQueries;
     log.awaitCurrentState(
-        () -> {
-          queue.addWaiter(
-              caller,
-              new FairQueryQueue.Waiter(query, log.getTimeMillis(), responder, discardHandler));
-          if (!isPausing) {
-            answerNextQuery();
-          }
-        });
-  }
-
-  private void answerNextQuery() {
-    isPausing = false;
-    queue.serveNextQuery(log.getTimeMillis(), this::answerQuery);
+        () ->
+            queue.addWaiter(
+                caller,
+                new FairQueryQueue.Waiter(query, log.getTimeMillis(), responder, discardHandler)));
   }
 
   /** Returns the length of the pause that follows. */
   private long answerQuery(DispatchRequest.Query query, List<Consumer<DispatchReply>> responders) {
-    isPausing = true;
     DispatchReply reply = createReply(query);
     awaitBarriers(reply, () -> responders.forEach(responder -> responder.accept(reply)));
-    long pauseNanos = computePauseNanos(query, reply);
-    log.schedule(pauseNanos, this::answerNextQuery);
+    long pauseNanos =
+        computePauseNanos(query, reply)
+            + BookingPlanner.countProjectedLevels(planners) * PAUSE_NANOS_PER_PROJECTED_LEVEL;
+    planners.clear();
     return pauseNanos;
   }
 
@@ -349,7 +378,8 @@ public final class QueryProcessor {
   }
 
   private BookingPlanner createPlanner(long timeMillis) {
-    return new BookingPlanner(state, state.getSchedule(), transfers, timeMillis);
+    planners.add(new BookingPlanner(state, state.getSchedule(), transfers, timeMillis));
+    return planners.getLast();
   }
 
   private BatteryStatus describeBattery(int batteryIndex) {

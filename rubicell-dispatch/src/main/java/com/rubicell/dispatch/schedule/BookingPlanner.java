@@ -19,9 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -38,6 +36,10 @@ public final class BookingPlanner {
   private final EnergyProjection projection;
   private final boolean hasSpanRule;
   private final long timeMillis;
+
+  /** The sums of the power limits of a region's batteries, and of its planned transfers. */
+  private record RegionPower(
+      Direction direction, long presentWatts, long departingWatts, long arrivingWatts) {}
 
   /** The batteries that a region has throughout one span, with their projected power. */
   private record SpanBatteries(
@@ -88,6 +90,13 @@ public final class BookingPlanner {
     this.timeMillis = timeMillis;
     transfers.updateIndex(timeMillis);
     projection = new EnergyProjection(fleet, schedule, transfers, timeMillis);
+  }
+
+  /** Returns how many levels the planners have followed, which measures their cost. */
+  public static long countProjectedLevels(List<BookingPlanner> planners) {
+    return planners.stream()
+        .mapToLong(planner -> planner.projection.getProjectedLevelCount())
+        .sum();
   }
 
   public EnergyProjection getProjection() {
@@ -154,7 +163,7 @@ public final class BookingPlanner {
 
   /**
    * Returns the region's bookings that lack energy, or whose peak exceeds the power of the
-   * batteries that remain after the planned transfers.
+   * batteries that it has throughout their spans.
    */
   public List<Level> listUndeliverableBookings(int regionIndex) {
     List<Level> levels = schedule.getLevels(regionIndex);
@@ -162,28 +171,31 @@ public final class BookingPlanner {
       return List.of();
     }
     long[] missingWattHours = projection.computeMissingWattHours(regionIndex, levels);
-    Map<Direction, Long> remainingWatts = new EnumMap<>(Direction.class);
-    for (Direction direction : Direction.values()) {
-      remainingWatts.put(direction, sumRemainingWatts(regionIndex, direction));
-    }
+    List<RegionPower> powers =
+        Arrays.stream(Direction.values())
+            .map(direction -> sumPower(regionIndex, direction))
+            .toList();
     return IntStream.range(0, levels.size())
-        .filter(i -> missingWattHours[i] > 0 || exceedsPower(levels.get(i), remainingWatts))
+        .filter(
+            i ->
+                missingWattHours[i] > 0
+                    || powers.stream().anyMatch(power -> exceedsPower(levels.get(i), power)))
         .mapToObj(levels::get)
         .filter(level -> level.span().startMillis() > timeMillis)
         .toList();
   }
 
-  private boolean exceedsPower(Level level, Map<Direction, Long> remainingWatts) {
-    return level.span().endMillis() > transfers.getEffectiveMillis()
-        && Arrays.stream(level.profile().extractPoints(level.span()).watts())
-            .anyMatch(
-                watts ->
-                    Math.abs(watts)
-                        > remainingWatts.getOrDefault(
-                            watts > 0 ? Direction.EXPORT : Direction.IMPORT, 0L));
+  private boolean exceedsPower(Level level, RegionPower power) {
+    long transferMillis = transfers.getEffectiveMillis();
+    long limitWatts =
+        power.presentWatts()
+            - (transferMillis < level.span().endMillis() ? power.departingWatts() : 0)
+            + (transferMillis <= level.span().startMillis() ? power.arrivingWatts() : 0);
+    return Arrays.stream(level.profile().extractPoints(level.span()).watts())
+        .anyMatch(watts -> power.direction().getMagnitude(watts) > limitWatts);
   }
 
-  private long sumRemainingWatts(int regionIndex, Direction direction) {
+  private RegionPower sumPower(int regionIndex, Direction direction) {
     Region region = fleet.getRegion(regionIndex);
     ToLongFunction<Transfer> transferWatts =
         transfer ->
@@ -192,9 +204,11 @@ public final class BookingPlanner {
                 .sumLimitWatts(transfer.getOffsets(), direction);
     var allOffsets = new BitSet();
     allOffsets.set(0, region.getOffsetCount());
-    return region.sumLimitWatts(allOffsets, direction)
-        - transfers.listDepartures(regionIndex).stream().mapToLong(transferWatts).sum()
-        + transfers.listArrivals(regionIndex).stream().mapToLong(transferWatts).sum();
+    return new RegionPower(
+        direction,
+        region.sumLimitWatts(allOffsets, direction),
+        transfers.listDepartures(regionIndex).stream().mapToLong(transferWatts).sum(),
+        transfers.listArrivals(regionIndex).stream().mapToLong(transferWatts).sum());
   }
 
   private SpanBatteries projectBatteries(

@@ -10,6 +10,8 @@ import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Follows the usable energy of regions through their levels, from the state at one journal time. It
@@ -25,6 +27,8 @@ public final class EnergyProjection {
   private final Schedule schedule;
   private final PlannedTransfers transfers;
   private final long timeMillis;
+  private final Map<Integer, long[]> scheduledMissingByRegion = new TreeMap<>();
+  private long projectedLevelCount;
 
   /** A region's energy at one time of a projection. */
   private static final class Balance {
@@ -64,6 +68,10 @@ public final class EnergyProjection {
     this.timeMillis = timeMillis;
   }
 
+  long getProjectedLevelCount() {
+    return projectedLevelCount;
+  }
+
   /** Returns the energy that each of the region's {@code levels} would lack. */
   public long[] computeMissingWattHours(int regionIndex, List<Level> levels) {
     long[] missingJoules = new long[levels.size()];
@@ -88,7 +96,9 @@ public final class EnergyProjection {
       Level level = newLevels.get(i);
       if (newMissing[i] > 0 && level.span().startMillis() > timeMillis) {
         if (oldMissing == null) {
-          oldMissing = computeMissingWattHours(regionIndex, oldLevels);
+          oldMissing =
+              scheduledMissingByRegion.computeIfAbsent(
+                  regionIndex, _ -> computeMissingWattHours(regionIndex, oldLevels));
         }
         int oldPosition = Schedule.findPosition(oldLevels, level.span().startMillis());
         if (oldPosition < oldLevels.size()
@@ -113,6 +123,7 @@ public final class EnergyProjection {
 
   private Balance projectBalance(
       int regionIndex, List<Level> levels, long untilMillis, long[] missingJoules) {
+    projectedLevelCount += levels.size();
     Storage present = Storage.ofRegion(fleet.getRegion(regionIndex));
     var balance = new Balance(present);
     long transferMillis = Math.max(timeMillis, transfers.getEffectiveMillis());
@@ -122,6 +133,14 @@ public final class EnergyProjection {
       for (PlannedTransfers.Transfer departure : transfers.listDepartures(regionIndex)) {
         balance.storage = balance.storage.subtract(shift.applyTo(departure.getStorage()));
       }
+      // An arrival gets no setpoint of a span that started before its move.
+      int position = Schedule.findPosition(levels, transferMillis);
+      long arrivalMillis =
+          position < levels.size()
+                  && levels.get(position).span().startMillis() < transfers.getEffectiveMillis()
+              ? Math.min(untilMillis, levels.get(position).span().endMillis())
+              : transferMillis;
+      followLevels(balance, levels, transferMillis, arrivalMillis, missingJoules);
       for (PlannedTransfers.Transfer arrival : transfers.listArrivals(regionIndex)) {
         int sourceIndex = arrival.getSourceIndex();
         Storage.ChargeShift sourceShift =
@@ -129,7 +148,7 @@ public final class EnergyProjection {
                 .computeShiftTo(projectStorage(sourceIndex, transferMillis - 1, Direction.EXPORT));
         balance.storage = balance.storage.add(sourceShift.applyTo(arrival.getStorage()));
       }
-      followLevels(balance, levels, transferMillis, untilMillis, missingJoules);
+      followLevels(balance, levels, arrivalMillis, untilMillis, missingJoules);
     }
     return balance;
   }

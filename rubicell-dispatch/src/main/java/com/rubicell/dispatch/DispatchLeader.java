@@ -118,7 +118,10 @@ final class DispatchLeader {
         && commandResults.isPossiblyEvicted(callId)) {
       return;
     }
-    if (!isAdmitted || openCalls.size() >= MAX_OPEN_CALL_COUNT || !openCalls.add(callId)) {
+    boolean isStop = call.request() instanceof DispatchRequest.Submit submit && submit.isStop();
+    if (!isAdmitted
+        || (!isStop && openCalls.size() >= MAX_OPEN_CALL_COUNT)
+        || !openCalls.add(callId)) {
       return;
     }
     Consumer<DispatchReply> responder =
@@ -133,9 +136,6 @@ final class DispatchLeader {
         setupIndex,
         () -> {
           switch (call.request()) {
-            case DispatchRequest.Submit retry
-                when instructions.hasEntry(retry.instruction().instructionId()) ->
-                instructions.processSubmission(retry, responder);
             case DispatchRequest.Submit submission ->
                 submissions.addSubmission(submission, responder);
             // Any other answer to a part states what is committed, and needs no confirmation.

@@ -52,6 +52,7 @@ final class InstructionDecision {
   private final Digest requestDigest;
   private final long timeMillis;
   private final boolean hasSpanRule;
+  private final List<BookingPlanner> planners = new ArrayList<>();
 
   /** What the decisions of one leadership read. */
   record Context(
@@ -96,6 +97,10 @@ final class InstructionDecision {
       case InstructionRequest request -> decideRegions(request);
       case CancellationRequest request -> decideCancellation(request);
     };
+  }
+
+  long countProjectedLevels() {
+    return BookingPlanner.countProjectedLevels(planners);
   }
 
   private DispatchEntry decideRegions(InstructionRequest request) {
@@ -324,7 +329,8 @@ final class InstructionDecision {
   }
 
   private BookingPlanner createPlanner() {
-    return new BookingPlanner(state, schedule, context.transfers(), timeMillis);
+    planners.add(new BookingPlanner(state, schedule, context.transfers(), timeMillis));
+    return planners.getLast();
   }
 
   private Refusal createOutOfOrderRefusal(int[] regionIndexes) {
@@ -334,13 +340,16 @@ final class InstructionDecision {
             .skip(1)
             .mapToObj(this::getRegionId)
             .collect(Collectors.joining(", "));
+    long latestIssueMillis = schedule.getIssueOrder().getLatestIssueMillis(regionIndexes[0]);
     int omittedCount = regionIndexes.length - Refusal.MAX_LISTED_REGION_COUNT;
     return createRefusal(
         RefusalReason.OUT_OF_ORDER,
         "region "
             + getRegionId(regionIndexes[0])
-            + " has accepted an instruction issued later, at "
-            + Instant.ofEpochMilli(schedule.getIssueOrder().getLatestIssueMillis(regionIndexes[0]))
+            + (latestIssueMillis > submission.instruction().issuedAtMillis()
+                ? " has accepted an instruction issued later, at "
+                    + Instant.ofEpochMilli(latestIssueMillis)
+                : " has accepted an instruction of the same issued_at, which stopped waiting for this one or for one that may follow it")
             + (otherIds.isEmpty() ? "" : "; so have: " + otherIds)
             + (omittedCount > 0 ? " and " + omittedCount + " more" : ""));
   }

@@ -42,6 +42,8 @@ public final class InstructionProcessor {
 
   private static final long RESULT_POLL_NANOS = 100_000_000;
 
+  private static final int SETPOINTS_PER_PROJECTED_LEVEL = 8;
+
   private final LeaderLog log;
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
@@ -75,7 +77,7 @@ public final class InstructionProcessor {
 
   /**
    * Decides a submission unless its id is decided, and answers it. Returns the number of setpoints
-   * computed.
+   * computed, or that would have taken as long.
    */
   long processSubmission(Submit submission, Consumer<DispatchReply> responder) {
     OperatorRequest request = submission.instruction();
@@ -90,14 +92,15 @@ public final class InstructionProcessor {
         responder.accept(new DispatchReply.OutcomeUnknown());
         return 0;
       }
-      DispatchEntry entry =
-          new InstructionDecision(context, submission, requestDigest, timeMillis).createEntry();
+      var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);
+      DispatchEntry entry = decision.createEntry();
       index = appendDecision(submission, entry, timeMillis);
       setpointCount =
           entry
               .findInstruction()
               .map(InstructionProcessor::countSetpoints)
               .orElse(state.getFleet().getBatteryCount() / 4L);
+      setpointCount += SETPOINTS_PER_PROJECTED_LEVEL * decision.countProjectedLevels();
     }
     log.awaitApplied(
         index, () -> sendOutcome(instructionId, requestDigest, MAX_RESULT_POLL_COUNT, responder));
@@ -108,11 +111,7 @@ public final class InstructionProcessor {
     Instruction instruction = entry.findInstruction().orElse(null);
     int[] regionIndexes = instruction == null ? new int[0] : instruction.getRegionIndexes();
     context.market().prepareDecision(entry, timeMillis);
-    submission
-        .afterId()
-        .ifPresent(
-            afterId ->
-                journalOvertake(submission.instruction(), afterId, regionIndexes, timeMillis));
+    journalOvertakes(submission, regionIndexes, timeMillis);
     long index =
         appended.appendDecision(submission.instruction().instructionId(), entry, timeMillis);
     if (instruction != null) {
@@ -124,15 +123,21 @@ public final class InstructionProcessor {
     return index;
   }
 
-  /** Journals that the request is decided ahead of {@code afterId}, or follows one that was. */
-  private void journalOvertake(
-      OperatorRequest request, String afterId, int[] regionIndexes, long timeMillis) {
-
-    if (!hasEntry(afterId)
-        || appended.getSchedule().getIssueOrder().hasOvertake(afterId, request.issuedAtMillis())) {
-      appended.appendOvertake(
-          new Overtake(request.instructionId(), afterId, request.issuedAtMillis(), regionIndexes),
-          timeMillis);
+  /** Journals each predecessor that has no entry yet, or was itself decided ahead of one. */
+  private void journalOvertakes(Submit submission, int[] regionIndexes, long timeMillis) {
+    OperatorRequest request = submission.instruction();
+    for (String id : submission.collectPredecessorIds().reversed()) {
+      boolean hasOvertake =
+          appended.getSchedule().getIssueOrder().hasOvertake(id, request.issuedAtMillis());
+      if (hasOvertake || !hasEntry(id)) {
+        appended.appendOvertake(
+            new Overtake(request.instructionId(), id, request.issuedAtMillis(), regionIndexes),
+            timeMillis);
+      }
+      // The overtakes of an element of the batch cover the elements before it.
+      if (hasOvertake && submission.precedingIds().contains(id)) {
+        return;
+      }
     }
   }
 

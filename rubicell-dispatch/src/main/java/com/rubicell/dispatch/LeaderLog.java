@@ -60,6 +60,11 @@ public final class LeaderLog {
     return journal.getAdmission().allowsReserve();
   }
 
+  /** Returns false while the leadership is being handed over. */
+  boolean canAppend() {
+    return journal.getAdmission() != Admission.NOT_LEADER;
+  }
+
   /**
    * Appends an entry that was decided at journal time {@code timeMillis}, and returns its index.
    */

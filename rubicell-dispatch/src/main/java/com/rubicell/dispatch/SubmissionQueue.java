@@ -2,20 +2,18 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.model.dispatch.CancellationRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders submissions: first come, first served, except that one waits, up to its timeout, for the
- * id that it names as {@code after}.
+ * Orders submissions: first come, first served, except that one waits for its predecessors, and
+ * that a cease or cancellation passes a backlog.
  */
 final class SubmissionQueue {
   /** After this many setpoints, heartbeats and replication get a turn on the node thread. */
@@ -23,12 +21,17 @@ final class SubmissionQueue {
 
   private static final long RETRY_DELAY_NANOS = 5_000_000;
 
+  /** A cease or cancellation waits this long for ready submissions that it does not follow. */
+  private static final long MAX_STOP_DELAY_NANOS = 100_000_000;
+
   private final LeaderLog log;
   private final InstructionProcessor processor;
   private final ArrayDeque<Item> readyItems = new ArrayDeque<>();
   private final Set<String> readyIds = new TreeSet<>();
-  private final Map<String, List<Item>> heldByAfterId = new TreeMap<>();
-  private final Map<String, Item> heldById = new TreeMap<>();
+  private final HeldSubmissions held;
+
+  /** The ids that were recently answered without an entry. */
+  private final Set<String> unknownOutcomeIds = new TreeSet<>();
 
   /** A field, so that the warm-up links it although it never needs a second turn. */
   private final Runnable nextTurn = this::startNextTurn;
@@ -37,10 +40,12 @@ final class SubmissionQueue {
   private boolean isTurnScheduled;
   private boolean isBatchOpen;
 
+  private long turnSetpointCount;
+
   private static final class Item {
     private final Submit submission;
     private final Consumer<DispatchReply> responder;
-    private boolean isHeld;
+    private boolean isProcessed;
 
     Item(Submit submission, Consumer<DispatchReply> responder) {
       this.submission = submission;
@@ -50,15 +55,12 @@ final class SubmissionQueue {
     String getId() {
       return submission.instruction().instructionId();
     }
-
-    String getAfterId() {
-      return submission.afterId().orElseThrow();
-    }
   }
 
   SubmissionQueue(LeaderLog log, InstructionProcessor processor) {
     this.log = log;
     this.processor = processor;
+    held = new HeldSubmissions(log, this::processItems);
   }
 
   /**
@@ -75,56 +77,76 @@ final class SubmissionQueue {
   }
 
   void addSubmission(Submit submission, Consumer<DispatchReply> responder) {
-    var item = new Item(submission, responder);
-    if (submission.afterId().isEmpty() || isOrdered(item.getAfterId()) || isOrdered(item.getId())) {
-      releaseItem(item);
-      processItems();
+    String instructionId = submission.instruction().instructionId();
+    Set<String> awaitedIds = submission.collectPredecessorIds();
+    if (processor.hasEntry(instructionId)) {
+      processor.processSubmission(submission, responder);
+      // What follows a resubmission also follows the held submissions before it.
+      awaitedIds.removeIf(id -> !held.isHeld(id));
+      if (!awaitedIds.isEmpty()) {
+        held.addSubmission(submission, awaitedIds, () -> {});
+      }
       return;
     }
-    item.isHeld = true;
-    heldByAfterId.computeIfAbsent(item.getAfterId(), _ -> new ArrayList<>()).add(item);
-    heldById.putIfAbsent(item.getId(), item);
-    log.schedule(
-        submission.afterTimeoutMillis() * 1_000_000L,
-        () -> {
-          // Releasing the head of a chain of held submissions keeps the chain's order.
-          while (item.isHeld) {
-            releaseItem(findChainHead(item));
-          }
-          processItems();
-        });
+    awaitedIds.removeIf(id -> readyIds.contains(instructionId) || isOrdered(id));
+    held.addSubmission(submission, awaitedIds, () -> addReadyItem(new Item(submission, responder)));
+    processItems();
   }
 
   /**
    * Returns whether the id will have an entry before any submission that is released from now on.
    */
   private boolean isOrdered(String instructionId) {
-    return readyIds.contains(instructionId) || processor.hasEntry(instructionId);
+    return !held.isHeld(instructionId)
+        && (readyIds.contains(instructionId)
+            || unknownOutcomeIds.contains(instructionId)
+            || processor.hasEntry(instructionId));
   }
 
-  private Item findChainHead(Item item) {
-    Item head = item;
-    // The bound ends the search in a cycle.
-    for (int i = 0; i < heldById.size() && heldById.containsKey(head.getAfterId()); i++) {
-      head = heldById.getOrDefault(head.getAfterId(), head);
+  private void addReadyItem(Item item) {
+    readyItems.add(item);
+    readyIds.add(item.getId());
+    if (item.submission.isStop()) {
+      log.schedule(MAX_STOP_DELAY_NANOS, () -> expediteStop(item));
     }
-    return head;
   }
 
-  /** Makes an item ready, and after it every item that was held for it, directly or not. */
-  private void releaseItem(Item first) {
-    if (first.isHeld) {
-      heldByAfterId.computeIfPresent(
-          first.getAfterId(), (_, items) -> items.remove(first) && items.isEmpty() ? null : items);
+  /** Decides a cease or cancellation that is still queued, even if the journal is overloaded. */
+  private void expediteStop(Item stop) {
+    if (stop.isProcessed) {
+      return;
     }
-    var released = new ArrayDeque<>(List.of(first));
-    while (!released.isEmpty()) {
-      Item item = released.removeFirst();
-      item.isHeld = false;
-      heldById.remove(item.getId());
-      readyItems.add(item);
-      readyIds.add(item.getId());
-      released.addAll(Objects.requireNonNullElse(heldByAfterId.remove(item.getId()), List.of()));
+    Submit submission = stop.submission;
+    if (!log.canAppend()
+        || submission.collectPredecessorIds().stream().anyMatch(readyIds::contains)
+        || (submission.instruction() instanceof CancellationRequest request
+            && readyIds.contains(request.targetId()))) {
+      log.schedule(RETRY_DELAY_NANOS, () -> expediteStop(stop));
+      return;
+    }
+    // An overtake of the last instruction of equal issue time makes all of them out of order.
+    List<String> precedingIds = new ArrayList<>(submission.precedingIds());
+    readyItems.stream()
+        .takeWhile(item -> !item.equals(stop))
+        .filter(
+            item ->
+                !item.submission.isStop()
+                    && item.submission.instruction().issuedAtMillis()
+                        == submission.instruction().issuedAtMillis())
+        .reduce((_, last) -> last)
+        .ifPresent(item -> precedingIds.add(item.getId()));
+    readyItems.remove(stop);
+    processItem(stop, submission.withPredecessors(submission.afterId(), precedingIds));
+  }
+
+  private void processItem(Item item, Submit submission) {
+    item.isProcessed = true;
+    readyIds.remove(item.getId());
+    turnSetpointCount += processor.processSubmission(submission, item.responder);
+    if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
+      log.schedule(
+          Submit.MAX_AFTER_TIMEOUT_MILLIS * 1_000_000L,
+          () -> unknownOutcomeIds.remove(item.getId()));
     }
   }
 
@@ -136,17 +158,16 @@ final class SubmissionQueue {
     if (isTurnScheduled || isBatchOpen) {
       return;
     }
-    long setpointCount = 0;
+
     int itemCount = 0;
     while (!readyItems.isEmpty()
         && itemCount++ < maxItemCount
-        && setpointCount < SETPOINTS_PER_TURN
+        && turnSetpointCount < SETPOINTS_PER_TURN
         && log.canUseReserve()) {
       Item item = readyItems.removeFirst();
-      readyIds.remove(item.getId());
-      setpointCount += processor.processSubmission(item.submission, item.responder);
+      processItem(item, item.submission);
     }
-    if (!readyItems.isEmpty() || setpointCount >= SETPOINTS_PER_TURN) {
+    if (!readyItems.isEmpty() || turnSetpointCount >= SETPOINTS_PER_TURN) {
       isTurnScheduled = true;
       log.schedule(log.canUseReserve() ? 50_000 : RETRY_DELAY_NANOS, nextTurn);
     }
@@ -158,6 +179,7 @@ final class SubmissionQueue {
 
   private void startNextTurn() {
     isTurnScheduled = false;
+    turnSetpointCount = 0;
     processItems();
   }
 }

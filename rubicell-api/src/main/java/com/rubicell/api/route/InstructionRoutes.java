@@ -169,23 +169,24 @@ public final class InstructionRoutes {
             });
   }
 
-  private static List<DispatchRequest.Submit> parseBatch(JsonNode json, String caller) {
+  static List<DispatchRequest.Submit> parseBatch(JsonNode json, String caller) {
     List<DispatchRequest.Submit> submissions = new ArrayList<>();
     for (JsonNode element :
         new JsonFields(json, List.of("instructions")).getArray("instructions", 1, MAX_BATCH_SIZE)) {
       try {
-        DispatchRequest.Submit submission = InstructionParser.parseSubmission(element, caller);
-        submissions.add(
-            submissions.isEmpty()
-                ? submission
-                : new DispatchRequest.Submit(
-                    caller,
-                    submission.instruction(),
-                    Optional.of(submissions.getLast().instruction().instructionId())));
+        submissions.add(InstructionParser.parseSubmission(element, caller));
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "instructions[" + submissions.size() + "]: " + e.getMessage(), e);
       }
+    }
+    List<String> ids =
+        submissions.stream().map(submission -> submission.instruction().instructionId()).toList();
+    for (int i = 0; i < submissions.size(); i++) {
+      int index = i;
+      // The batch's order prevails over an after or cancel that names a later element.
+      Optional<String> afterId = submissions.get(i).afterId().filter(id -> ids.indexOf(id) < index);
+      submissions.set(i, submissions.get(i).withPredecessors(afterId, ids.subList(0, i)));
     }
     return submissions;
   }

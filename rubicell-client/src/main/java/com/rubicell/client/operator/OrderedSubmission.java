@@ -19,6 +19,7 @@ final class OrderedSubmission {
   private final ObjectNode instruction;
   private final String instructionId;
   private final Submission submission;
+  private final long orderDeadlineNanos = System.nanoTime() + AFTER_TIMEOUT_MILLIS * 1_000_000L;
   private volatile @Nullable OrderedSubmission predecessor;
 
   OrderedSubmission(
@@ -49,10 +50,13 @@ final class OrderedSubmission {
   }
 
   private void handlePredecessorResult(OrderedSubmission previous, InstructionResult result) {
+    OrderedSubmission earlier = previous.predecessor;
     if (result.getIndex() > 0) {
-      predecessor = null;
+      // A resubmission has an old entry, so the instruction before it may still be on its way.
+      setPredecessor(
+          earlier == null || System.nanoTime() - earlier.orderDeadlineNanos >= 0 ? null : earlier);
     } else {
-      setPredecessor(previous.predecessor);
+      setPredecessor(earlier);
       submission.repeatAttempts();
     }
   }

@@ -18,6 +18,14 @@ class OrderedSubmissionTest {
   private @Nullable OrderedSubmission lastSubmission;
 
   @Test
+  void keepsFollowingAnInstructionBeforeADecidedResubmission() {
+    List.of("a", "decided").forEach(this::submitInstruction);
+    answerAttempt(1, "{'outcome':'accepted','index':1}");
+    submitInstruction("c");
+    assertEquals("{'instruction_id':'c','after':'a','after_timeout_ms':3000}", bodies.getLast());
+  }
+
+  @Test
   void followsTheLatestUnresolvedInstruction() {
     List.of("a", "b", "c").forEach(this::submitInstruction);
     answerAttempt(1, "{'outcome':'refused','final':false,'reason':'invalid'}");

@@ -11,7 +11,6 @@ import com.rubicell.dispatch.request.DispatchReply.CommandResult;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
-import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RevocationEntry;
@@ -190,9 +189,14 @@ public final class DispatchClient {
       Consumer<Optional<DispatchReply>> callback) {
     var call =
         new Call(nextRequestId++, queryCaller, request, elapsedNanos, timeoutNanos, callback);
-    // Other requests get a quarter of the limit, so that they cannot crowd out instructions.
+    // Other requests get a quarter of the limit, so that they cannot crowd out instructions. Only
+    // the rate limit and the timeout bound ceases and cancellations.
     int maxCallCount =
-        request instanceof DispatchRequest.Submit ? MAX_OPEN_CALL_COUNT : MAX_OPEN_CALL_COUNT / 4;
+        switch (request) {
+          case DispatchRequest.Submit submission ->
+              submission.isStop() ? Integer.MAX_VALUE : MAX_OPEN_CALL_COUNT;
+          default -> MAX_OPEN_CALL_COUNT / 4;
+        };
     if (!hasQuorum() || openCalls.size() >= maxCallCount) {
       failCall(call, hasQuorum());
       return;
@@ -243,9 +247,7 @@ public final class DispatchClient {
   public static boolean needsAdmission(DispatchRequest request) {
     return switch (request) {
       case DispatchRequest.Query _ -> false;
-      case DispatchRequest.Submit submission ->
-          submission.instruction() instanceof InstructionRequest instruction
-              && !instruction.isCease();
+      case DispatchRequest.Submit submission -> !submission.isStop();
       case DispatchRequest.Append append ->
           switch (append.entry()) {
             case ArchiveProgress _, StatementDigest _, KeyAnnouncement _, RevocationEntry _ ->

@@ -7,8 +7,10 @@ import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.protocol.Since;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 
 /**
  * What an api node or settler asks of the dispatch leader. Every request may be sent repeatedly.
@@ -20,10 +22,15 @@ public sealed interface DispatchRequest
    * Submits an instruction or a cancellation.
    *
    * @param afterId an id whose entry should precede this instruction's
-   * @param afterTimeoutMillis how long the leader waits for that entry
+   * @param afterTimeoutMillis how long the leader waits for that instruction to arrive
+   * @param precedingIds the ids of all earlier elements of its batch, in order
    */
   record Submit(
-      String caller, OperatorRequest instruction, Optional<String> afterId, int afterTimeoutMillis)
+      String caller,
+      OperatorRequest instruction,
+      Optional<String> afterId,
+      int afterTimeoutMillis,
+      @Since(3) List<String> precedingIds)
       implements DispatchRequest {
     public static final int DEFAULT_AFTER_TIMEOUT_MILLIS = 100;
     public static final int MAX_AFTER_TIMEOUT_MILLIS = 3000;
@@ -34,6 +41,31 @@ public sealed interface DispatchRequest
 
     public Submit(String caller, OperatorRequest instruction, Optional<String> afterId) {
       this(caller, instruction, afterId, DEFAULT_AFTER_TIMEOUT_MILLIS);
+    }
+
+    public Submit(
+        String caller,
+        OperatorRequest instruction,
+        Optional<String> afterId,
+        int afterTimeoutMillis) {
+      this(caller, instruction, afterId, afterTimeoutMillis, List.of());
+    }
+
+    public Submit withPredecessors(Optional<String> newAfterId, List<String> newPrecedingIds) {
+      return new Submit(caller, instruction, newAfterId, afterTimeoutMillis, newPrecedingIds);
+    }
+
+    /** Returns a new set of the other ids whose entries should precede this instruction's. */
+    public SequencedSet<String> collectPredecessorIds() {
+      var ids = new LinkedHashSet<>(precedingIds);
+      afterId.ifPresent(ids::add);
+      ids.remove(instruction.instructionId());
+      return ids;
+    }
+
+    /** Returns whether it is a cease or a cancellation. */
+    public boolean isStop() {
+      return !(instruction instanceof InstructionRequest request) || request.isCease();
     }
   }
 

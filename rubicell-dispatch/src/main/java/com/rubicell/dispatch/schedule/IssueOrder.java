@@ -2,22 +2,30 @@ package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.InstructionProcessor;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.Overtake;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Decides whether an instruction arrives after one that its operator issued later. */
 public final class IssueOrder {
   private final LongArrayList latestIssueMillisByRegion;
 
   /** In journal order. One is dropped once any instruction of its issue time would be expired. */
-  private final LinkedHashMap<String, Overtake> overtakeById = new LinkedHashMap<>();
+  private final LinkedHashMap<String, List<Overtake>> overtakesById = new LinkedHashMap<>();
 
   record Snapshot(long[] latestIssueMillisByRegion, List<Overtake> overtakes) {
     static final Snapshot EMPTY = new Snapshot(new long[0], List.of());
@@ -25,12 +33,11 @@ public final class IssueOrder {
 
   IssueOrder(Snapshot snapshot) {
     latestIssueMillisByRegion = new LongArrayList(snapshot.latestIssueMillisByRegion());
-    snapshot.overtakes().forEach(overtake -> overtakeById.put(overtake.instructionId(), overtake));
+    snapshot.overtakes().forEach(this::addOvertake);
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(
-        latestIssueMillisByRegion.toLongArray(), List.copyOf(overtakeById.values()));
+    return new Snapshot(latestIssueMillisByRegion.toLongArray(), listOvertakes());
   }
 
   void recordAcceptance(int regionIndex, long issuedAtMillis) {
@@ -39,12 +46,12 @@ public final class IssueOrder {
   }
 
   void recordOvertake(Overtake overtake, long timeMillis) {
-    while (!overtakeById.isEmpty()
-        && overtakeById.firstEntry().getValue().issuedAtMillis()
+    while (!overtakesById.isEmpty()
+        && overtakesById.firstEntry().getValue().getLast().issuedAtMillis()
             < timeMillis - InstructionProcessor.MAX_AGE_MILLIS) {
-      overtakeById.pollFirstEntry();
+      overtakesById.pollFirstEntry();
     }
-    overtakeById.put(overtake.instructionId(), overtake);
+    addOvertake(overtake);
   }
 
   /** Returns the issue time of the region's newest instruction, or 0. */
@@ -55,8 +62,8 @@ public final class IssueOrder {
   }
 
   public boolean hasOvertake(String instructionId, long issuedAtMillis) {
-    Overtake overtake = overtakeById.get(instructionId);
-    return overtake != null && overtake.issuedAtMillis() == issuedAtMillis;
+    List<Overtake> overtakes = overtakesById.get(instructionId);
+    return overtakes != null && overtakes.getLast().issuedAtMillis() == issuedAtMillis;
   }
 
   /** Returns those of {@code regionIndexes} in which the submission is out of order. */
@@ -71,34 +78,71 @@ public final class IssueOrder {
   }
 
   /**
-   * Returns the regions of the overtakes of equal issue time that the submission does not follow.
+   * Returns the regions of the instructions of equal issue time that may have overtaken the
+   * submission, and that it does not follow. Any instruction may precede an undecided one, but a
+   * cease is refused only if it is known to have been overtaken.
    */
   private BitSet findOvertakenRegions(Submit submission, Predicate<String> isDecided) {
-    Set<String> precedingIds = new TreeSet<>(List.of(submission.instruction().instructionId()));
-    Overtake preceding = submission.afterId().map(overtakeById::get).orElse(null);
-    while (preceding != null && precedingIds.add(preceding.instructionId())) {
-      preceding = overtakeById.get(preceding.afterId());
-    }
     var regions = new BitSet();
-    for (Overtake overtake : overtakeById.values()) {
-      if (overtake.issuedAtMillis() == submission.instruction().issuedAtMillis()
-          && !precedingIds.contains(overtake.instructionId())
-          && hasUndecidedPredecessor(overtake, isDecided)) {
+    OperatorRequest request = submission.instruction();
+    List<Overtake> overtakes = listOvertakes();
+    if (overtakes.stream()
+        .noneMatch(overtake -> overtake.issuedAtMillis() == request.issuedAtMillis())) {
+      return regions;
+    }
+    List<String> overtakenIds =
+        submission.isStop()
+            ? List.of(request.instructionId())
+            : overtakes.stream()
+                .map(Overtake::afterId)
+                .distinct()
+                .filter(isDecided.negate())
+                .toList();
+    Set<String> overtakingIds =
+        collectReachableIds(overtakenIds, overtakes, Overtake::afterId, Overtake::instructionId);
+    overtakingIds.remove(request.instructionId());
+    overtakingIds.removeAll(
+        collectReachableIds(
+            submission.collectPredecessorIds(),
+            overtakes,
+            Overtake::instructionId,
+            Overtake::afterId));
+    for (Overtake overtake : overtakes) {
+      if (overtake.issuedAtMillis() == request.issuedAtMillis()
+          && overtakingIds.contains(overtake.instructionId())) {
         Arrays.stream(overtake.regionIndexes()).forEach(regions::set);
       }
     }
     return regions;
   }
 
-  private boolean hasUndecidedPredecessor(Overtake overtake, Predicate<String> isDecided) {
-    Overtake current = overtake;
-    // The bound ends the search in a cycle.
-    for (int i = 0; current != null && i < overtakeById.size(); i++) {
-      if (!isDecided.test(current.afterId())) {
-        return true;
+  /**
+   * Returns {@code firstIds} and all ids that the edges from {@code source} to {@code target} lead
+   * to.
+   */
+  private static Set<String> collectReachableIds(
+      Collection<String> firstIds,
+      List<Overtake> edges,
+      Function<Overtake, String> source,
+      Function<Overtake, String> target) {
+    Map<String, List<Overtake>> edgesBySource =
+        edges.stream().collect(Collectors.groupingBy(source, TreeMap::new, Collectors.toList()));
+    Set<String> ids = new TreeSet<>();
+    var unvisitedIds = new ArrayDeque<>(firstIds);
+    while (!unvisitedIds.isEmpty()) {
+      String id = unvisitedIds.removeFirst();
+      if (ids.add(id)) {
+        edgesBySource.getOrDefault(id, List.of()).stream().map(target).forEach(unvisitedIds::add);
       }
-      current = overtakeById.get(current.afterId());
     }
-    return false;
+    return ids;
+  }
+
+  private void addOvertake(Overtake overtake) {
+    overtakesById.computeIfAbsent(overtake.instructionId(), _ -> new ArrayList<>()).add(overtake);
+  }
+
+  private List<Overtake> listOvertakes() {
+    return overtakesById.values().stream().flatMap(List::stream).toList();
   }
 }

@@ -1,0 +1,11 @@
+# Overload refused or delayed a cease
+
+- **Found by** a model that compared the documents: two said that a cease is never refused, and two limits had no exception.
+- **Symptom.** In the simulated cluster, a cease behind 4,096 unanswered instructions got `overloaded`. While the journal stayed
+  at its limit of unapplied bytes, a cease was not decided.
+- **Cause.** The limits on open calls counted all submissions alike, and the leader's one queue stood still during overload. That queue
+  also never yielded the node thread for bookings, whose cost is in projected spans and not in setpoints.
+- **Fix.** Ceases and cancellations are exempt from the limits on open calls. After 100 ms in the queue, one is decided ahead of all
+  that it does not follow, with an overtake if an issue time is equal. Projected spans count towards a turn, and the count spans requests.
+- **Cost.** Instructions that a cease passes are refused `out_of_order`. A cease that names a queued instruction as `after` still waits for it.
+- **Tests.** `SubmissionOrderTest.acceptsACeaseBeyondTheLimitOfUnansweredInstructions` and `acceptsACeaseWhileTheJournalIsOverloaded`.

@@ -1,0 +1,127 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Holds each submission until its predecessors are released. Its own timeout bounds the wait for
+ * one that has not arrived, and {@link Submit#MAX_AFTER_TIMEOUT_MILLIS} the wait for one that is
+ * held too.
+ */
+final class HeldSubmissions {
+  private final LeaderLog log;
+  private final Runnable timeoutListener;
+  private final Map<String, Item> heldById = new TreeMap<>();
+  private final Map<String, Set<Item>> itemsByAwaitedId = new TreeMap<>();
+
+  private static final class Item {
+    private final Submit submission;
+    private final Set<String> awaitedIds;
+    private final Runnable releaseHandler;
+
+    Item(Submit submission, Set<String> awaitedIds, Runnable releaseHandler) {
+      this.submission = submission;
+      this.awaitedIds = awaitedIds;
+      this.releaseHandler = releaseHandler;
+    }
+
+    String getId() {
+      return submission.instruction().instructionId();
+    }
+  }
+
+  /** {@code timeoutListener} runs after a timeout, which may have released submissions. */
+  HeldSubmissions(LeaderLog log, Runnable timeoutListener) {
+    this.log = log;
+    this.timeoutListener = timeoutListener;
+  }
+
+  boolean isHeld(String instructionId) {
+    return heldById.containsKey(instructionId);
+  }
+
+  /**
+   * Runs {@code releaseHandler} once none of {@code awaitedIds} is awaited, which may be now. Takes
+   * ownership of that set.
+   */
+  void addSubmission(Submit submission, Set<String> awaitedIds, Runnable releaseHandler) {
+    var item = new Item(submission, awaitedIds, releaseHandler);
+    if (awaitedIds.isEmpty()) {
+      releaseItem(item);
+      return;
+    }
+    heldById.putIfAbsent(item.getId(), item);
+    awaitedIds.forEach(
+        id -> itemsByAwaitedId.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(item));
+    scheduleTimeout(
+        submission.afterTimeoutMillis(),
+        () -> stopWaiting(item, id -> hasTimedOut(submission, id)));
+    scheduleTimeout(Submit.MAX_AFTER_TIMEOUT_MILLIS, () -> releaseWithBatch(item));
+  }
+
+  private void scheduleTimeout(int timeoutMillis, Runnable task) {
+    log.schedule(
+        timeoutMillis * 1_000_000L,
+        () -> {
+          task.run();
+          timeoutListener.run();
+        });
+  }
+
+  /** Returns whether the submission's own timeout ends its wait for {@code awaitedId}. */
+  private boolean hasTimedOut(Submit submission, String awaitedId) {
+    if (submission.precedingIds().contains(awaitedId)) {
+      // A missing element of the batch is being resent, or was refused for overload.
+      return submission.isStop() && !isHeld(awaitedId);
+    }
+    return !isHeld(awaitedId)
+        || (submission.instruction() instanceof InstructionRequest request && request.isCease());
+  }
+
+  /** Releases a held item, after the held elements that precede it in its batch. */
+  private void releaseWithBatch(Item item) {
+    for (String id : item.submission.precedingIds()) {
+      Item preceding = heldById.get(id);
+      if (preceding != null && item.awaitedIds.contains(id)) {
+        stopWaiting(preceding, _ -> true);
+      }
+    }
+    stopWaiting(item, _ -> true);
+  }
+
+  private void stopWaiting(Item item, Predicate<String> idFilter) {
+    for (String id : item.awaitedIds.stream().filter(idFilter).toList()) {
+      itemsByAwaitedId.computeIfPresent(
+          id, (_, items) -> items.remove(item) && items.isEmpty() ? null : items);
+      item.awaitedIds.remove(id);
+      if (item.awaitedIds.isEmpty()) {
+        releaseItem(item);
+      }
+    }
+  }
+
+  /** Releases an item, and after it every item that then awaits nothing. */
+  private void releaseItem(Item first) {
+    var released = new ArrayDeque<>(List.of(first));
+    while (!released.isEmpty()) {
+      Item item = released.removeFirst();
+      heldById.remove(item.getId());
+      item.releaseHandler.run();
+      for (Item successor :
+          Objects.requireNonNullElse(itemsByAwaitedId.remove(item.getId()), Set.<Item>of())) {
+        successor.awaitedIds.remove(item.getId());
+        if (successor.awaitedIds.isEmpty()) {
+          released.add(successor);
+        }
+      }
+    }
+  }
+}

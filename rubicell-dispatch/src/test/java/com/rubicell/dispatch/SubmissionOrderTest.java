@@ -1,0 +1,175 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.consensus.Admission;
+import com.rubicell.dispatch.query.EventStore;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.CancellationRequest;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OperatorRequest;
+import com.rubicell.model.dispatch.RefusalReason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** All requests of one test have the same issue time, so only their predecessors order them. */
+class SubmissionOrderTest {
+  private final BookingFixture fixture = new BookingFixture();
+  private final DispatchFixture cluster = fixture.cluster;
+  private final long issuedAtMillis = fixture.getNowMillis();
+
+  @Test
+  void keepsABatchInOrderAcrossADecidedId() {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    var first = startSubmission(createInstruction("first", "north"), "lost", 500);
+    var _ = startSubmission(createInstruction("decided", "south"), "", 100, "first");
+    var last = startSubmission(createInstruction("last", "north"), "", 100, "first", "decided");
+    assertTrue(awaitIndex(first) < awaitIndex(last));
+  }
+
+  @Test
+  void keepsAChainInOrderAcrossAResubmission() {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    var first = startSubmission(createInstruction("first", "north"), "slow", 500);
+    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 3_000));
+    assertFalse(first.isDone());
+    var last = startSubmission(createInstruction("last", "north"), "decided", 3_000);
+    var _ = startSubmission(createInstruction("slow", "north"), "", 100);
+    assertTrue(awaitIndex(first) < awaitIndex(last));
+  }
+
+  @Test
+  void waitsForBothItsBatchAndItsAfterId() {
+    var second = startSubmission(createInstruction("second", "north"), "slow", 3_000, "first");
+    var slow = startSubmission(createInstruction("slow", "north"), "", 100);
+    cluster.runForMillis(700);
+    var first = startSubmission(createInstruction("first", "north"), "", 100);
+    assertTrue(Math.max(awaitIndex(first), awaitIndex(slow)) < awaitIndex(second));
+  }
+
+  @Test
+  void doesNotShortenTheTimeoutOfAHeldPredecessor() {
+    var held = startSubmission(createInstruction("held", "north"), "slow", 3_000);
+    var cancellation =
+        startSubmission(new CancellationRequest("c", issuedAtMillis, "held"), "held", 100);
+    cluster.runForMillis(700);
+    var slow = startSubmission(createInstruction("slow", "north"), "", 100);
+    assertTrue(awaitIndex(slow) < awaitIndex(held));
+    assertTrue(awaitIndex(held) < awaitIndex(cancellation));
+  }
+
+  @Test
+  void keepsABatchInOrderInsideACycle() {
+    var outer = startSubmission(createInstruction("outer", "south"), "second", 100);
+    var second = startSubmission(createInstruction("second", "north"), "", 100, "first");
+    var first = startSubmission(createInstruction("first", "north"), "outer", 100);
+    awaitIndex(outer);
+    assertTrue(awaitIndex(first) < awaitIndex(second));
+  }
+
+  @Test
+  void refusesEveryPredecessorThatACeaseStoppedWaitingFor() {
+    var held = startSubmission(createInstruction("held", "north"), "lost", 3_000);
+    awaitIndex(startSubmission(createCease("stop"), "held", 100, "first", "second"));
+    assertFalse(held.isDone());
+    cluster.awaitLeader().environment().crash();
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("second", "north"));
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createCease("first"));
+    assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(held));
+  }
+
+  @Test
+  void acceptsACeaseThatNothingStoppedWaitingFor() {
+    awaitIndex(startSubmission(createInstruction("b", "north"), "lost", 100));
+    String detail =
+        fixture
+            .requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("other", "north"))
+            .detail();
+    assertTrue(detail.contains("of the same issued_at"), detail);
+    cluster.requireAccepted(createCease("stop"));
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createCease("lost"));
+  }
+
+  @Test
+  void acceptsACeaseBeyondTheLimitOfUnansweredInstructions() {
+    for (int i = 0; i < 4_096; i++) {
+      cluster.client.submitInstruction(
+          new DispatchRequest.Submit(
+              "operator:test", createInstruction("i" + i, "south"), Optional.of("lost"), 3_000),
+          _ -> {});
+    }
+    fixture.requireRefused(RefusalReason.OVERLOADED, createInstruction("more", "north"));
+    cluster.requireAccepted(createCease("stop"));
+  }
+
+  @Test
+  void doesNotWaitForAnElementWhoseOutcomeIsUnknown() {
+    var _ =
+        startSubmission(
+            fixture.createCease("old", issuedAtMillis - 2 * EventStore.RETENTION_MILLIS), "", 100);
+    awaitIndex(startSubmission(createInstruction("new", "north"), "", 100, "old"));
+    assertTrue(fixture.getNowMillis() - issuedAtMillis < 500);
+  }
+
+  @Test
+  void acceptsACeaseWhileTheJournalIsOverloaded() {
+    DispatchFixture.Replica leader = cluster.awaitLeader();
+    var filler = new BatteryExclusion("x".repeat(20_000), false, new int[0]);
+    Runnable overload =
+        () -> {
+          while (leader.journal().getAdmission() == Admission.OPEN) {
+            leader.journal().append(filler.getType(), filler.getHeaderPeriod(), filler.encode());
+          }
+        };
+    var passed = startSubmission(createInstruction("passed", "north"), "lost", 10);
+    overload.run();
+    var outcome = new CompletableFuture<DispatchReply.Outcome>();
+    cluster.client.submitInstruction(
+        new DispatchRequest.Submit("operator:test", createCease("stop"), Optional.of("lost"), 20),
+        outcome::complete);
+    assertTrue(
+        cluster.simulation.tryRunUntil(
+            () -> {
+              overload.run();
+              return outcome.isDone();
+            },
+            Duration.ofMillis(500)));
+    awaitIndex(outcome);
+    assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(passed));
+  }
+
+  private InstructionRequest createInstruction(String id, String regionId) {
+    return InstructionRequest.createConstant(id, issuedAtMillis, List.of(regionId), 0, 1_000, 60);
+  }
+
+  private InstructionRequest createCease(String id) {
+    return fixture.createCease(id, issuedAtMillis, "north");
+  }
+
+  private CompletableFuture<DispatchReply.Outcome> startSubmission(
+      OperatorRequest request, String afterId, int timeoutMillis, String... precedingIds) {
+    var outcome = new CompletableFuture<DispatchReply.Outcome>();
+    cluster.client.submitInstruction(
+        new DispatchRequest.Submit(
+            "operator:test",
+            request,
+            Optional.of(afterId).filter(id -> !id.isEmpty()),
+            timeoutMillis,
+            List.of(precedingIds)),
+        outcome::complete);
+    cluster.runForMillis(5);
+    return outcome;
+  }
+
+  private long awaitIndex(CompletableFuture<DispatchReply.Outcome> future) {
+    DispatchReply.Outcome outcome = cluster.awaitResult(future);
+    return assertInstanceOf(DispatchReply.Accepted.class, outcome, outcome::toString).index();
+  }
+}

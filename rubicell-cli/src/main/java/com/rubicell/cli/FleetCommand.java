@@ -48,7 +48,7 @@ public final class FleetCommand {
     if (isDryRun) {
       List<FleetRow> rows = FleetCsv.parse(file.toString(), content);
       var normalizedRows = new StringBuilder();
-      FleetCsv.write(rows, normalizedRows);
+      FleetCsv.write(rows, FleetCsv.hasHubColumn(content), normalizedRows);
       System.out.print(normalizedRows);
       FleetCsv.listIgnoredColumns(content)
           .forEach(column -> System.err.println("ignored column: " + column));

@@ -135,6 +135,8 @@ final class CommandProcessor {
     }
     switch (item.command()) {
       case ChangeBatteries change -> changeBatteries(item, change, timeMillis);
+      case DispatchRequest.StagePartWithoutHubs(FleetImportPart part) ->
+          stageImportPart(item, StagedImport.copyEnrolledHubs(state.getFleet(), part), timeMillis);
       case Append(FleetImportPart part) -> stageImportPart(item, part, timeMillis);
       case Append(DispatchEntry entry)
           when entry instanceof RulesetEntry || entry instanceof RulesetWithdrawal ->

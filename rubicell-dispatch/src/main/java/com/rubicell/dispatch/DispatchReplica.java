@@ -321,6 +321,7 @@ public final class DispatchReplica implements StateMachine {
       }
       case ReserveChange change -> {
         fleet.applyReserveChange(change);
+        state.getImports().countReserveChange(change, fleet.getBatteryCount());
         delivery.invalidateBatteries(change.batteryIndexes(), /* leavesRegion= */ false);
       }
       case ExclusionExpiry expiry -> fleet.getExclusionTimers().applyExpiry(expiry);
@@ -332,7 +333,7 @@ public final class DispatchReplica implements StateMachine {
       case RatingChange change -> {
         state.applyRatingChange(header.timeMillis(), change);
         delivery.invalidateBatteries(change.batteryIndexes(), /* leavesRegion= */ false);
-        state.getImports().addProgress(0, 0, change.batteryIndexes().length, 0);
+        state.getImports().countRatingChange(change);
       }
       case BatteryMove move -> {
         fleet.planMove(move);

@@ -120,6 +120,7 @@ public final class FleetRoutes {
                       .gather(Gatherers.windowFixed(FleetImportPart.MAX_ROW_COUNT))
                       .toList();
               long importId = random.nextLong();
+              boolean keepsHubs = !FleetCsv.hasHubColumn(request.getBody());
               return IntStream.range(0, parts.size())
                   .mapToObj(
                       index ->
@@ -131,15 +132,19 @@ public final class FleetRoutes {
                               enrolledFromSecond,
                               allowChanges,
                               parts.get(index)))
+                  .<DispatchRequest.Command>map(
+                      part ->
+                          keepsHubs
+                              ? new DispatchRequest.StagePartWithoutHubs(part)
+                              : new DispatchRequest.Append(part))
                   .toList();
             })
-        .onSuccess(parts -> stageParts(request, parts, answer))
+        .onSuccess(commands -> stageParts(request, commands.iterator(), answer))
         .onFailure(request.getRouting()::fail);
   }
 
-  private void stageParts(ApiRequest request, List<FleetImportPart> parts, ObjectNode answer) {
-    Iterator<DispatchRequest.Append> commands =
-        parts.stream().map(DispatchRequest.Append::new).iterator();
+  private void stageParts(
+      ApiRequest request, Iterator<DispatchRequest.Command> commands, ObjectNode answer) {
     access.sendCommands(
         request,
         commands,
@@ -154,7 +159,7 @@ public final class FleetRoutes {
    */
   private void collectConflicts(
       ApiRequest request,
-      Iterator<DispatchRequest.Append> unsentCommands,
+      Iterator<DispatchRequest.Command> unsentCommands,
       String detail,
       List<DispatchReply.BatteryError> errors) {
     if (errors.isEmpty() || !unsentCommands.hasNext()) {
@@ -167,13 +172,20 @@ public final class FleetRoutes {
     } else {
       access.fetchReply(
           request,
-          new DispatchRequest.FindImportConflicts((FleetImportPart) unsentCommands.next().entry()),
+          createConflictQuery(unsentCommands.next()),
           DispatchReply.Rejected.class,
           reply -> {
             errors.addAll(reply.batteryErrors());
             collectConflicts(request, unsentCommands, detail, errors);
           });
     }
+  }
+
+  private static DispatchRequest.Query createConflictQuery(DispatchRequest.Command command) {
+    return command instanceof DispatchRequest.StagePartWithoutHubs(FleetImportPart part)
+        ? new DispatchRequest.FindImportConflicts(part, /* keepsHubs= */ true)
+        : new DispatchRequest.FindImportConflicts(
+            (FleetImportPart) ((DispatchRequest.Append) command).entry(), /* keepsHubs= */ false);
   }
 
   /** Reads the file again to name the line of each battery that the leader rejected. */
@@ -188,7 +200,7 @@ public final class FleetRoutes {
                 CsvReader.parse(
                     "fleet",
                     request.getBody(),
-                    List.of("battery_id"),
+                    FleetCsv.REQUIRED_COLUMNS,
                     row -> {
                       String batteryId = row.getIdentifier("battery_id");
                       if (errorById.containsKey(batteryId)) {

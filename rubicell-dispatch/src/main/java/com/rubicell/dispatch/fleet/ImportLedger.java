@@ -3,11 +3,15 @@ package com.rubicell.dispatch.fleet;
 import com.rubicell.dispatch.request.DispatchReply.Imported;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.dispatch.Version1FleetImportPart;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +29,11 @@ public final class ImportLedger {
   private final Set<String> stagedRegionIds = new TreeSet<>();
   private Imported progress;
 
+  /**
+   * Of this import's latest {@link RatingChange}, which precedes its part's {@link ReserveChange}.
+   */
+  private int[] changedBatteryIndexes;
+
   record Result(long importId, Imported counts) {}
 
   /** A part stays encoded, so that neither the garbage collector nor a snapshot visits its rows. */
@@ -40,9 +49,10 @@ public final class ImportLedger {
       List<StagedPart> parts,
       List<String> stagedRegionIds,
       Imported progress,
-      List<Result> results) {
+      List<Result> results,
+      @Since(3) int[] changedBatteryIndexes) {
     public static final Snapshot EMPTY =
-        new Snapshot(List.of(), List.of(), new Imported(0, 0, 0, 0), List.of());
+        new Snapshot(List.of(), List.of(), new Imported(0, 0, 0, 0), List.of(), new int[0]);
   }
 
   public ImportLedger(Snapshot snapshot) {
@@ -50,10 +60,16 @@ public final class ImportLedger {
     stagedRegionIds.addAll(snapshot.stagedRegionIds());
     results.addAll(snapshot.results());
     progress = snapshot.progress();
+    changedBatteryIndexes = snapshot.changedBatteryIndexes();
   }
 
   public Snapshot captureSnapshot() {
-    return new Snapshot(getParts(), List.copyOf(stagedRegionIds), progress, List.copyOf(results));
+    return new Snapshot(
+        getParts(),
+        List.copyOf(stagedRegionIds),
+        progress,
+        List.copyOf(results),
+        changedBatteryIndexes);
   }
 
   public List<StagedPart> getParts() {
@@ -105,7 +121,24 @@ public final class ImportLedger {
             progress.movedCount() + movedCount);
   }
 
+  public void countRatingChange(RatingChange change) {
+    changedBatteryIndexes = change.batteryIndexes();
+    addProgress(0, 0, changedBatteryIndexes.length, 0);
+  }
+
+  /** Counts the batteries that this import has neither enrolled nor already counted as changed. */
+  public void countReserveChange(ReserveChange change, int batteryCount) {
+    int firstNewIndex = batteryCount - progress.enrolledCount();
+    var countedIndexes = new IntOpenHashSet(changedBatteryIndexes);
+    long count =
+        Arrays.stream(change.batteryIndexes())
+            .filter(index -> index < firstNewIndex && !countedIndexes.contains(index))
+            .count();
+    addProgress(0, 0, (int) count, 0);
+  }
+
   public void applyEnd(FleetImportEnd end) {
+    changedBatteryIndexes = new int[0];
     parts.clear();
     results.add(new Result(end.importId(), progress));
     if (results.size() > MAX_RESULT_COUNT) {

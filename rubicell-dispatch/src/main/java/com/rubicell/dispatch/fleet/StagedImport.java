@@ -30,6 +30,35 @@ public final class StagedImport {
     this.parts = parts;
   }
 
+  /**
+   * Returns {@code part} with the hub that each enrolled battery has. Only another import changes a
+   * hub, and that discards the staged parts.
+   */
+  public static FleetImportPart copyEnrolledHubs(Fleet fleet, FleetImportPart part) {
+    return new FleetImportPart(
+        part.caller(),
+        part.importId(),
+        part.partIndex(),
+        part.partCount(),
+        part.enrolledFromSecond(),
+        part.allowChanges(),
+        part.rows().stream().map(row -> copyEnrolledHub(fleet, row)).toList());
+  }
+
+  private static Row copyEnrolledHub(Fleet fleet, Row row) {
+    int index = fleet.findBatteryIndex(row.batteryId());
+    if (index < 0) {
+      return row;
+    }
+    var rating =
+        new BatteryRating(
+            row.rating().maxChargeWatts(),
+            row.rating().maxDischargeWatts(),
+            row.rating().capacityWattHours(),
+            fleet.getBattery(index).rating().hubId());
+    return new Row(row.batteryId(), row.regionId(), rating, row.reserveWattHours());
+  }
+
   /** Returns the reason why a row cannot be imported, if there is one. */
   public static Optional<String> findRowError(Fleet fleet, Row row, boolean allowChanges) {
     int index = fleet.findBatteryIndex(row.batteryId());
@@ -39,6 +68,14 @@ public final class StagedImport {
     Battery battery = fleet.getBattery(index);
     if (battery.plannedRegionIndex() == Battery.NO_REGION) {
       return Optional.of("the battery is retired, and an id is never reused");
+    }
+    int reserveWattHours = row.reserveWattHours().orElse(fleet.getReserveWattHours(index));
+    if (reserveWattHours > row.rating().capacityWattHours()) {
+      return Optional.of(
+          "capacity_wh "
+              + row.rating().capacityWattHours()
+              + " is below the battery's reserve_wh of "
+              + reserveWattHours);
     }
     String regionId = fleet.getRegion(battery.plannedRegionIndex()).getRegionId();
     BatteryRating rating = battery.rating();

@@ -8,6 +8,7 @@ import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.BatteryStatus;
@@ -219,8 +220,9 @@ public final class QueryProcessor {
                   .limit(limit)
                   .mapToObj(this::describeBattery)
                   .toList());
-      case DispatchRequest.FindImportConflicts(FleetImportPart part) ->
-          EntryValidator.findImportError(state, part)
+      case DispatchRequest.FindImportConflicts(FleetImportPart part, boolean keepsHubs) ->
+          EntryValidator.findImportError(
+                  state, keepsHubs ? StagedImport.copyEnrolledHubs(state.getFleet(), part) : part)
               .orElse(new DispatchReply.Rejected("", List.of()));
       case DispatchRequest.ListMarketValues marketQuery -> listMarketValues(marketQuery);
       case DispatchRequest.ListWarnings _ ->

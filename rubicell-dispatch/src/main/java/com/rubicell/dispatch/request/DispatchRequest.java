@@ -70,7 +70,8 @@ public sealed interface DispatchRequest
   }
 
   /** A change other than an instruction, answered with {@link DispatchReply.CommandResult}. */
-  sealed interface Command extends DispatchRequest permits Append, ChangeBatteries {}
+  sealed interface Command extends DispatchRequest
+      permits Append, ChangeBatteries, StagePartWithoutHubs {}
 
   /**
    * Journals an entry, unless the same one is already in force. An api node may send a ruleset
@@ -98,6 +99,10 @@ public sealed interface DispatchRequest
       Fields.requireRange("the number of battery_ids", batteryIds.size(), 1, MAX_BATTERY_COUNT);
     }
   }
+
+  /** As an {@link Append} of {@code part}, but each enrolled battery keeps its hub. */
+  @Since(3)
+  record StagePartWithoutHubs(FleetImportPart part) implements Command {}
 
   /** What {@link ChangeBatteries} does. */
   enum BatteryAction {
@@ -190,5 +195,5 @@ public sealed interface DispatchRequest
   }
 
   /** Answered with {@link DispatchReply.Rejected}, whose errors are empty if no row conflicts. */
-  record FindImportConflicts(FleetImportPart part) implements Query {}
+  record FindImportConflicts(FleetImportPart part, @Since(3) boolean keepsHubs) implements Query {}
 }

@@ -61,8 +61,14 @@ public final class CsvReader {
       for (Iterator<CsvRow> rows = table.streamRows().iterator(); rows.hasNext(); ) {
         CsvRow row = rows.next();
         try {
-          row.checkFieldCount();
-          values.add(rowParser.apply(row));
+          row.checkForSkippedRows(requiredColumns.size());
+          if (row.isBelowHeader()) {
+            row.checkFieldCount();
+            values.add(rowParser.apply(row));
+            if (!rows.hasNext()) {
+              row.checkLastRow();
+            }
+          }
         } catch (IllegalArgumentException e) {
           if (++errorCount <= MAX_REPORTED_ERRORS) {
             errors.add(sourceName + " line " + row.computeLineNumber() + ": " + e.getMessage());
@@ -86,6 +92,12 @@ public final class CsvReader {
       byte[] content, List<String> requiredColumns, List<String> usedColumns) {
     return CsvTable.findTable("", new String(content, UTF_8), requiredColumns)
         .listColumnsExcept(usedColumns);
+  }
+
+  /** Returns whether the header of a valid file names {@code column}. */
+  static boolean hasColumn(byte[] content, List<String> requiredColumns, String column) {
+    return CsvTable.findTable("", new String(content, UTF_8), requiredColumns).findColumn(column)
+        >= 0;
   }
 
   private static void checkSize(String sourceName, long byteCount) {

@@ -6,6 +6,7 @@ import java.text.Normalizer;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVRecord;
@@ -16,6 +17,12 @@ import org.apache.commons.csv.CSVRecord;
  */
 public final class CsvRow {
   private static final int MAX_QUOTED_LENGTH = 80;
+  private static final int MAX_EXAMINED_FIELD_COUNT = 10_000;
+
+  /** Every table has at least this many required columns of numbers. */
+  private static final int MIN_NUMBER_COUNT = 2;
+
+  private static final Pattern NUMBER = Pattern.compile("\\s*+[-+−]?\\d[-+\\d.,eE ]*+\\s*+");
 
   private final CsvTable table;
   private final CSVRecord record;
@@ -143,6 +150,45 @@ public final class CsvRow {
                 + "; quote values that contain the separator");
       }
     }
+  }
+
+  boolean isBelowHeader() {
+    return table.isBelowHeader(record);
+  }
+
+  /** Rejects data rows that would be skipped as a title, or read as the text of one field. */
+  void checkForSkippedRows(int requiredColumnCount) {
+    for (String field : record.values()) {
+      if ((field.contains("\n") || field.contains("\r"))
+          && resemblesData(
+              field.split("[\r\n" + table.getSeparator() + "]", MAX_EXAMINED_FIELD_COUNT),
+              requiredColumnCount)) {
+        throw new IllegalArgumentException(
+            "unbalanced quotes: a quoted value continues into the next row; write a quote inside a value as \"\"");
+      }
+    }
+    if (!isBelowHeader()
+        && resemblesData(record.values(), requiredColumnCount)
+        && !table.isHeader(record)) {
+      throw new IllegalArgumentException("a row of data is above the header; move or remove it");
+    }
+  }
+
+  /** Some programs omit trailing empty fields, but they end the row with a line end. */
+  void checkLastRow() {
+    if (table.hasColumnFrom(record.size()) && table.lacksFinalLineEnd()) {
+      throw new IllegalArgumentException(
+          "the file seems truncated: its last row has "
+              + record.size()
+              + " of "
+              + table.getColumnCount()
+              + " fields and no line end; if the row is complete, add a line end");
+    }
+  }
+
+  private static boolean resemblesData(String[] fields, int requiredColumnCount) {
+    return Arrays.stream(fields).filter(field -> !field.isBlank()).count() >= requiredColumnCount
+        && Arrays.stream(fields).filter(NUMBER.asMatchPredicate()).count() >= MIN_NUMBER_COUNT;
   }
 
   private Predicate<Pattern> createColumnSearch(String column) {

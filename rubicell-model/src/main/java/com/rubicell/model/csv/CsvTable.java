@@ -76,11 +76,28 @@ final class CsvTable {
             + quoteError);
   }
 
+  /** Returns every row that is not empty, with the header and any title rows. */
   Stream<CsvRow> streamRows() {
     return streamRecords(text, separator)
-        .filter(record -> record.getRecordNumber() > headerRecordNumber)
         .filter(record -> !record.get(0).isBlank() || !record.stream().allMatch(String::isBlank))
         .map(record -> new CsvRow(this, record));
+  }
+
+  boolean isHeader(CSVRecord record) {
+    return record.getRecordNumber() == headerRecordNumber;
+  }
+
+  boolean isBelowHeader(CSVRecord record) {
+    return record.getRecordNumber() > headerRecordNumber;
+  }
+
+  /** Returns whether the text ends in its last row, without a line end. */
+  boolean lacksFinalLineEnd() {
+    return !text.substring(Math.max(text.lastIndexOf('\n'), text.lastIndexOf('\r')) + 1).isBlank();
+  }
+
+  char getSeparator() {
+    return separator;
   }
 
   boolean isCommaSeparated() {
@@ -89,6 +106,11 @@ final class CsvTable {
 
   int getColumnCount() {
     return columnNames.size();
+  }
+
+  /** Returns whether the header names a column at {@code index} or after it. */
+  boolean hasColumnFrom(int index) {
+    return columnNames.stream().skip(index).anyMatch(name -> !name.isEmpty());
   }
 
   /** Returns the header's own spelling of each named column that is not in {@code columns}. */
@@ -120,7 +142,10 @@ final class CsvTable {
   boolean hasMatchingValue(String column, Pattern pattern) {
     return queryResults.computeIfAbsent(
         new ColumnQuery(column, pattern),
-        _ -> streamRows().anyMatch(row -> pattern.matcher(row.getText(column)).matches()));
+        _ ->
+            streamRows()
+                .filter(CsvRow::isBelowHeader)
+                .anyMatch(row -> pattern.matcher(row.getText(column)).matches()));
   }
 
   long computeLineNumber(CSVRecord record) {

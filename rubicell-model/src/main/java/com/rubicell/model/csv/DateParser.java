@@ -35,6 +35,9 @@ final class DateParser {
   static LocalDate parseDate(String text, Predicate<Pattern> columnSearch) {
     String fields = text.replaceAll("[-/.]", " ");
     Matcher matcher = YEAR_LAST.matcher(fields);
+    if (text.contains("+")) {
+      throw new DateTimeException("the year must have four digits in " + text);
+    }
     if (!matcher.matches()) {
       return LocalDate.parse(fields, UNAMBIGUOUS_DATE);
     }

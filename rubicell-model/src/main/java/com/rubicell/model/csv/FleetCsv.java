@@ -3,7 +3,7 @@ package com.rubicell.model.csv;
 import com.rubicell.model.dispatch.BatteryRating;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class FleetCsv {
           "link_rtt_ms",
           "hub_id",
           "reserve_wh");
-  private static final List<String> REQUIRED_COLUMNS = COLUMNS.subList(0, 5);
+  public static final List<String> REQUIRED_COLUMNS = COLUMNS.subList(0, 5);
   private static final List<String> SIMULATOR_COLUMNS = List.of("initial_soc_wh", "link_rtt_ms");
   private static final int MAX_ROUND_TRIP_MILLIS = 60_000;
 
@@ -61,6 +61,11 @@ public final class FleetCsv {
         COLUMNS.stream().filter(column -> !SIMULATOR_COLUMNS.contains(column)).toList());
   }
 
+  /** Returns whether a valid fleet file has {@code hub_id}. Without it, no hub changes. */
+  public static boolean hasHubColumn(byte[] content) {
+    return CsvReader.hasColumn(content, REQUIRED_COLUMNS, "hub_id");
+  }
+
   /** Describes values that are valid for a test rig, but more likely to be in the wrong unit. */
   public static List<String> listWarnings(List<FleetRow> rows) {
     List<FleetRow> suspectRows =
@@ -88,10 +93,19 @@ public final class FleetCsv {
 
   /** Writes {@code rows} in normalized form, with all columns but an unused {@code reserve_wh}. */
   public static void write(List<FleetRow> rows, Appendable output) {
-    int columnCount =
-        COLUMNS.size()
-            - (rows.stream().anyMatch(row -> row.reserveWattHours().isPresent()) ? 0 : 1);
-    CsvWriter writer = new CsvWriter(output, COLUMNS.subList(0, columnCount));
+    write(rows, /* hasHubColumn= */ true, output);
+  }
+
+  /** As {@link #write(List, Appendable)}, but omits {@code hub_id} unless {@code hasHubColumn}. */
+  public static void write(List<FleetRow> rows, boolean hasHubColumn, Appendable output) {
+    List<String> columns = new ArrayList<>(COLUMNS);
+    if (!hasHubColumn) {
+      columns.remove("hub_id");
+    }
+    if (rows.stream().allMatch(row -> row.reserveWattHours().isEmpty())) {
+      columns.remove("reserve_wh");
+    }
+    CsvWriter writer = new CsvWriter(output, columns);
     for (FleetRow row : rows) {
       Object[] values = {
         row.batteryId(),
@@ -104,7 +118,7 @@ public final class FleetCsv {
         row.hubId().orElse(""),
         row.reserveWattHours().map(String::valueOf).orElse("")
       };
-      writer.writeRow(Arrays.copyOf(values, columnCount));
+      writer.writeRow(columns.stream().map(column -> values[COLUMNS.indexOf(column)]).toArray());
     }
   }
 

@@ -37,6 +37,35 @@ final class CsvReaderTest {
   }
 
   @Test
+  void refusesDataRowsAboveTheHeader() {
+    assertError(
+        () -> parseFleet("Fleet\n" + ROW + HEADER + ROW.replace("b-1", "b-2")),
+        "line 2",
+        "above the header");
+    assertEquals(1, parseFleet("Total,,5000,3600,13500\nid,text,W,W,Wh\n" + HEADER + ROW).size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"19\" rack", "rack 19\"", "\"Flat 8\""})
+  void refusesRowsBetweenStrayQuotes(String secondNote) {
+    assertError(() -> parseNotes("\"The Lodge", secondNote), "line 2", "unbalanced quotes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"The Lodge\" annex", "\"Flat 1, 12, High Street,\nWard, Town, County, UK\""})
+  void readsQuotesAndLineBreaksInFreeText(String firstNote) {
+    assertEquals(2, parseNotes(firstNote, "19\" rack").size());
+  }
+
+  @Test
+  void refusesALastRowThatLacksFieldsAndItsLineEnd() {
+    String text = HEADER.strip() + ",hub_id,reserve_wh\nb-1,north,5000,3600,1350";
+    assertError(() -> parseFleet(text), "line 2", "truncated");
+    assertEquals(1350, parseFleet(text + "\n").getFirst().capacityWattHours());
+  }
+
+  @Test
   void refusesKilowattsUnderWattColumns() {
     assertError(
         () -> FleetCsv.parse("fleet.csv", (HEADER + "b,north,5,5,10").getBytes(UTF_8)),
@@ -139,9 +168,22 @@ final class CsvReaderTest {
     return FleetCsv.parse("fleet.csv", text.getBytes(UTF_8));
   }
 
+  private static List<FleetRow> parseNotes(String firstNote, String secondNote) {
+    return parseFleet(
+        HEADER.strip()
+            + ",note\nb-1,north,500,500,900,"
+            + firstNote
+            + "\nb-2,north,500,500,900,"
+            + secondNote
+            + "\n");
+  }
+
   private static <T> List<T> parseColumn(String values, Function<CsvRow, T> parser) {
     return CsvReader.parse(
-        "values.csv", ("value;note\n" + values).getBytes(UTF_8), List.of("value", "note"), parser);
+        "values.csv",
+        ("value;note\n" + values + "\n").getBytes(UTF_8),
+        List.of("value", "note"),
+        parser);
   }
 
   private static void assertError(Executable action, String... expectedParts) {

@@ -14,8 +14,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -25,7 +26,9 @@ final class MarketFile {
   private static final int MIN_FLOATING_POINT_DIGITS = 15;
 
   private static final ObjectMapper MAPPER =
-      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+      new ObjectMapper()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
   private static final Pattern JSON_START = Pattern.compile("\\uFEFF?\\s*(\\[\\s*[]{]|\\{\\s*\")");
 
   private MarketFile() {}
@@ -59,34 +62,49 @@ final class MarketFile {
   }
 
   private static byte[] convertToCsv(String sourceName, byte[] json) {
+    Set<String> columns = new LinkedHashSet<>();
+    readRecords(sourceName, json, record -> record.fieldNames().forEachRemaining(columns::add));
     var csv = new StringBuilder();
+    var writer = new CsvWriter(csv, List.copyOf(columns));
+    readRecords(
+        sourceName,
+        json,
+        record -> {
+          writer.writeRow(columns.stream().map(column -> record.path(column).asText("")).toArray());
+          if (csv.length() > 2L * json.length) {
+            throw new IllegalArgumentException(
+                sourceName + ": the records must have the same members");
+          }
+        });
+    return csv.toString().getBytes(UTF_8);
+  }
+
+  /** Reads every document of {@code json}, which may be several downloads in one file. */
+  private static void readRecords(String sourceName, byte[] json, Consumer<JsonNode> consumer) {
     try (JsonParser parser = MAPPER.createParser(json)) {
-      if (parser.nextToken() == JsonToken.START_OBJECT) {
-        while (parser.nextValue() != JsonToken.END_OBJECT && !"data".equals(parser.currentName())) {
-          parser.skipChildren();
+      while (parser.nextToken() != null) {
+        if (parser.isExpectedStartObjectToken()) {
+          while (parser.nextValue() != JsonToken.END_OBJECT
+              && !"data".equals(parser.currentName())) {
+            parser.skipChildren();
+          }
         }
-      }
-      if (parser.currentToken() != JsonToken.START_ARRAY) {
-        throw new IllegalArgumentException(
-            sourceName + ": the JSON must be an array of records, or have one in \"data\"");
-      }
-      List<String> columns = List.of();
-      CsvWriter writer = null;
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        JsonNode record = parser.readValueAsTree();
-        if (writer == null) {
-          columns = record.properties().stream().map(Map.Entry::getKey).toList();
-          writer = new CsvWriter(csv, columns);
+        boolean isArray = parser.isExpectedStartArrayToken();
+        while (isArray && parser.nextToken() == JsonToken.START_OBJECT) {
+          consumer.accept(parser.readValueAsTree());
         }
-        writer.writeRow(columns.stream().map(column -> record.path(column).asText("")).toArray());
-        if (csv.length() > 2L * json.length) {
+        if (parser.currentToken() != JsonToken.END_ARRAY) {
           throw new IllegalArgumentException(
-              sourceName + ": the records must have the members of the first one");
+              sourceName
+                  + ": the JSON must be an array of records, or have one in \"data\", but is not in line "
+                  + parser.currentLocation().getLineNr());
+        }
+        while (!parser.getParsingContext().inRoot()) {
+          parser.nextToken();
         }
       }
     } catch (IOException e) {
       throw new IllegalArgumentException(sourceName + ": malformed JSON: " + e.getMessage(), e);
     }
-    return csv.toString().getBytes(UTF_8);
   }
 }

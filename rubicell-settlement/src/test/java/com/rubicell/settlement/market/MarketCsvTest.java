@@ -83,6 +83,43 @@ final class MarketCsvTest {
   }
 
   @Test
+  void readsEveryJsonDocumentOfAFile() {
+    String document =
+        """
+        {"data": [{"settlementDate": "1970-01-01", "settlementPeriod": 1, "systemSellPrice": 7}], "total": 1}
+        """;
+    assertEquals(
+        List.of(new SystemPrice("test", 0, 700_000), new SystemPrice("test", 1, 700_000)),
+        CSV.parseSystemPrices("f", encode("[]" + document + document.replace(": 1,", ": 2,"))));
+    assertError(
+        "malformed JSON", () -> CSV.parseSystemPrices("f", encode(document + "{\"data\": [")));
+    assertError(
+        "array of records",
+        () -> CSV.parseSystemPrices("f", encode(document + "{\"error\": 429}")));
+    assertError("array of records", () -> CSV.parseSystemPrices("f", encode(document + "[[{}]]")));
+    assertError(
+        "Duplicate", () -> CSV.parseSystemPrices("f", encode(document.replace("total", "data"))));
+  }
+
+  @Test
+  void readsAMemberThatTheFirstJsonRecordLacks() {
+    String file =
+        """
+        [{"settlementDate": "1970-01-01", "settlementPeriod": 1, "systemSellPrice": 7},
+         {"settlementDate": "1970-01-01", "settlementPeriod": 2, "systemSellPrice": 8, "createdDateTime": "1970-01-02T00:00:00Z"}]
+        """;
+    assertEquals(
+        new SystemPriceVersion(new SystemPrice("test", 1, 800_000), 86_400_000),
+        CSV.parseSystemPrices("f", encode(file)).getLast());
+  }
+
+  @Test
+  void refusesAYearOfMoreThanFourDigits() {
+    String file = PRICES.strip() + ",createdDateTime\n1970-01-01,1,7,+999999999-01-01T00:00:00Z\n";
+    assertError("line 2: createdDateTime", () -> CSV.parseSystemPrices("f", encode(file)));
+  }
+
+  @Test
   void refusesAPriceThatItWouldHaveToRoundAndMalformedJson() {
     assertError(
         "at most 5 decimals",
@@ -141,7 +178,7 @@ final class MarketCsvTest {
         CSV.parseBaselines("f", encode(rows)));
     assertError(
         "two levels",
-        () -> CSV.parseBaselines("f", encode(rows + "A,1970-01-01 00:40,0,1970-01-01 00:55,3")));
+        () -> CSV.parseBaselines("f", encode(rows + "A,1970-01-01 00:40,0,1970-01-01 00:55,3\n")));
   }
 
   @Test
@@ -152,7 +189,7 @@ final class MarketCsvTest {
                 LEVELS
                     + "A,1970-01-01 00:01,2,1970-01-01 00:02,2,1970-01-01 00:00,8\n"
                     + "A,1970-01-01 00:03,1,1970-01-01 00:04,3,1970-01-01 00:00,7\n"),
-            encode(LEVELS + "A,1970-01-01 00:00,5,1970-01-01 00:30,5"));
+            encode(LEVELS + "A,1970-01-01 00:00,5,1970-01-01 00:30,5\n"));
     assertEquals(
         List.of("A-7", "A-8"), acceptances.stream().map(Acceptance::instructionId).toList());
     assertEquals(

@@ -1,0 +1,40 @@
+package com.rubicell.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.node.cluster.LocalCluster;
+import com.rubicell.security.AccessRole;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FleetImportTest {
+  private static final String HEADER =
+      "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh";
+
+  @Test
+  void changesAHubOnlyIfTheFileHasTheColumn(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = TestCluster.startCluster(directory);
+        ApiClient client = cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
+      assertEquals("depot", importAndGetHub(client, false, ",hub_id\nb,north,500,500,900,depot\n"));
+      assertEquals("depot", importAndGetHub(client, true, "\nb,north,600,600,900\n"));
+      assertEquals("depot", importAndGetHub(client, false, "\nb,north,600,600,900\n"));
+      assertEquals("", importAndGetHub(client, true, ",hub_id\nb,north,600,600,900,\n"));
+    }
+  }
+
+  private static String importAndGetHub(ApiClient client, boolean allowChanges, String text)
+      throws IOException {
+    client
+        .send(
+            "POST",
+            "/v1/fleet?allow_changes=" + allowChanges,
+            "text/csv",
+            (HEADER + text).getBytes(UTF_8))
+        .requireSuccess();
+    return client.getJson("/v1/batteries/b").get("hub_id").asText();
+  }
+}

@@ -2,6 +2,7 @@ package com.rubicell.audit;
 
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.security.Credentials;
+import com.rubicell.verifier.ProcessExit;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -31,7 +32,8 @@ public final class AuditMain extends AuditStatementsCommand {
   private Path credentialsDirectory = Path.of("");
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new AuditMain()).setExpandAtFiles(false).execute(arguments));
+    ProcessExit.exitProcess(
+        new CommandLine(new AuditMain()).setExpandAtFiles(false).execute(arguments));
   }
 
   @Override

@@ -135,7 +135,7 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
       printAlarms("RESOLVED", previousAlarms, alarms);
       printAlarms("ALARM", alarms, previousAlarms);
       directory.writeMetrics(alarms, Instant.now());
-      if (!followsStatements || auditor.hasFailedBundle()) {
+      if (!followsStatements || auditor.hasFailedBundle() || System.out.checkError()) {
         return !alarms.isEmpty() ? 1 : error.isEmpty() ? 0 : 3;
       }
       previousAlarms = alarms;

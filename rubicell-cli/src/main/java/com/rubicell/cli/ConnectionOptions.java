@@ -8,8 +8,8 @@ import com.rubicell.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -24,7 +24,7 @@ public final class ConnectionOptions {
       paramLabel = "URL",
       split = ",",
       description = "URLs of api nodes, in place of --cluster.")
-  private List<URI> endpoints = new ArrayList<>();
+  private @Nullable List<URI> apiOption;
 
   @Option(
       names = "--credentials",
@@ -37,6 +37,10 @@ public final class ConnectionOptions {
    * {@code role}.
    */
   public ApiClient createApiClient(AccessRole role) throws IOException {
+    if (apiOption != null && apiOption.isEmpty()) {
+      throw new IllegalArgumentException("--api must name at least one URL");
+    }
+    List<URI> endpoints = Objects.requireNonNullElse(apiOption, List.of());
     for (URI endpoint : endpoints) {
       boolean isLocalPlaintext =
           "http".equals(endpoint.getScheme())

@@ -95,6 +95,9 @@ public final class DispatchCommand {
 
     @Override
     public Integer call() throws IOException {
+      if (regionIds.isEmpty()) {
+        throw new IllegalArgumentException("--regions must name a region, or * for all");
+      }
       if (price == null && !power.isCease) {
         throw new IllegalArgumentException("--price-per-mwh is required");
       }
@@ -272,7 +275,8 @@ public final class DispatchCommand {
         while (true) {
           JsonNode page = client.getJson("/v1/events" + query);
           page.path("events").forEach(event -> output.print(event, DispatchPrinter::printEvent));
-          if (!follows && (page.path("events").isEmpty() || query.isEmpty())) {
+          if (System.out.checkError()
+              || (!follows && (page.path("events").isEmpty() || query.isEmpty()))) {
             return 0;
           }
           query = "?after=" + page.path("next_after").asLong() + (follows ? "&wait_s=30" : "");

@@ -53,6 +53,14 @@ final class ListBatteriesCommand implements Callable<Integer> {
               + ", but were "
               + valueByColumn.keySet());
     }
+    for (String column : valueByColumn.keySet()) {
+      if (spec.findOption("--where").originalStringValues().stream()
+              .filter(filter -> filter.startsWith(column + "="))
+              .count()
+          > 1) {
+        throw new IllegalArgumentException("--where names " + column + " more than once");
+      }
+    }
     var text = new StringBuilder();
     var writer = new CsvWriter(text, COLUMNS);
     try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {

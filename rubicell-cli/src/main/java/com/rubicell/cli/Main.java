@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import com.rubicell.attestation.AttestationException;
+import com.rubicell.verifier.ProcessExit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -59,7 +60,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    ProcessExit.exitProcess(createCommandLine(arguments).execute(arguments));
   }
 
   /**

@@ -44,6 +44,9 @@ final class SubmissionOptions {
       client.connect();
       Instant issueTime = Objects.requireNonNullElseGet(issuedAt, Instant::now);
       InstructionResult result = submitter.startSubmission(client, instructionId, issueTime).join();
+      if (issuedAt != null) {
+        result = result.assumeEarlierSubmission();
+      }
       output.print(result.body(), DispatchPrinter::printOutcome);
       return switch (result.status()) {
         case ACCEPTED -> 0;

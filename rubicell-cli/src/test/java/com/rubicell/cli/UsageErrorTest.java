@@ -35,6 +35,10 @@ class UsageErrorTest {
       dispatch send --regions=a --cease --price-per-mwh=1,5 | such as 160.5
       dispatch send --regions=a --profile=0:0,300000:1 --price-per-mwh=1 | SECONDS from 0 to 86400
       dispatch regions --api=127.0.0.1:7002 | such as https://
+      dispatch send --regions=, --cease | --regions must name
+      dispatch regions --api=, | --api must name
+      dispatch regions --api=http://127.0.0.1:70005 | port of at most 65535
+      fleet list --where=region_id=a --where=region_id=b | region_id more than once
       statment | Did you mean: rubicell statement
       fleet | exclude
       fleet import src | src: no such file

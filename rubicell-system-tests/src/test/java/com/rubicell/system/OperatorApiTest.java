@@ -291,6 +291,13 @@ class OperatorApiTest {
   }
 
   @Test
+  void refusesAFieldInARevisionRequest() throws IOException {
+    String detail =
+        post(administrator, "/v1/revisions", "{\"period\": 7}", 400).get("detail").asText();
+    assertTrue(detail.contains("period"), detail);
+  }
+
+  @Test
   void takesAnEmptyArrayForAnAbsentField() throws IOException {
     String body =
         """

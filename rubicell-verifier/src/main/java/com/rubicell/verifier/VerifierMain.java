@@ -18,7 +18,7 @@ public final class VerifierMain {
   public static void main(String[] arguments) throws IOException {
     Preloader.startPreloading();
     Optional<Verification> verification = Verification.matchArguments(List.of(arguments));
-    System.exit(
+    ProcessExit.exitProcess(
         verification.isPresent()
             ? verification.get().verifyBundles(createWriter(System.out), createWriter(System.err))
             : VerifierCommand.createCommandLine().execute(arguments));

@@ -22,7 +22,13 @@ public final class AdministrationRoutes {
         router,
         access,
         "/v1/revisions",
-        request -> new RevisionRequest(request.getCaller().toString()));
+        request -> {
+          if (request.getBody().length > 0) {
+            var _ =
+                new JsonFields(request.parseJsonBody(), List.of()); // Refuses every field by name.
+          }
+          return new RevisionRequest(request.getCaller().toString());
+        });
     addEndpoint(
         router,
         access,

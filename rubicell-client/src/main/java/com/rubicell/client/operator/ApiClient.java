@@ -47,6 +47,13 @@ public final class ApiClient implements AutoCloseable {
     if (endpoints.isEmpty()) {
       throw new IllegalArgumentException("endpoints must name at least one api node");
     }
+    for (URI endpoint : endpoints) {
+      if (endpoint.getHost() == null || endpoint.getPort() > 65_535) {
+        throw new IllegalArgumentException(
+            "the URL of an api node needs a valid host name and a port of at most 65535, but was "
+                + endpoint);
+      }
+    }
     this.endpoints = List.copyOf(endpoints);
     this.credentials = credentials;
     HttpClient.Builder builder = HttpClient.newBuilder().connectTimeout(Duration.ofSeconds(5));

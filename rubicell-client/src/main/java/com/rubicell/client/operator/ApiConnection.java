@@ -125,7 +125,13 @@ final class ApiConnection {
       // A name look-up blocks.
       CompletableFuture.supplyAsync(
               () -> new InetSocketAddress(uri.getHost(), port), Thread::startVirtualThread)
-          .thenAcceptAsync(address -> openSession(address, opening), eventLoop);
+          .thenAcceptAsync(address -> openSession(address, opening), eventLoop)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  opening.completeExceptionally(new ConnectException(failure.toString()));
+                }
+              });
     }
     return session;
   }

@@ -1,6 +1,8 @@
 package com.rubicell.client.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.Receipt;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +20,28 @@ public record InstructionResult(Status status, JsonNode body) {
     ACCEPTED,
     REFUSED,
     UNRESOLVED
+  }
+
+  /** Returns the result of a request whose last attempt ended with {@code answer}. */
+  static InstructionResult createUnresolved(JsonNode answer) {
+    ObjectNode body =
+        answer instanceof ObjectNode object
+            ? object.deepCopy()
+            : JsonNodeFactory.instance.objectNode();
+    if (!body.path("outcome").asText().equals("outcome_unknown")) {
+      body.put("outcome", "pending").remove("final");
+    }
+    return new InstructionResult(Status.UNRESOLVED, body);
+  }
+
+  /** Returns whether {@code answer} refuses every attempt. No node forwards an invalid request. */
+  static boolean refusesEveryAttempt(JsonNode answer) {
+    return answer.path("final").asBoolean() || answer.path("reason").asText().equals("invalid");
+  }
+
+  /** Returns what this result proves if the same request may have been submitted before. */
+  public InstructionResult assumeEarlierSubmission() {
+    return status == Status.REFUSED && !refusesEveryAttempt(body) ? createUnresolved(body) : this;
   }
 
   /** Returns the reason code, which is empty for an accepted instruction. */

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,10 @@ public final class OperatorClient {
   private static final URI SUBMISSION_PATH = URI.create("/v1/instructions");
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(60);
+  private static final long OTHER_CONNECTIONS_TIMEOUT_MILLIS = 100;
+
+  /** The leader refuses a new request that is older, so an older one may be a repetition. */
+  private static final Duration MAX_NEW_REQUEST_AGE = Duration.ofSeconds(5);
 
   private final ApiClient apiClient;
   private @Nullable OrderedSubmission lastSubmission;
@@ -30,22 +35,37 @@ public final class OperatorClient {
 
   /**
    * Opens a connection to each reachable api node, so that the first instructions wait for no
-   * handshake.
+   * handshake. Once one is open, it waits at most 100 ms for the others.
    */
   public void connect() {
-    CompletableFuture.allOf(
-            apiClient.getEndpoints().stream()
-                .map(endpoint -> getConnection(endpoint).connect().handle((_, _) -> endpoint))
-                .toArray(CompletableFuture<?>[]::new))
-        .join();
+    var isConnected = new CompletableFuture<Boolean>();
+    var _ =
+        CompletableFuture.allOf(
+                apiClient.getEndpoints().stream()
+                    .map(
+                        endpoint ->
+                            getConnection(endpoint)
+                                .connect()
+                                .thenRun(
+                                    () -> {
+                                      var _ =
+                                          isConnected.completeOnTimeout(
+                                              true,
+                                              OTHER_CONNECTIONS_TIMEOUT_MILLIS,
+                                              TimeUnit.MILLISECONDS);
+                                    }))
+                    .toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, failure) -> isConnected.complete(failure == null));
+    isConnected.join();
   }
 
   /**
    * Submits without blocking. Call it in the order of {@code issuedAt}. The future never fails. It
-   * completes on the I/O thread, so a dependent action must not block.
+   * completes on the I/O thread, so a dependent action must not block. A request that was issued
+   * over 5 s ago is {@code REFUSED} only if no earlier submission of it can take effect.
    */
   public CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
-    return submitJson(instruction.toJson());
+    return submitJson(instruction.issuedAt(), instruction.toJson());
   }
 
   /**
@@ -55,6 +75,7 @@ public final class OperatorClient {
   public CompletableFuture<InstructionResult> cancelInstruction(
       String targetId, String cancellationId, Instant issuedAt) {
     return submitJson(
+        issuedAt,
         JsonNodeFactory.instance
             .objectNode()
             .put("instruction_id", cancellationId)
@@ -93,7 +114,9 @@ public final class OperatorClient {
         .toList();
   }
 
-  private synchronized CompletableFuture<InstructionResult> submitJson(ObjectNode instruction) {
+  private synchronized CompletableFuture<InstructionResult> submitJson(
+      Instant issuedAt, ObjectNode instruction) {
+    boolean mayBeRepetition = issuedAt.isBefore(Instant.now().minus(MAX_NEW_REQUEST_AGE));
     var submission =
         new OrderedSubmission(
             instruction,
@@ -101,8 +124,11 @@ public final class OperatorClient {
             (endpoint, body) -> getConnection(endpoint).postJson(body, ATTEMPT_TIMEOUT),
             RESOLUTION_TIMEOUT);
     CompletableFuture<InstructionResult> result = submission.startAfter(lastSubmission);
-    lastSubmission = submission;
-    return result;
+    // An invalid id in `after` would make the next request invalid too.
+    if (Fields.isIdentifier(instruction.path("instruction_id").asText())) {
+      lastSubmission = submission;
+    }
+    return mayBeRepetition ? result.thenApply(InstructionResult::assumeEarlierSubmission) : result;
   }
 
   private ApiConnection getConnection(URI endpoint) {

@@ -14,7 +14,7 @@ import java.util.Optional;
 /**
  * An instruction as the grid operator issues it.
  *
- * @param regionIds the target regions; empty for the whole fleet
+ * @param regionIds the target regions; {@code List.of("*")} for the whole fleet
  * @param pricePerMegawattHour in GBP, with at most five decimals
  * @param profile the total power over the regions, linear between points; export is positive
  */
@@ -25,6 +25,12 @@ public record OperatorInstruction(
     BigDecimal pricePerMegawattHour,
     List<Point> profile,
     Optional<Instant> startAt) {
+  public OperatorInstruction {
+    if (regionIds.isEmpty()) {
+      throw new IllegalArgumentException("regionIds must name a region, or * for the whole fleet");
+    }
+  }
+
   /** The power at a time after the instruction's start. */
   public record Point(int offsetMillis, long powerWatts) {}
 
@@ -74,7 +80,7 @@ public record OperatorInstruction(
             .put("instruction_id", instructionId)
             .put("issued_at", issuedAt.toString())
             .put("price_per_mwh", pricePerMegawattHour.toPlainString());
-    (regionIds.isEmpty() ? List.of("*") : regionIds).forEach(json.putArray("regions")::add);
+    regionIds.forEach(json.putArray("regions")::add);
     ArrayNode points = json.putArray("profile");
     profile.forEach(
         point ->

@@ -86,7 +86,7 @@ final class Submission {
       mayBeForwarded |= !isConnectFailure(failure);
     } else if (answer.path("outcome").asText().equals("accepted")) {
       result.complete(new InstructionResult(Status.ACCEPTED, answer));
-    } else if (answer.path("final").asBoolean()) {
+    } else if (InstructionResult.refusesEveryAttempt(answer)) {
       result.complete(new InstructionResult(Status.REFUSED, answer));
     } else {
       lastServerAnswer = answer;
@@ -113,7 +113,7 @@ final class Submission {
         CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
             .execute(this::startAttempt);
       } else {
-        result.complete(new InstructionResult(Status.UNRESOLVED, explanation));
+        result.complete(InstructionResult.createUnresolved(explanation));
       }
     } else if (untriedEndpointCount > 0) {
       startAttempt();

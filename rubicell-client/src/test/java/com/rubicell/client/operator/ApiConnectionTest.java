@@ -20,6 +20,9 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -101,6 +104,36 @@ final class ApiConnectionTest {
     listener.close().sync();
 
     assertInstanceOf(ConnectException.class, getFailure(postByte(1)));
+  }
+
+  @Test
+  void invalidAddressIsConnectFailure() {
+    connection =
+        new ApiConnection(
+            group.next(), URI.create("http://localhost:70005/echo"), Optional.empty());
+
+    assertInstanceOf(
+        ConnectException.class, getFailure(postByte(1).orTimeout(20, TimeUnit.SECONDS)));
+  }
+
+  @Test
+  void clientConnectsWithoutWaitingForASilentNode() throws Exception {
+    int port = ((InetSocketAddress) listener.localAddress()).getPort();
+    try (var silentNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var client =
+            new ApiClient(
+                List.of(
+                    URI.create("http://localhost:" + silentNode.getLocalPort()),
+                    URI.create("http://localhost:" + port)),
+                Optional.empty())) {
+      new OperatorClient(client).connect();
+
+      // The end of the stream would show that the client had waited for its handshake's timeout.
+      try (Socket socket = silentNode.accept()) {
+        socket.setSoTimeout(200);
+        assertThrows(SocketTimeoutException.class, socket.getInputStream()::readAllBytes);
+      }
+    }
   }
 
   @Test

@@ -73,5 +73,13 @@ class SubmissionTest {
     answerAttempt(NO_QUORUM);
     attempts.take().completeExceptionally(new IOException("connection reset"));
     assertEquals(Status.UNRESOLVED, result.get().status());
+    assertEquals("pending", result.get().body().path("outcome").asText());
+  }
+
+  @Test
+  void refusesAnInvalidRequestWhileTheOtherNodeIsSilent() throws Exception {
+    var result = startSubmission(Duration.ofMinutes(1));
+    answerAttempt("{\"outcome\":\"refused\",\"final\":false,\"reason\":\"invalid\"}");
+    assertEquals(Status.REFUSED, result.resultNow().status());
   }
 }

@@ -45,7 +45,7 @@ final class OperatorConnection implements AutoCloseable {
             new OperatorInstruction(
                 row.instructionId(),
                 issuedAt,
-                row.regionIds(),
+                row.regionIds().isEmpty() ? List.of("*") : row.regionIds(),
                 row.pricePerMegawattHour(),
                 row.listPoints(),
                 row.startDelayMillis() == 0

@@ -30,7 +30,7 @@ paths:
         "400": {$ref: "#/components/responses/NotAccepted", description: invalid}
         "409": {$ref: "#/components/responses/NotAccepted", description: id_conflict or out_of_order}
         "410": {$ref: "#/components/responses/NotAccepted", description: outcome_unknown}
-        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, expired or issued_in_future"}
+        "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, too_many_unexpired, expired or issued_in_future"}
         "503": {$ref: "#/components/responses/NotAccepted", description: no_quorum or overloaded}
         "504": {$ref: "#/components/responses/NotAccepted", description: pending}
         default: {$ref: "#/components/responses/Problem"}
@@ -350,7 +350,7 @@ paths:
       summary: Journal a ruleset for a period that has not begun
       x-roles: [administrator]
       parameters:
-        - {name: effective_period, in: query, description: The default is the next period., schema: {type: integer, format: int64}}
+        - {name: effective_period, in: query, description: The default is the first period from which the ruleset can apply., schema: {type: integer, format: int64}}
       requestBody:
         required: true
         content:

@@ -85,7 +85,7 @@ final class DispatchLeader {
             state,
             settings,
             market,
-            new RulesetPlanner(state, instructions::getAppendedSchedule));
+            new RulesetPlanner(state, market, instructions::getAppendedSchedule));
     queries = new QueryProcessor(log, state, delivery, seals, transfers);
     resplits =
         new ResplitPlanner(

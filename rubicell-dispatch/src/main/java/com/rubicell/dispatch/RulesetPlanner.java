@@ -1,20 +1,23 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.RulesetTimeline;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** Decides from which period a ruleset can apply, and what must be journaled before it. */
 final class RulesetPlanner {
@@ -22,11 +25,13 @@ final class RulesetPlanner {
   private static final int BATTERIES_PER_RESTATEMENT = 10_000;
 
   private final DispatchState state;
+  private final MarketLeader market;
   private final Supplier<Schedule> scheduleSupplier;
 
   /** {@code scheduleSupplier} includes the instructions that are not yet applied. */
-  RulesetPlanner(DispatchState state, Supplier<Schedule> scheduleSupplier) {
+  RulesetPlanner(DispatchState state, MarketLeader market, Supplier<Schedule> scheduleSupplier) {
     this.state = state;
+    this.market = market;
     this.scheduleSupplier = scheduleSupplier;
   }
 
@@ -37,10 +42,9 @@ final class RulesetPlanner {
   RulesetEntry resolveEffectivePeriod(RulesetEntry ruleset, long timeMillis) {
     long nextPeriod = state.getPeriod(timeMillis) + 1;
     var earliest = new RulesetEntry(ruleset.caller(), nextPeriod, ruleset.canonicalJson());
-    long freePeriod =
-        changesBookedAlgorithm(earliest, nextPeriod) ? findLastBookedPeriod() + 1 : nextPeriod;
+    long freePeriod = findLastFixedPeriod(earliest, timeMillis).orElse(nextPeriod - 1) + 1;
     long period =
-        streamUnpricedRegions(ruleset, freePeriod)
+        streamUnpricedRegions(Ruleset.parseCanonical(ruleset.canonicalJson()), freePeriod)
             .mapToLong(state.getMarket()::getFirstPricedPeriod)
             .filter(pricedPeriod -> pricedPeriod < Long.MAX_VALUE)
             .max()
@@ -60,27 +64,36 @@ final class RulesetPlanner {
 
   /**
    * Throws an {@link IllegalArgumentException} if a ruleset or withdrawal returns to version 1,
-   * would settle an accepted instruction with another algorithm, and so at other prices, or would
-   * stop the dispatch of a region that has no prices.
+   * would settle an accepted instruction with another algorithm or a booking with other parameters,
+   * would pay an idle fleet, or would stop the dispatch of a region that has no prices.
    */
   void checkChange(DispatchEntry change, long timeMillis) {
-    if (changesBookedAlgorithm(change, state.getPeriod(timeMillis) + 1)) {
-      throw new IllegalArgumentException(
-          "the algorithm of a period cannot change once an accepted instruction covers it, and instructions cover the periods before "
-              + Instant.ofEpochMilli(state.getPeriodStartMillis(findLastBookedPeriod() + 1)));
+    if (change instanceof RulesetEntry entry
+        && Ruleset.parseCanonical(entry.canonicalJson())
+            instanceof Ruleset.PayAsInstructed ruleset) {
+      Fields.requireRange(
+          "tolerance_bp", ruleset.toleranceBp(), 0, Ruleset.PayAsInstructed.FULL_TOLERANCE_BP - 1);
     }
-    if (change instanceof RulesetEntry ruleset) {
-      List<String> regionIds =
-          streamUnpricedRegions(ruleset, ruleset.effectivePeriod())
-              .mapToObj(index -> state.getFleet().getRegion(index).getRegionId())
-              .toList();
-      if (!regionIds.isEmpty()) {
-        throw new IllegalArgumentException(
-            "gb-balancing needs bid and offer prices from "
-                + Instant.ofEpochMilli(state.getPeriodStartMillis(ruleset.effectivePeriod()))
-                + "; first import them with 'rubicell market bid-offer-prices' for these regions: "
-                + String.join(", ", regionIds));
-      }
+    OptionalLong lastFixedPeriod = findLastFixedPeriod(change, timeMillis);
+    if (lastFixedPeriod.isPresent()) {
+      throw new IllegalArgumentException(
+          "the ruleset of a period cannot change once an accepted instruction covers it, and instructions cover the periods before "
+              + Instant.ofEpochMilli(state.getPeriodStartMillis(lastFixedPeriod.getAsLong() + 1)));
+    }
+    long period =
+        change instanceof RulesetEntry entry
+            ? entry.effectivePeriod()
+            : ((RulesetWithdrawal) change).effectivePeriod();
+    List<String> regionIds =
+        streamUnpricedRegions(previewChange(change).findRuleset(period).orElseThrow(), period)
+            .mapToObj(index -> state.getFleet().getRegion(index).getRegionId())
+            .toList();
+    if (!regionIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "gb-balancing needs bid and offer prices from "
+              + Instant.ofEpochMilli(state.getPeriodStartMillis(period))
+              + "; first import them with 'rubicell market bid-offer-prices' for these regions: "
+              + String.join(", ", regionIds));
     }
   }
 
@@ -88,8 +101,7 @@ final class RulesetPlanner {
    * Returns the regions whose missing prices prevent a switch to {@code gb-balancing/2} in {@code
    * period}. Version 1 of the API allows {@code gb-balancing/1} to precede its prices.
    */
-  private IntStream streamUnpricedRegions(RulesetEntry entry, long period) {
-    Ruleset ruleset = Ruleset.parseCanonical(entry.canonicalJson());
+  private IntStream streamUnpricedRegions(Ruleset ruleset, long period) {
     boolean needsPrices =
         ruleset instanceof Ruleset.GbBalancing
             && ruleset.hasSpanRule()
@@ -126,19 +138,42 @@ final class RulesetPlanner {
             ratings.stream().mapToInt(BatteryRating::maxDischargeWatts).toArray()));
   }
 
-  private boolean changesBookedAlgorithm(DispatchEntry change, long nextPeriod) {
+  /** If {@code change} alters what accepted instructions fix, returns the last period of those. */
+  private OptionalLong findLastFixedPeriod(DispatchEntry change, long timeMillis) {
     RulesetTimeline before = state.getMarket().getTimeline();
-    RulesetTimeline after = before.copy();
-    after.applyEntry(change);
-    return LongStream.rangeClosed(nextPeriod, findLastBookedPeriod())
-        .anyMatch(period -> before.usesMarketInputs(period) != after.usesMarketInputs(period));
+    RulesetTimeline after = previewChange(change);
+    long lastBilledPeriod =
+        Math.max(findLastScheduledPeriod(Long.MIN_VALUE), market.findLastCoveredPeriod());
+    long lastBookedPeriod = findLastScheduledPeriod(timeMillis);
+    OptionalLong result = OptionalLong.empty();
+    for (long period = state.getPeriod(timeMillis) + 1; period <= lastBilledPeriod; period++) {
+      Ruleset previous = before.findRuleset(period).orElse(null);
+      if (previous == null) {
+        continue;
+      }
+      Ruleset next = after.findRuleset(period).orElseThrow();
+      if (!previous.keepsAlgorithm(next)) {
+        return OptionalLong.of(lastBilledPeriod);
+      }
+      if (period <= lastBookedPeriod && !previous.keepsParameters(next)) {
+        result = OptionalLong.of(lastBookedPeriod);
+      }
+    }
+    return result;
   }
 
-  private long findLastBookedPeriod() {
+  private RulesetTimeline previewChange(DispatchEntry change) {
+    RulesetTimeline timeline = state.getMarket().getTimeline().copy();
+    timeline.applyEntry(change);
+    return timeline;
+  }
+
+  /** Returns the last period of the spans that start after {@code afterMillis}, or 0. */
+  private long findLastScheduledPeriod(long afterMillis) {
     Schedule schedule = scheduleSupplier.get();
     return IntStream.range(0, state.getRegionCount())
         .mapToObj(schedule::getLevels)
-        .filter(levels -> !levels.isEmpty())
+        .filter(levels -> !levels.isEmpty() && levels.getLast().span().startMillis() > afterMillis)
         .mapToLong(levels -> state.getPeriod(levels.getLast().span().endMillis() - 1))
         .max()
         .orElse(0);

@@ -11,8 +11,10 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketImport.Result;
 import com.rubicell.dispatch.request.MarketValues;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.Test;
 /** The leader's rules for rulesets and prices, with unapplied entries and across failover. */
 class MarketInputTest {
   private static final String CALLER = "administrator:test";
+  private static final String FIXED_RULESET_DETAIL =
+      "cannot change once an accepted instruction covers it";
   private static final Ruleset GB_BALANCING = new Ruleset.GbBalancing(2, 0, 30);
 
   private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
@@ -93,9 +97,7 @@ class MarketInputTest {
     importPrices(getCurrentPeriod() + 1);
     long endMillis = fixture.requireAccepted(fixture.createRequest("a", 1000, "north")).endMillis();
     long freePeriod = Math.ceilDiv(endMillis, DispatchFixture.PERIOD_SECONDS * 1000);
-    assertRejected(
-        "cannot change once an accepted instruction covers it",
-        publishRuleset(freePeriod - 1, GB_BALANCING));
+    assertRejected(FIXED_RULESET_DETAIL, publishRuleset(freePeriod - 1, GB_BALANCING));
     Committed committed =
         assertInstanceOf(
             Committed.class, publishRuleset(DispatchRequest.Append.NEXT_PERIOD, GB_BALANCING));
@@ -122,6 +124,92 @@ class MarketInputTest {
         fixture.appendEntry(new RulesetWithdrawal(CALLER, getCurrentPeriod())));
     assertRejected(
         "cannot return to a /1 algorithm", publishRuleset(period, Ruleset.createDefault(1, 10)));
+  }
+
+  @Test
+  void importedPricesThatEqualTheFixedOnesCarryForward() {
+    startGbBalancing();
+    long peakPeriod = getCurrentPeriod() + 3;
+    bookPeriod(peakPeriod + 1);
+
+    fixture.appendEntry(createPrices(peakPeriod, 500));
+    assertEquals(
+        Result.UNCHANGED, getResult(fixture.appendEntry(createPrices(peakPeriod + 1, 120))));
+
+    assertEquals(
+        List.of(500L, 120L), List.of(findOfferPrice(peakPeriod), findOfferPrice(peakPeriod + 2)));
+  }
+
+  @Test
+  void aCancelledBookingFixesTheRulesetThatBillsIt() {
+    long period = getCurrentPeriod() + 5;
+    importPrices(period);
+    assertInstanceOf(Committed.class, publishRuleset(period, GB_BALANCING));
+    bookPeriod(period);
+    new BookingFixture(fixture, 0).cancelInstruction("booking");
+
+    assertRejected(FIXED_RULESET_DETAIL, publishRuleset(period, Ruleset.createDefault(10)));
+    assertRejected(
+        FIXED_RULESET_DETAIL, fixture.appendEntry(new RulesetWithdrawal(CALLER, period)));
+    assertEquals(
+        Optional.of(period + 1),
+        assertInstanceOf(Committed.class, publishRuleset(period + 1, Ruleset.createDefault(10)))
+            .effectivePeriod());
+  }
+
+  @Test
+  void aBookingFixesTheParametersOfItsRuleset() {
+    long period = getCurrentPeriod() + 5;
+    bookPeriod(period);
+    var lenientRuleset =
+        new Ruleset.PayAsInstructed(Ruleset.LATEST_ALGORITHM_VERSION, 10, 9_000, 0, 30);
+
+    assertRejected(FIXED_RULESET_DETAIL, publishRuleset(period, lenientRuleset));
+    assertEquals(
+        Optional.of(period + 1),
+        assertInstanceOf(
+                Committed.class, publishRuleset(DispatchRequest.Append.NEXT_PERIOD, lenientRuleset))
+            .effectivePeriod());
+  }
+
+  @Test
+  void refusesAToleranceThatPaysAnIdleFleet() {
+    assertRejected(
+        "tolerance_bp must be from 0 to 9999",
+        publishRuleset(getCurrentPeriod() + 5, new Ruleset.PayAsInstructed(2, 10, 10_000, 0, 30)));
+  }
+
+  @Test
+  void aWithdrawalCannotReturnToGbBalancingWithoutPrices() {
+    startGbBalancing();
+    long period = getCurrentPeriod() + 5;
+    assertInstanceOf(Committed.class, publishRuleset(period, Ruleset.createDefault(10)));
+    fixture.appendEntry(
+        new FleetImportPart(
+            CALLER,
+            1,
+            0,
+            1,
+            Optional.empty(),
+            false,
+            List.of(
+                new FleetImportPart.Row(
+                    "west-1", "west", new BatteryRating(5000, 5000, 13_500, "")))));
+
+    assertRejected(
+        "for these regions: west", fixture.appendEntry(new RulesetWithdrawal(CALLER, period)));
+  }
+
+  private void bookPeriod(long period) {
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "booking",
+            fixture.simulation.getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.of(period * DispatchFixture.PERIOD_SECONDS * 1000),
+            new int[] {0, 2000},
+            new long[] {1000, 1000}));
   }
 
   private void startGbBalancing() {

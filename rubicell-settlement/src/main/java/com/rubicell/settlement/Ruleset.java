@@ -31,10 +31,13 @@ public sealed interface Ruleset {
       implements Ruleset {
     public static final String NAME = "pay-as-instructed";
 
+    /** Waives every shortfall, so that an idle fleet is paid in full. */
+    public static final int FULL_TOLERANCE_BP = 10_000;
+
     public PayAsInstructed {
       requireRange("algorithmVersion", algorithmVersion, 1, LATEST_ALGORITHM_VERSION);
       requireRange("assessment_window_s", assessmentWindowS, 1, 1800);
-      requireRange("tolerance_bp", toleranceBp, 0, 10_000);
+      requireRange("tolerance_bp", toleranceBp, 0, FULL_TOLERANCE_BP);
       requireRange("non_delivery_price", nonDeliveryPrice, 0, Money.MAX_PRICE);
       requireRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
     }
@@ -72,26 +75,42 @@ public sealed interface Ruleset {
 
   /** Needs no JSON library, whose loading would delay a verifier's registry by 0.3 s. */
   default byte[] toCanonicalJson() {
-    String parameters =
-        switch (this) {
-          case PayAsInstructed ruleset ->
-              "\"assessment_window_s\":"
-                  + ruleset.assessmentWindowS()
-                  + ",\"attribution_grace_s\":"
-                  + ruleset.attributionGraceS()
-                  + ",\"non_delivery_price\":\""
-                  + ruleset.nonDeliveryPrice()
-                  + "\",\"tolerance_bp\":"
-                  + ruleset.toleranceBp();
-          case GbBalancing ruleset ->
-              "\"attribution_grace_s\":"
-                  + ruleset.attributionGraceS()
-                  + ",\"provisional_system_price\":\""
-                  + ruleset.provisionalSystemPrice()
-                  + "\"";
-        };
-    return ("{\"algorithm\":\"" + version() + "\",\"parameters\":{" + parameters + "}}")
+    return ("{\"algorithm\":\"" + version() + "\",\"parameters\":{" + formatParameters() + "}}")
         .getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /**
+   * Returns whether {@code next} has this algorithm, or is its upgrade from version 1 to 2, which
+   * keeps the prices of open bookings.
+   */
+  default boolean keepsAlgorithm(Ruleset next) {
+    return getClass() == next.getClass()
+        && (algorithmVersion() == next.algorithmVersion()
+            || (algorithmVersion() == 1 && next.algorithmVersion() == 2));
+  }
+
+  default boolean keepsParameters(Ruleset next) {
+    return formatParameters().equals(next.formatParameters());
+  }
+
+  private String formatParameters() {
+    return switch (this) {
+      case PayAsInstructed ruleset ->
+          "\"assessment_window_s\":"
+              + ruleset.assessmentWindowS()
+              + ",\"attribution_grace_s\":"
+              + ruleset.attributionGraceS()
+              + ",\"non_delivery_price\":\""
+              + ruleset.nonDeliveryPrice()
+              + "\",\"tolerance_bp\":"
+              + ruleset.toleranceBp();
+      case GbBalancing ruleset ->
+          "\"attribution_grace_s\":"
+              + ruleset.attributionGraceS()
+              + ",\"provisional_system_price\":\""
+              + ruleset.provisionalSystemPrice()
+              + "\"";
+    };
   }
 
   default Digest computeDigest() {

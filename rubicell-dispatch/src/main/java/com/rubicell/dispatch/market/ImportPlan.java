@@ -55,25 +55,24 @@ public final class ImportPlan {
     for (RegionPrices prices : proposal.regions()) {
       int regionIndex = prices.regionIndex();
       Optional<RegionPrices> previous = ledger.findPrices(regionIndex, period, currentPeriod);
-      // A region without any prices would otherwise refuse instructions until the next period.
-      boolean isFirst =
-          previous.isEmpty()
-              && period == currentPeriod
-              && ledger.hasSpanRule(period)
-              && !ledger.hasUnknownPrices(period);
-      Optional<Result> refusal = findRefusal(regionIndex, isFirst);
+      Optional<Result> refusal =
+          findRefusal(regionIndex, ledger.acceptsFirstPrices(regionIndex, period, currentPeriod));
+      boolean isImported = ledger.getRegion(regionIndex).hasImportedPrices(period);
       boolean isEqual = previous.equals(Optional.of(prices));
       Result result;
-      if (refusal.isEmpty() && !ledger.getRegion(regionIndex).hasImportedPrices(period)) {
+      if (refusal.isEmpty() && !isImported) {
         result = Result.ADDED;
       } else {
         result = isEqual ? Result.UNCHANGED : refusal.orElse(Result.CHANGED);
       }
-      if (addValue(
-          regionIndex,
-          result,
-          previous.map(ImportPlan::listPrices).orElse(List.of()),
-          listPrices(prices))) {
+      boolean needsEntry =
+          addValue(
+              regionIndex,
+              result,
+              previous.map(ImportPlan::listPrices).orElse(List.of()),
+              listPrices(prices));
+      // Only imported prices carry forward, so those that repeat carried ones need an entry too.
+      if (needsEntry || (isEqual && !isImported && period >= currentPeriod)) {
         accepted.add(prices);
       }
     }

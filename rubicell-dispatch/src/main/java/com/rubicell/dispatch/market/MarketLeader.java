@@ -4,8 +4,10 @@ import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -40,6 +42,11 @@ public final class MarketLeader {
     return new ImportPlan(ledger, proposal, ledger.getPeriod(timeMillis));
   }
 
+  /** Returns the last period that can bill an accepted instruction, even a displaced one, or 0. */
+  public long findLastCoveredPeriod() {
+    return ledger.findLastCoveredPeriod();
+  }
+
   /** Returns why an instruction over {@code span} must be refused, if a region lacks prices. */
   public Optional<String> findMissingPrices(
       int[] regionIndexes, Span span, long timeMillis, IntFunction<String> regionIdFinder) {
@@ -66,12 +73,11 @@ public final class MarketLeader {
     Instruction instruction = MarketLedger.findPricedInstruction(decision).orElse(null);
     if (instruction != null) {
       for (long period : ledger.listMarketPeriods(instruction.getSpan())) {
-        if (instruction.regions().stream()
-            .anyMatch(
-                split ->
-                    findUnjournaledPrices(split.regionIndex(), period, timeMillis).isPresent())) {
-          carryPricesForward(period, timeMillis);
-        }
+        // Another region's prices would not be fixed, so a later import could leave them stale.
+        carryPricesForward(
+            instruction.regions().stream().map(RegionSplit::regionIndex).toList(),
+            period,
+            timeMillis);
       }
       ledger.applyEntry(decision);
     }
@@ -87,7 +93,7 @@ public final class MarketLeader {
       ledger.removePeriodsBefore(currentPeriod);
     }
     if (ledger.getTimeline().usesMarketInputs(currentPeriod + 1)) {
-      carryPricesForward(currentPeriod + 1, timeMillis);
+      carryPricesForward(ledger.getRegionIndexes(), currentPeriod + 1, timeMillis);
     }
   }
 
@@ -100,10 +106,9 @@ public final class MarketLeader {
         : prices;
   }
 
-  /** Covers every region, so that a burst of instructions needs one entry for each period. */
-  private void carryPricesForward(long period, long timeMillis) {
+  private void carryPricesForward(Collection<Integer> regionIndexes, long period, long timeMillis) {
     List<RegionPrices> regions = new ArrayList<>();
-    for (int regionIndex : ledger.getRegionIndexes()) {
+    for (int regionIndex : regionIndexes) {
       findUnjournaledPrices(regionIndex, period, timeMillis).ifPresent(regions::add);
     }
     if (!regions.isEmpty()) {

@@ -149,7 +149,9 @@ public final class MarketLedger {
                     timeline.findRuleset(period).map(Ruleset::version).orElse(""),
                     findPrices(regionIndex, period, currentPeriod),
                     getRegion(regionIndex).getBaseline(period),
-                    period <= currentPeriod || isFixed(regionIndex, period)))
+                    isFixed(regionIndex, period)
+                        || (period <= currentPeriod
+                            && !acceptsFirstPrices(regionIndex, period, currentPeriod))))
         .toList();
   }
 
@@ -202,6 +204,24 @@ public final class MarketLedger {
     return isFinal ? journaled : region.findLastImportedPrices(period);
   }
 
+  /**
+   * Without this exception, a region that lacks prices would refuse instructions until the next
+   * period.
+   */
+  boolean acceptsFirstPrices(int regionIndex, long period, long currentPeriod) {
+    return period == currentPeriod
+        && hasSpanRule(period)
+        && !hasUnknownPrices(period)
+        && findPrices(regionIndex, period, currentPeriod).isEmpty();
+  }
+
+  long findLastCoveredPeriod() {
+    return marketByRegion.values().stream()
+        .mapToLong(RegionMarket::getLastCoveredPeriod)
+        .max()
+        .orElse(0);
+  }
+
   boolean isFixed(int regionIndex, long period) {
     return getRegion(regionIndex).isCovered(period) && hasSpanRule(period);
   }
@@ -240,9 +260,18 @@ public final class MarketLedger {
 
   private void markCovered(Instruction instruction) {
     for (long period : listMarketPeriods(instruction.getSpan())) {
-      instruction
-          .regions()
-          .forEach(split -> getOrAddRegion(split.regionIndex()).markCovered(period));
+      markCovered(instruction, period);
     }
+    // Version 1 carries a replaced instruction until its end, so a later gb-balancing/1 would bill
+    // it.
+    long lastPeriod =
+        Math.min(getPeriod(instruction.getEndMillis() - 1), timeline.getFirstSpanRulePeriod() - 1);
+    if (lastPeriod >= getPeriod(instruction.startMillis())) {
+      markCovered(instruction, lastPeriod);
+    }
+  }
+
+  private void markCovered(Instruction instruction, long period) {
+    instruction.regions().forEach(split -> getOrAddRegion(split.regionIndex()).markCovered(period));
   }
 }

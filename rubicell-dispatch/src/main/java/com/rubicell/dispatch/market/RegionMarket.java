@@ -78,6 +78,11 @@ final class RegionMarket {
     return coveredPeriods.contains(period);
   }
 
+  /** Returns 0 if no period is covered. */
+  long getLastCoveredPeriod() {
+    return coveredPeriods.isEmpty() ? 0 : coveredPeriods.last();
+  }
+
   /** Returns {@link Long#MAX_VALUE} if no prices were imported. */
   long getFirstPricedPeriod() {
     return importedPrices.isEmpty() ? Long.MAX_VALUE : importedPrices.firstKey();

@@ -7,11 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Span;
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The prices of a cluster that still has {@code gb-balancing/1}, with periods of 10 s. */
@@ -49,12 +53,57 @@ class MarketLeaderTest {
     assertFalse(isRefused(leader, 1, new Span(20_000, 30_000), 20_000));
   }
 
-  private MarketLeader createLeader(List<Long> unknownPricePeriods) {
-    var ruleset = new RulesetEntry("test", 0, new Ruleset.GbBalancing(1, 0, 0).toCanonicalJson());
+  @Test
+  void aBegunPeriodIsNotFixedWhileItCanTakeARegionsFirstPrices() {
+    MarketLedger ledger = createLedger(2, List.of());
+
+    assertTrue(ledger.listValues(0, 5, 1, 5).getFirst().isFixed());
+    assertFalse(ledger.listValues(1, 5, 1, 5).getFirst().isFixed());
+  }
+
+  @Test
+  void aBookingOfAnotherRegionLeavesNoStalePricesAfterAnOutage() {
+    MarketLedger ledger = createLedger(2, List.of());
+    ledger.applyEntry(new BidOfferPrices("test", 1, List.of(new RegionPrices(1, 120, 80))));
+    MarketLeader leader = createLeader(ledger);
+    long[] watts = {1000, 1000};
+    leader.prepareDecision(
+        new Instruction(
+            "booking",
+            "test",
+            Digest.ZERO,
+            0,
+            0,
+            false,
+            Optional.of(50_000L),
+            50_000,
+            new int[] {0, 2000},
+            watts,
+            List.of(new RegionSplit(1, watts, new byte[2], List.of(new byte[0])))),
+        0);
+    var newPrices = new RegionPrices(0, 150, 90);
+    leader.appendEntry(new BidOfferPrices("test", 2, List.of(newPrices)), 0);
+    entries.forEach(ledger::applyEntry);
+
+    assertEquals(Optional.of(newPrices), ledger.findPrices(0, 5, 5));
+  }
+
+  private static MarketLedger createLedger(int algorithmVersion, List<Long> unknownPricePeriods) {
+    var ruleset =
+        new RulesetEntry(
+            "test", 0, new Ruleset.GbBalancing(algorithmVersion, 0, 0).toCanonicalJson());
     var ledger =
         new MarketLedger(
             10_000, List.of(ruleset), MarketLedger.Snapshot.createEmpty(unknownPricePeriods));
     ledger.applyEntry(new BidOfferPrices("test", 1, PRICES));
+    return ledger;
+  }
+
+  private MarketLeader createLeader(List<Long> unknownPricePeriods) {
+    return createLeader(createLedger(1, unknownPricePeriods));
+  }
+
+  private MarketLeader createLeader(MarketLedger ledger) {
     return new MarketLeader(
         ledger,
         (entry, _) -> {

@@ -178,15 +178,15 @@ def settle_gb_balancing(inputs: PeriodInputs, region: RegionInputs, metered_j: i
     }
     rounder = _AmountRounder(inputs)
     amounts = {name: rounder.round_amount(value) for name, value in scaled_amounts.items()}
+    net_pence = sum(amounts.values())
+    unbounded = {"offer_j": offer_j, "bid_j": bid_j, **{name: amounts.pop(name) for name in ("offer_pence", "bid_pence")}}
     members = format_decimals(
         offer_price=offer_price,
         bid_price=bid_price,
         baseline_j=sum(baseline),
-        offer_j=offer_j,
-        bid_j=bid_j,
         non_delivered_offer_j=non_delivered_offer_j,
         non_delivered_bid_j=non_delivered_bid_j,
         imbalance_j=imbalance_j,
         **amounts,
     )
-    return sum(amounts.values()), {"gb_balancing": members}
+    return net_pence, {"gb_balancing": members | {name: str(value) for name, value in unbounded.items()}}

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 from bundle import Bundle
 from closing_range import JournaledDigest
@@ -72,7 +72,8 @@ class Audit:
         self._trust = trust
         self._pinned_rulesets = pinned_rulesets
         self._stored_checkpoint = checkpoint
-        self._is_checkpoint_connected = False
+        self._tree_sizes_by_seal: dict[int, tuple[int, int]] = {}
+        self._connected_seals: set[int] = set()
         self._receipts = receipts
         self._roots: dict[int, bytes] = {}
         self._seals: dict[int, Seal] = {}
@@ -131,17 +132,31 @@ class Audit:
             require_equal("size", checkpoint.size, frontier.size)
         require_equal("checkpoint.txt and merkle-frontier.txt disagree: root", checkpoint.root, frontier.compute_root())
         roots[checkpoint.size] = checkpoint.root
+        self._tree_sizes_by_seal[replay.seal.number] = previous_cut.entry_index, checkpoint.size
 
         for size, root in roots.items():
             require(self._roots.setdefault(size, root) == root, f"forked history: two bundles differ at size {size}")
         if stored and stored.size in roots:
             require_equal("forked history: the root of the stored checkpoint", stored.root, roots[stored.size])
-            self._is_checkpoint_connected = True
+            self._connected_seals.add(replay.seal.number)
         elif stored and (bundle.directory / PROOF_FILE).exists():
             proof = bundle.read_file(PROOF_FILE, MAX_TRUST_FILE_BYTES)
             with prefix_errors(PROOF_FILE):
-                check_consistency_proof(proof, stored, checkpoint)
-            self._is_checkpoint_connected = True
+                if check_consistency_proof(proof, stored, checkpoint):
+                    self._connected_seals.add(replay.seal.number)
+
+    def _find_checkpoint_failures(self, stored: Checkpoint) -> Iterator[str]:
+        """In each chain of consecutive seals, the nearest bundle on each side of `stored` must be connected with it."""
+        sizes = self._tree_sizes_by_seal
+        for _, chain in groupby(enumerate(sorted(self._seals)), key=lambda pair: pair[1] - pair[0]):
+            numbers = [number for _, number in chain if number in sizes]
+            earlier = [number for number in numbers if sizes[number][0] < stored.size]
+            later = [number for number in numbers if sizes[number][1] >= stored.size]
+            if unconnected := {*earlier[-1:], *later[:1]} - self._connected_seals:
+                yield (
+                    f"no bundle covers the stored checkpoint of tree size {stored.size}, or no {PROOF_FILE} connects it"
+                    f" with the bundle of seal {min(unconnected)}; export with --checkpoint"
+                )
 
     def _record_replay(self, bundle: Bundle, replay: Replay) -> None:
         for number, seal in bundle.seals.items():
@@ -199,11 +214,8 @@ class Audit:
         failures, periods_awaiting_revision = self._check_seals_for_withheld_revisions()
         failures += self._find_digest_failures()
         stored = self._stored_checkpoint
-        if stored and not self._is_checkpoint_connected:
-            failures.append(
-                f"no bundle covers the stored checkpoint of tree size {stored.size} or has a {PROOF_FILE};"
-                " export with --checkpoint"
-            )
+        if stored:
+            failures += self._find_checkpoint_failures(stored)
         # A correction of a period outside the span does not extend the span.
         first, last = min(self._periods_with_revision_zero, default=0), max(self._periods_with_revision_zero, default=0)
         if has_every_period and (gaps := _list_gaps(period for period in self._periods if first <= period <= last)):

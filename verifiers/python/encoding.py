@@ -61,6 +61,11 @@ def format_decimals(**members: int) -> JsonObject:
     return {name: str(check_range(name, value, -(2**63), 2**63 - 1)) for name, value in members.items()}
 
 
+def saturate_integer(value: int) -> int:
+    """Return the signed 64-bit integer that is nearest to `value`."""
+    return max(-(2**63), min(value, 2**63 - 1))
+
+
 def encode_json(value: JsonObject) -> bytes:
     """Return the RFC 8785 form of `value`, which has ASCII member names and no fractions."""
     return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode()

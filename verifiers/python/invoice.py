@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from encoding import JsonObject, format_decimals
+from encoding import JsonObject, format_decimals, saturate_integer
 from replay import RevisionSummary
 from statement import escape_csv_id
 
@@ -21,18 +21,19 @@ def compute_invoice(periods: Iterable[tuple[str, list[RevisionSummary]]], earlie
                 period_count=1,
                 net_pence=net_pence,
                 previous_pence=previous_pence,
-                adjustment_pence=net_pence - previous_pence if earlier else 0,
+                adjustment_pence=saturate_integer(net_pence - previous_pence) if earlier else 0,
             )
-    rows = [
+    rows: list[JsonObject] = [
         {
             "settlement_date": settlement_date,
             "region_id": region_id,
             "period_count": row["period_count"],
-            **format_decimals(**{name: row[name] for name in AMOUNT_NAMES}),
+            **format_decimals(**{name: saturate_integer(row[name]) for name in AMOUNT_NAMES}),
         }
         for (settlement_date, region_id), row in sorted(sums.items())
     ]
-    return {"rows": rows, **format_decimals(**{name: sum(row[name] for row in sums.values()) for name in AMOUNT_NAMES})}
+    totals = {name: saturate_integer(sum(int(row[name]) for row in rows)) for name in AMOUNT_NAMES}
+    return {"rows": rows, **format_decimals(**totals)}
 
 
 def encode_invoice_csv(invoice: JsonObject) -> bytes:

@@ -73,11 +73,13 @@ class Frontier:
         return root
 
 
-def check_consistency_proof(content: bytes, first: Checkpoint, second: Checkpoint) -> None:
-    """Check that the smaller of two trees is a prefix of the larger."""
+def check_consistency_proof(content: bytes, first: Checkpoint, second: Checkpoint) -> bool:
+    """Check that the smaller of two trees is a prefix of the larger. Return False if the proof is for another size."""
     older, newer = sorted((first, second))
     size, hashes = _parse_hash_list(content)
-    require(0 < size == older.size, f"the proof is for size {size}, but the smaller checkpoint has size {older.size}")
+    check_range("size", size, 1, 2**63 - 1)
+    if size != older.size:
+        return False
     span_ends = []
     start, end = 0, newer.size
     while end != size:
@@ -101,5 +103,7 @@ def check_consistency_proof(content: bytes, first: Checkpoint, second: Checkpoin
             new_root = _hash_children(new_root, span_hash)
     require(
         (old_root, new_root) == (older.root, newer.root),
-        f"forked history: the tree of size {newer.size} does not extend the tree of size {older.size}",
+        f"forked history: the tree of size {newer.size} does not extend the tree of size {older.size}"
+        + (", unless the bundle was exported with another --checkpoint" if first.size > second.size else ""),
     )
+    return True

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
-from encoding import JsonObject, format_decimals
+from encoding import JsonObject, format_decimals, saturate_integer
 from entries import CancellationEntry, EntryType, Header, InstructionEntry
 from errors import VerificationError
 from receipts import Receipt, check_request
@@ -54,7 +54,7 @@ class ReceiptAudit:
             receipts = self._receipts.get(index, [])
             document = {
                 "instruction_id": item.instruction_id,
-                **format_decimals(entry_index=index, amount_pence=item.amount_pence),
+                **format_decimals(entry_index=index, amount_pence=saturate_integer(item.amount_pence)),
                 **({} if item.caller is None else {"caller": item.caller}),
             }
             if not receipts or item.caller is not None:
@@ -117,7 +117,7 @@ class ReceiptAudit:
                 for receipt in receipts:
                     self._compare_field(receipt, "instruction_id", receipt.instruction_id, span.instruction_id)
                 item = self._unconfirmed.setdefault(index, _Unconfirmed(span.instruction_id))
-                item.amount_pence += pence_by_index.get(index, region_pence)
+                item.amount_pence += pence_by_index.get(index, saturate_integer(region_pence))
 
     def _compare_field(self, receipt: Receipt, field_name: str, expected: str, actual: str) -> None:
         if expected != actual:

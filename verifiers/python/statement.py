@@ -7,7 +7,7 @@ from datetime import date, datetime, timedelta, timezone
 from typing import NamedTuple
 
 from algorithms import get_system_price, settle_gb_balancing, settle_pay_as_instructed
-from encoding import JsonObject, check_range, compute_hash, encode_json, format_decimals
+from encoding import JsonObject, check_range, compute_hash, encode_json, format_decimals, saturate_integer
 from entries import MAX_S, Cut, Seal
 from period_inputs import FleetTotals, PeriodInputs
 
@@ -118,7 +118,7 @@ def _settle_regions(inputs: PeriodInputs) -> list[JsonObject]:
         decimals = format_decimals(
             readings_counted=sum(totals.reading_counts[index] for index in indexes),
             readings_expected=sum(registry.batteries[index].expected_count for index in indexes),
-            net_pence=net_pence,
+            net_pence=saturate_integer(net_pence),
         )
         regions.append({"region_id": region_id, "energy": energy, **decimals, **details})
     return regions
@@ -138,9 +138,11 @@ def _format_correction(regions: list[JsonObject], previous: Revision) -> JsonObj
     for region in regions:
         old_figures = previous_figures.get(region["region_id"], {})
         differences = {name: value - old_figures.get(name, 0) for name, value in get_figures(region).items()}
+        differences["net_pence"] = saturate_integer(differences["net_pence"])
         if any(differences.values()):
             changed_regions.append({"region_id": region["region_id"], **format_decimals(**differences)})
             totals = {name: total + differences[name] for name, total in totals.items()}
+    totals["net_pence"] = saturate_integer(totals["net_pence"])
     return {"previous_revision_digest": previous.digest.hex(), "regions": changed_regions, **format_decimals(**totals)}
 
 
@@ -167,7 +169,7 @@ def build_revision(inputs: PeriodInputs, seal: Seal, ranges: list[JournalRange],
         "energy": _format_energy(inputs.get_totals(), range(len(inputs.registry.batteries))),
         "batteries_csv_digest": compute_hash(batteries_csv).hex(),
         "regions": regions,
-        **format_decimals(period=inputs.registry.period, net_pence=net_pence),
+        **format_decimals(period=inputs.registry.period, net_pence=saturate_integer(net_pence)),
         **_format_labels(inputs.start_s, inputs.period_seconds),
         **_format_ranges(ranges),
     }

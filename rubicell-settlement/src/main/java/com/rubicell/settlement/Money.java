@@ -21,8 +21,8 @@ public final class Money {
   }
 
   /** Rounds a sum of results of {@link #computeValue} to pence. */
-  public static long roundToPence(BigInteger value) {
-    return Rounding.divideAndRound(value, VALUE_PER_PENNY);
+  public static BigInteger roundToPence(BigInteger value) {
+    return Rounding.divideUnbounded(value, VALUE_PER_PENNY);
   }
 
   public static long computePence(long joules, long price) {
@@ -30,7 +30,7 @@ public final class Money {
     boolean isExact = Math.multiplyHigh(joules, price) == value >> (Long.SIZE - 1);
     return isExact
         ? Rounding.divideAndRound(value, VALUE_PER_PENNY.longValue())
-        : roundToPence(computeValue(joules, price));
+        : roundToPence(computeValue(joules, price)).longValueExact();
   }
 
   /** Formats an amount for display, such as {@code -12.30 GBP}. */

@@ -16,11 +16,15 @@ public final class Rounding {
   }
 
   public static long divideAndRound(BigInteger numerator, BigInteger denominator) {
+    return divideUnbounded(numerator, denominator).longValueExact();
+  }
+
+  static BigInteger divideUnbounded(BigInteger numerator, BigInteger denominator) {
     if (numerator.bitLength() < Long.SIZE && denominator.bitLength() < Long.SIZE) {
-      return divideAndRound(numerator.longValue(), denominator.longValue());
+      return BigInteger.valueOf(divideAndRound(numerator.longValue(), denominator.longValue()));
     }
     BigInteger magnitude =
         numerator.abs().shiftLeft(1).add(denominator).divide(denominator.shiftLeft(1));
-    return (numerator.signum() < 0 ? magnitude.negate() : magnitude).longValueExact();
+    return numerator.signum() < 0 ? magnitude.negate() : magnitude;
   }
 }

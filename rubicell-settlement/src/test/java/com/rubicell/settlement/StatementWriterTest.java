@@ -11,6 +11,7 @@ import com.rubicell.settlement.statement.PayAsInstructedResult.Line;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settlement.statement.Statement.Region;
 import com.rubicell.settlement.statement.StatementWriter;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +46,19 @@ class StatementWriterTest {
                 energy,
                 3,
                 null,
-                new GbBalancingResult(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)));
+                new GbBalancingResult(
+                    1,
+                    2,
+                    3,
+                    BigInteger.valueOf(4),
+                    BigInteger.valueOf(5),
+                    6,
+                    7,
+                    8,
+                    BigInteger.valueOf(9),
+                    BigInteger.TEN,
+                    11,
+                    12)));
     var range = new JournalRange(1, 2, 3, createDigest(4), 5, createDigest(6));
     var totals = new Statement.RegionTotals("a", 1, 2, 3);
     var statement =

@@ -133,7 +133,10 @@ class MarketInputsTest {
         waitForStatement(period, _ -> true).regions().getFirst().gbBalancing();
     assertEquals(
         List.of(3000L, 9000L, 3L),
-        List.of(settled.baselineJ(), settled.offerJ(), settled.offerPence()));
+        List.of(
+            settled.baselineJ(),
+            settled.offerJ().longValueExact(),
+            settled.offerPence().longValueExact()));
     fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
   }
 

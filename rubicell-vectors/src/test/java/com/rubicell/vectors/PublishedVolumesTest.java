@@ -65,7 +65,7 @@ class PublishedVolumesTest {
         bidJoulesByKey.put(
             new VolumeKey(
                 statement.settlementDate(), statement.settlementPeriod(), region.regionId()),
-            region.gbBalancing().bidJ());
+            region.gbBalancing().bidJ().longValueExact());
       }
     }
 

@@ -120,7 +120,10 @@ class RandomJournalsTest {
         GbBalancingResult result = region.gbBalancing();
         assertEquals(
             model.computeGbVolumes(region.regionId()),
-            List.of(result.baselineJ(), result.offerJ(), result.bidJ()));
+            List.of(
+                result.baselineJ(),
+                result.offerJ().longValueExact(),
+                result.bidJ().longValueExact()));
       }
     }
   }

@@ -21,6 +21,7 @@ import com.rubicell.settlement.statement.Statement.AppliedSystemPrice;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -95,13 +96,13 @@ class SettlementCasesTest {
             12_000_000,
             8_000_000,
             0,
-            6_840_000_000L,
-            -1_440_000_000,
+            BigInteger.valueOf(6_840_000_000L),
+            BigInteger.valueOf(-1_440_000_000),
             540_000_000,
             0,
             540_000_000,
-            22_800,
-            -3200,
+            BigInteger.valueOf(22_800),
+            BigInteger.valueOf(-3200),
             -368,
             -1433),
         revisions.get(0).regions().getFirst().gbBalancing());
@@ -132,7 +133,18 @@ class SettlementCasesTest {
     long bidJoules = -3_600_000_000L;
     assertEquals(
         new GbBalancingResult(
-            0, 4_000_000, 0, 0, bidJoules, 0, bidJoules, bidJoules, 0, -4000, -6000, 10_000),
+            0,
+            4_000_000,
+            0,
+            BigInteger.ZERO,
+            BigInteger.valueOf(bidJoules),
+            0,
+            bidJoules,
+            bidJoules,
+            BigInteger.ZERO,
+            BigInteger.valueOf(-4000),
+            -6000,
+            10_000),
         revisions.get(0).regions().getFirst().gbBalancing());
     assertEquals(-5000, revisions.get(1).netPence());
   }

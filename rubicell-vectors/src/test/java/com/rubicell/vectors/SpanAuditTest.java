@@ -212,6 +212,45 @@ class SpanAuditTest {
   }
 
   @Test
+  void rejectsBundlesAfterTheLastOneThatHasAProof() throws IOException {
+    Path checkpoint = getBundle(4, 0).resolve(SignedCheckpoint.FILE_NAME);
+    Object[] arguments = {
+      getBundle(0, 0), getBundle(1, 0), getBundle(2, 0), "--checkpoint", checkpoint
+    };
+    Files.writeString(
+        getBundle(0, 0).resolve(ConsistencyProof.FILE_NAME), createProof(6, 12).format());
+    assertResult(1, "with the bundle of seal 3;", arguments);
+
+    Files.writeString(
+        getBundle(2, 0).resolve(ConsistencyProof.FILE_NAME), createProof(10, 12).format());
+    assertResult(0, "checkpoint is consistent", arguments);
+  }
+
+  @Test
+  void rejectsASampledBundleThatNothingConnectsWithAnOlderCheckpoint() throws IOException {
+    Path checkpoint = getBundle(0, 0).resolve(SignedCheckpoint.FILE_NAME);
+    Object[] arguments = {getBundle(0, 0), getBundle(4, 0), "--sample", "--checkpoint", checkpoint};
+    assertResult(1, "with the bundle of seal 5;", arguments);
+
+    Files.writeString(
+        getBundle(4, 0).resolve(ConsistencyProof.FILE_NAME), createProof(6, 12).format());
+    assertResult(0, "checkpoint is consistent", arguments);
+  }
+
+  @Test
+  void ignoresAProofForAnotherCheckpoint() throws IOException {
+    Files.writeString(
+        getBundle(4, 0).resolve(ConsistencyProof.FILE_NAME), createProof(6, 12).format());
+
+    assertResult(
+        0,
+        "checkpoint is consistent",
+        bundles,
+        "--checkpoint",
+        getBundle(1, 0).resolve(SignedCheckpoint.FILE_NAME));
+  }
+
+  @Test
   void totalsTheLatestRevisionsAndTheAdjustmentsSinceACheckpoint() throws IOException {
     for (Verifier verifier : Verifier.values()) {
       Path invoice = directory.resolve(verifier + ".csv");

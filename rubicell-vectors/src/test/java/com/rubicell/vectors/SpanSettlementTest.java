@@ -11,6 +11,7 @@ import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,7 +94,9 @@ class SpanSettlementTest {
             .regions()
             .getFirst()
             .gbBalancing();
-    assertEquals(List.of(60_000_000L, expectedBidJoules), List.of(result.offerJ(), result.bidJ()));
+    assertEquals(
+        List.of(60_000_000L, expectedBidJoules),
+        List.of(result.offerJ().longValueExact(), result.bidJ().longValueExact()));
   }
 
   @Test
@@ -112,7 +115,7 @@ class SpanSettlementTest {
             });
     assertEquals(5, statements.getFirst().regions().getFirst().gbBalancing().offerPrice());
     GbBalancingResult ceased = statements.getLast().regions().getFirst().gbBalancing();
-    assertEquals(-60_000_000L, ceased.bidJ());
+    assertEquals(-60_000_000L, ceased.bidJ().longValueExact());
     assertEquals(7, ceased.offerPrice(), "without prices, the instruction's own price applies");
   }
 
@@ -130,7 +133,8 @@ class SpanSettlementTest {
     assertEquals(
         List.of(1800L, 0L, 0L),
         statements.stream()
-            .map(statement -> statement.regions().getFirst().gbBalancing().offerJ())
+            .map(
+                statement -> statement.regions().getFirst().gbBalancing().offerJ().longValueExact())
             .toList());
   }
 
@@ -188,13 +192,13 @@ class SpanSettlementTest {
             12_000_000,
             8_000_000,
             0,
-            243_000_000,
-            -64_800_000,
+            BigInteger.valueOf(243_000_000),
+            BigInteger.valueOf(-64_800_000),
             178_200_000,
             0,
             178_200_000,
-            810,
-            -144,
+            BigInteger.valueOf(810),
+            BigInteger.valueOf(-144),
             -99,
             -495),
         settleJournals(

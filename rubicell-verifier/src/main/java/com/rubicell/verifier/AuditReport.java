@@ -53,6 +53,16 @@ public record AuditReport(
       return gaps;
     }
 
+    /** Lists the longest ranges of consecutive {@code numbers}. */
+    static List<Range> listRuns(SortedSet<Long> numbers) {
+      var runs = new ArrayList<Range>();
+      for (long number : numbers) {
+        boolean continuesRun = !runs.isEmpty() && runs.getLast().last == number - 1;
+        runs.add(new Range(continuesRun ? runs.removeLast().first : number, number));
+      }
+      return runs;
+    }
+
     public static String formatRanges(List<Range> ranges) {
       return ranges.stream()
           .map(range -> range.first + (range.last == range.first ? "" : " to " + range.last))

@@ -23,8 +23,10 @@ import com.rubicell.verifier.trust.TrustInputs;
 import com.rubicell.verifier.trust.TrustVerifier;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -48,6 +50,7 @@ public final class BundleVerifier {
   private final List<Digest> pinnedRulesets;
   private final int threadCount;
   private final NavigableMap<Long, SealedRanges> sealByNumber = new TreeMap<>();
+  private final Map<Long, Digest> sealHashByNumber = new HashMap<>();
   private final NavigableMap<Long, VerifiedPeriod> latestByPeriod = new TreeMap<>();
   private final List<StatementDigest> journaledDigests = new ArrayList<>();
   private final RegistryCache registryCache = new RegistryCache();
@@ -179,7 +182,9 @@ public final class BundleVerifier {
     var failures = new LinkedHashSet<String>();
     SortedSet<Long> periodsAwaitingRevision = checkSealsForWithheldRevisions(failures);
     journaledDigests.forEach(journaled -> findDigestFailure(journaled).ifPresent(failures::add));
-    trustVerifier.findCheckpointFailure().ifPresent(failures::add);
+    for (Range chain : Range.listRuns(collectSeals().navigableKeySet())) {
+      trustVerifier.findCheckpointFailure(chain.first(), chain.last()).ifPresent(failures::add);
+    }
 
     List<Range> gaps = Range.listGaps(latestByPeriod.navigableKeySet());
     // A correction of a period outside the span does not extend the span.
@@ -242,20 +247,22 @@ public final class BundleVerifier {
 
   private void recordSeal(SealedRanges sealedRanges) {
     long number = sealedRanges.seal().number();
-    SealedRanges known = sealByNumber.putIfAbsent(number, sealedRanges);
-    SealedRanges previous = sealByNumber.get(number - 1);
-    SealedRanges next = sealByNumber.get(number + 1);
-    if ((known != null && !known.header().equals(sealedRanges.header()))
-        || (previous != null && !isChained(previous, sealedRanges))
-        || (next != null && !isChained(sealedRanges, next))) {
+    sealByNumber.putIfAbsent(number, sealedRanges);
+    if (!recordSealHash(number, sealedRanges.header().computeHash())
+        || !recordSealHash(number - 1, sealedRanges.seal().previousSealHash())
+        || !sealedRanges
+            .previousSeal()
+            .map(previous -> recordSealHash(number - 2, previous.previousSealHash()))
+            .orElse(true)) {
       throw new VerificationException(
           SealFiles.getSealPath(number),
           "forked history: another bundle has a different chain of seals");
     }
   }
 
-  private static boolean isChained(SealedRanges previous, SealedRanges next) {
-    return next.seal().previousSealHash().equals(previous.header().computeHash());
+  /** Returns false if another bundle gave that seal a different hash. */
+  private boolean recordSealHash(long sealNumber, Digest hash) {
+    return sealHashByNumber.computeIfAbsent(sealNumber, _ -> hash).equals(hash);
   }
 
   /** Returns the periods with later inputs for which no revision is due yet. */

@@ -13,7 +13,7 @@ import java.math.BigInteger;
 final class AmountRounder {
   private final boolean roundsOnce;
   private BigInteger totalValue = BigInteger.ZERO;
-  private long totalPence;
+  private BigInteger totalPence = BigInteger.ZERO;
 
   AmountRounder(Ruleset ruleset) {
     roundsOnce = ruleset.algorithmVersion() >= 2;
@@ -21,18 +21,18 @@ final class AmountRounder {
 
   long roundProduct(long joules, long price) {
     return roundsOnce
-        ? roundValue(Money.computeValue(joules, price))
+        ? roundValue(Money.computeValue(joules, price)).longValueExact()
         : Money.computePence(joules, price);
   }
 
   /** Takes a sum of results of {@link Money#computeValue}. */
-  long roundValue(BigInteger value) {
+  BigInteger roundValue(BigInteger value) {
     if (!roundsOnce) {
       return Money.roundToPence(value);
     }
-    long previousPence = totalPence;
+    BigInteger previousPence = totalPence;
     totalValue = totalValue.add(value);
     totalPence = Money.roundToPence(totalValue);
-    return Math.subtractExact(totalPence, previousPence);
+    return totalPence.subtract(previousPence);
   }
 }

@@ -1,6 +1,6 @@
 package com.rubicell.settlement.algorithm;
 
-import com.rubicell.settlement.Money;
+import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import java.math.BigInteger;
@@ -19,8 +19,8 @@ public final class GbBalancingAlgorithm {
   /** The schedule equals the baseline from this second offset on. */
   private int scheduleEndSecond;
 
-  private long offerJoules;
-  private long bidJoules;
+  private final ExactSum offerJoules = new ExactSum();
+  private final ExactSum bidJoules = new ExactSum();
 
   /** The prices of one region and period. */
   public record Prices(long offerPrice, long bidPrice, long systemPrice) {}
@@ -107,37 +107,46 @@ public final class GbBalancingAlgorithm {
   }
 
   private void setLevel(int second, long joules) {
-    long change = Math.subtractExact(joules, scheduledJoules[second]);
-    scheduledJoules[second] = joules;
-    offerJoules = Math.addExact(offerJoules, Math.max(change, 0));
-    bidJoules = Math.addExact(bidJoules, Math.min(change, 0));
+    long previousJoules = scheduledJoules[second];
+    if (joules != previousJoules) {
+      ExactSum volume = joules > previousJoules ? offerJoules : bidJoules;
+      volume.add(joules);
+      volume.subtract(previousJoules);
+      scheduledJoules[second] = joules;
+    }
   }
 
   public GbBalancingResult computeResult(Ruleset ruleset, long deliveredJoules, Prices prices) {
-    long baseline = Arrays.stream(baselineJoules).reduce(0, Math::addExact);
-    long accepted = offerJoules + bidJoules;
-    long gap = Math.subtractExact(Math.addExact(baseline, accepted), deliveredJoules);
-    long nonDeliveredOffer = Math.clamp(gap, 0, offerJoules);
-    long nonDeliveredBid = Math.clamp(gap, bidJoules, 0);
-    long imbalance = Math.clamp(accepted, nonDeliveredBid, nonDeliveredOffer);
-    long offerMargin = Math.max(Math.subtractExact(prices.offerPrice(), prices.systemPrice()), 0);
-    long bidMargin = Math.min(Math.subtractExact(prices.bidPrice(), prices.systemPrice()), 0);
+    var baseline = new ExactSum();
+    Arrays.stream(baselineJoules).forEach(baseline::add);
+    BigInteger offer = offerJoules.getValue();
+    BigInteger bid = bidJoules.getValue();
+    BigInteger accepted = offer.add(bid);
+    BigInteger gap =
+        baseline.getValue().add(accepted).subtract(BigInteger.valueOf(deliveredJoules));
+    BigInteger nonDeliveredOffer = gap.max(BigInteger.ZERO).min(offer);
+    BigInteger nonDeliveredBid = gap.min(BigInteger.ZERO).max(bid);
+    BigInteger imbalance = accepted.min(nonDeliveredOffer).max(nonDeliveredBid);
+    var offerPrice = BigInteger.valueOf(prices.offerPrice());
+    var bidPrice = BigInteger.valueOf(prices.bidPrice());
+    var systemPrice = BigInteger.valueOf(prices.systemPrice());
+    BigInteger offerMargin = offerPrice.subtract(systemPrice).max(BigInteger.ZERO);
+    BigInteger bidMargin = bidPrice.subtract(systemPrice).min(BigInteger.ZERO);
     BigInteger nonDeliveryValue =
-        Money.computeValue(nonDeliveredOffer, offerMargin)
-            .add(Money.computeValue(nonDeliveredBid, bidMargin));
+        nonDeliveredOffer.multiply(offerMargin).add(nonDeliveredBid.multiply(bidMargin));
     var rounder = new AmountRounder(ruleset);
     return new GbBalancingResult(
         prices.offerPrice(),
         prices.bidPrice(),
-        baseline,
-        offerJoules,
-        bidJoules,
-        nonDeliveredOffer,
-        nonDeliveredBid,
-        imbalance,
-        rounder.roundProduct(offerJoules, prices.offerPrice()),
-        rounder.roundProduct(bidJoules, prices.bidPrice()),
-        rounder.roundValue(nonDeliveryValue.negate()),
-        rounder.roundValue(Money.computeValue(imbalance, prices.systemPrice()).negate()));
+        baseline.getValue().longValueExact(),
+        offer,
+        bid,
+        nonDeliveredOffer.longValueExact(),
+        nonDeliveredBid.longValueExact(),
+        imbalance.longValueExact(),
+        rounder.roundValue(offer.multiply(offerPrice)),
+        rounder.roundValue(bid.multiply(bidPrice)),
+        rounder.roundValue(nonDeliveryValue.negate()).longValueExact(),
+        rounder.roundValue(imbalance.multiply(systemPrice).negate()).longValueExact());
   }
 }

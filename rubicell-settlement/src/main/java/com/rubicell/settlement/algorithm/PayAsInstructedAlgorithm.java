@@ -1,6 +1,6 @@
 package com.rubicell.settlement.algorithm;
 
-import com.rubicell.settlement.Money;
+import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
 import com.rubicell.settlement.statement.PayAsInstructedResult.Line;
@@ -22,9 +22,7 @@ public final class PayAsInstructedAlgorithm {
   private final long[] instructedJoulesByLine;
   private final long[] amountPenceByLine;
   private final boolean[] isInForceByLine;
-  private final long[] instructedJoulesBySecond;
-  private final long[] exportRateBySecond;
-  private final long[] importRateBySecond;
+  private final InstructedSecond[] instructedSeconds;
   private final AmountRounder rounder;
   private long shortfallJoules;
   private BigInteger chargeValue = BigInteger.ZERO;
@@ -38,10 +36,8 @@ public final class PayAsInstructedAlgorithm {
     this.ruleset = ruleset;
     this.interval = interval;
     rounder = new AmountRounder(ruleset);
-    instructedJoulesBySecond = new long[interval.seconds()];
-    exportRateBySecond = new long[interval.seconds()];
-    Arrays.fill(exportRateBySecond, ruleset.nonDeliveryPrice());
-    importRateBySecond = exportRateBySecond.clone();
+    instructedSeconds = new InstructedSecond[interval.seconds()];
+    Arrays.setAll(instructedSeconds, _ -> new InstructedSecond());
     instructedJoulesByLine = new long[instructions.size()];
     amountPenceByLine = new long[instructions.size()];
     isInForceByLine = new boolean[instructions.size()];
@@ -66,11 +62,11 @@ public final class PayAsInstructedAlgorithm {
   public PayAsInstructedResult settleRegion(
       long[] deliveredJoules, long[] attributedJoulesBySecond) {
     var lines = new ArrayList<Line>();
-    long totalPence = 0;
+    var totalPence = new ExactSum();
     for (int i = 0; i < instructions.size(); i++) {
       RegionInstruction instruction = instructions.get(i);
       if (isInForceByLine[i] || deliveredJoules[i] != 0) {
-        totalPence = Math.addExact(totalPence, amountPenceByLine[i]);
+        totalPence.add(amountPenceByLine[i]);
         lines.add(
             new Line(
                 instruction.instructionId(),
@@ -87,16 +83,16 @@ public final class PayAsInstructedAlgorithm {
     }
     return new PayAsInstructedResult(
         lines,
-        totalPence,
+        totalPence.getValue().longValueExact(),
         shortfallJoules,
-        Math.negateExact(rounder.roundValue(chargeValue.negate())));
+        rounder.roundValue(chargeValue.negate()).negate().longValueExact());
   }
 
   private long addInstructedEnergy(RegionInstruction instruction) {
     long startMillis = instruction.span().startMillis();
     long endMillis = instruction.span().endMillis();
     int endSecond = interval.ceilToOffset(endMillis);
-    long totalJoules = 0;
+    var totalJoules = new ExactSum();
     for (int second = interval.floorToOffset(startMillis); second < endSecond; second++) {
       long joules =
           instruction
@@ -105,35 +101,32 @@ public final class PayAsInstructedAlgorithm {
                   Math.max(startMillis, interval.toMillis(second)),
                   Math.min(endMillis, interval.toMillis(second + 1L)));
       if (joules != 0) {
-        totalJoules = Math.addExact(totalJoules, joules);
-        instructedJoulesBySecond[second] = Math.addExact(instructedJoulesBySecond[second], joules);
-        exportRateBySecond[second] = Math.max(exportRateBySecond[second], instruction.price());
-        importRateBySecond[second] =
-            Math.max(importRateBySecond[second], Math.negateExact(instruction.price()));
+        totalJoules.add(joules);
+        instructedSeconds[second].addEnergy(joules, instruction.price());
       }
     }
-    return totalJoules;
+    return totalJoules.getValue().longValueExact();
   }
 
   /** Assesses the seconds of one window whose instructed total has the sign {@code direction}. */
   private void assessWindow(int startSecond, int direction, long[] attributedJoulesBySecond) {
-    long[] rateBySecond = direction > 0 ? exportRateBySecond : importRateBySecond;
-    long instructed = 0;
+    BigInteger instructed = BigInteger.ZERO;
     long attributed = 0;
-    long rate = 0;
+    BigInteger rate = BigInteger.valueOf(ruleset.nonDeliveryPrice());
     for (int second = startSecond; second < startSecond + ruleset.assessmentWindowS(); second++) {
-      if (Long.signum(instructedJoulesBySecond[second]) == direction) {
-        instructed = Math.addExact(instructed, Math.absExact(instructedJoulesBySecond[second]));
+      BigInteger joules = instructedSeconds[second].getNetJoules();
+      if (joules.signum() == direction) {
+        instructed = instructed.add(joules.abs());
         attributed = Math.addExact(attributed, direction * attributedJoulesBySecond[second]);
-        rate = Math.max(rate, rateBySecond[second]);
+        rate = rate.max(instructedSeconds[second].getRate());
       }
     }
-    long shortfall = instructed - Math.clamp(attributed, 0, instructed);
-    BigInteger tolerance =
-        BigInteger.valueOf(instructed).multiply(BigInteger.valueOf(ruleset.toleranceBp()));
-    if (BigInteger.valueOf(shortfall).multiply(BASIS_POINTS).compareTo(tolerance) > 0) {
-      shortfallJoules = Math.addExact(shortfallJoules, shortfall);
-      chargeValue = chargeValue.add(Money.computeValue(shortfall, rate));
+    BigInteger shortfall =
+        instructed.subtract(BigInteger.valueOf(Math.max(attributed, 0))).max(BigInteger.ZERO);
+    BigInteger tolerance = instructed.multiply(BigInteger.valueOf(ruleset.toleranceBp()));
+    if (shortfall.multiply(BASIS_POINTS).compareTo(tolerance) > 0) {
+      shortfallJoules = Math.addExact(shortfallJoules, shortfall.longValueExact());
+      chargeValue = chargeValue.add(shortfall.multiply(rate));
     }
   }
 }

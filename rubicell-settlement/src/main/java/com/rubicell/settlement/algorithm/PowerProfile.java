@@ -38,7 +38,8 @@ public record PowerProfile(long[] timesMillis, long[] watts) {
     }
     long startMillis = timesMillis[segment];
     long lengthMillis = timesMillis[segment + 1] - startMillis;
-    long magnitude = Math.absExact(watts[segment]) | Math.absExact(watts[segment + 1]);
+    // The magnitude of Long.MIN_VALUE keeps its sign bit, and so counts as 64 bits.
+    long magnitude = Math.abs(watts[segment]) | Math.abs(watts[segment + 1]);
     if (toMillis > timesMillis[segment + 1]
         || countBits(magnitude) + countBits(lengthMillis) > MAX_FAST_PRODUCT_BITS
         || countBits(lengthMillis) > Integer.SIZE) {

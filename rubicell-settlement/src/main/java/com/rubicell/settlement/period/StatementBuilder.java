@@ -2,6 +2,7 @@ package com.rubicell.settlement.period;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.GbBalancingAlgorithm;
@@ -159,7 +160,7 @@ public final class StatementBuilder {
                 .reduce(new Energy(0, 0, 0, 0, ruleset.hasSpanRule() ? 0L : null), Energy::add),
             batteriesCsv.digest(),
             regions,
-            sumValues(regions, Region::netPence),
+            ExactSum.sumSaturated(regions, Region::netPence),
             ruleset instanceof Ruleset.GbBalancing gb ? builder.selectSystemPrice(gb) : null,
             previous.map(summary -> computeCorrection(summary, regions)).orElse(null));
     byte[] json =
@@ -230,14 +231,14 @@ public final class StatementBuilder {
                 id,
                 after.readingsCounted() - before.readingsCounted(),
                 Math.subtractExact(after.meteredJ(), before.meteredJ()),
-                Math.subtractExact(after.netPence(), before.netPence())));
+                ExactSum.subtractSaturated(after.netPence(), before.netPence())));
       }
     }
     return new Correction(
         previous.digest(),
         sumValues(differences, RegionTotals::readingsCounted),
         sumValues(differences, RegionTotals::meteredJ),
-        sumValues(differences, RegionTotals::netPence),
+        ExactSum.sumSaturated(differences, RegionTotals::netPence),
         differences);
   }
 

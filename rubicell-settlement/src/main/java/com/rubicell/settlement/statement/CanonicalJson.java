@@ -18,10 +18,12 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.rubicell.protocol.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 
 /**
  * Binds records to JSON in the canonical form of RFC 8785. Names are in snake case, a {@code long}
- * is a decimal string, a {@link Digest} is lowercase hexadecimal, and null components are omitted.
+ * or {@link BigInteger} is a decimal string, a {@link Digest} is lowercase hexadecimal, and null
+ * components are omitted.
  */
 public final class CanonicalJson {
   private static final JsonMapper MAPPER =
@@ -43,6 +45,7 @@ public final class CanonicalJson {
               new SimpleModule()
                   .addSerializer(long.class, ToStringSerializer.instance)
                   .addSerializer(Long.class, ToStringSerializer.instance)
+                  .addSerializer(BigInteger.class, ToStringSerializer.instance)
                   .addSerializer(Digest.class, ToStringSerializer.instance)
                   .addDeserializer(Digest.class, new DigestDeserializer()))
           .build();

@@ -1,22 +1,31 @@
 package com.rubicell.settlement.statement;
 
-/** One region under {@code gb-balancing}. Bid volumes are negative or zero. */
+import com.rubicell.settlement.ExactSum;
+import java.math.BigInteger;
+
+/**
+ * One region under {@code gb-balancing}. Bid volumes are negative or zero. Each displaced span adds
+ * to both volumes, so they and their amounts can exceed 64 bits.
+ */
 public record GbBalancingResult(
     long offerPrice,
     long bidPrice,
     long baselineJ,
-    long offerJ,
-    long bidJ,
+    BigInteger offerJ,
+    BigInteger bidJ,
     long nonDeliveredOfferJ,
     long nonDeliveredBidJ,
     long imbalanceJ,
-    long offerPence,
-    long bidPence,
+    BigInteger offerPence,
+    BigInteger bidPence,
     long nonDeliveryPence,
     long imbalancePence) {
 
   public long computeNetPence() {
-    return Math.addExact(
-        Math.addExact(offerPence, bidPence), Math.addExact(nonDeliveryPence, imbalancePence));
+    return ExactSum.saturateValue(
+        offerPence
+            .add(bidPence)
+            .add(BigInteger.valueOf(nonDeliveryPence))
+            .add(BigInteger.valueOf(imbalancePence)));
   }
 }

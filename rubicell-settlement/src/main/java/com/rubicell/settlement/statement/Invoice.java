@@ -1,6 +1,8 @@
 package com.rubicell.settlement.statement;
 
+import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.statement.Statement.RegionTotals;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +25,14 @@ public record Invoice(List<Row> rows, long netPence, long previousPence, long ad
       long netPence,
       long previousPence,
       long adjustmentPence) {
-    private Row add(Row other) {
+    private static Row sumRows(String settlementDate, String regionId, List<Row> rows) {
       return new Row(
           settlementDate,
           regionId,
-          periodCount + other.periodCount,
-          Math.addExact(netPence, other.netPence),
-          Math.addExact(previousPence, other.previousPence),
-          Math.addExact(adjustmentPence, other.adjustmentPence));
+          rows.size(),
+          ExactSum.sumSaturated(rows, Row::netPence),
+          ExactSum.sumSaturated(rows, Row::previousPence),
+          ExactSum.sumSaturated(rows, Row::adjustmentPence));
     }
   }
 
@@ -42,8 +44,8 @@ public record Invoice(List<Row> rows, long netPence, long previousPence, long ad
       String settlementDate, List<RegionTotals> latest, Optional<List<RegionTotals>> previous) {}
 
   public static Invoice sumPeriods(List<Period> periods) {
-    var rowByKey =
-        new TreeMap<Row, Row>(
+    var periodRowsByKey =
+        new TreeMap<Row, List<Row>>(
             Comparator.comparing(Row::settlementDate).thenComparing(Row::regionId));
     for (Period period : periods) {
       Map<String, Long> previousByRegion =
@@ -53,7 +55,7 @@ public record Invoice(List<Row> rows, long netPence, long previousPence, long ad
         long previousPence = previousByRegion.getOrDefault(region.regionId(), 0L);
         long adjustmentPence =
             period.previous().isPresent()
-                ? Math.subtractExact(region.netPence(), previousPence)
+                ? ExactSum.subtractSaturated(region.netPence(), previousPence)
                 : 0;
         var row =
             new Row(
@@ -63,14 +65,15 @@ public record Invoice(List<Row> rows, long netPence, long previousPence, long ad
                 region.netPence(),
                 previousPence,
                 adjustmentPence);
-        rowByKey.merge(row, row, Row::add);
+        periodRowsByKey.computeIfAbsent(row, _ -> new ArrayList<>()).add(row);
       }
     }
-    Row total = rowByKey.values().stream().reduce(new Row("", "", 0, 0, 0, 0), Row::add);
+    var rows = new ArrayList<Row>();
+    periodRowsByKey.forEach(
+        (key, periodRows) ->
+            rows.add(Row.sumRows(key.settlementDate(), key.regionId(), periodRows)));
+    Row total = Row.sumRows("", "", rows);
     return new Invoice(
-        List.copyOf(rowByKey.values()),
-        total.netPence(),
-        total.previousPence(),
-        total.adjustmentPence());
+        List.copyOf(rows), total.netPence(), total.previousPence(), total.adjustmentPence());
   }
 }

@@ -1,5 +1,6 @@
 package com.rubicell.settlement.statement;
 
+import com.rubicell.settlement.ExactSum;
 import java.util.List;
 
 /**
@@ -21,6 +22,6 @@ public record PayAsInstructedResult(
       long amountPence) {}
 
   public long computeNetPence() {
-    return Math.subtractExact(amountPence, nonDeliveryChargePence);
+    return ExactSum.subtractSaturated(amountPence, nonDeliveryChargePence);
   }
 }

@@ -158,16 +158,16 @@ public final class StatementWriter {
   private void writeGbBalancing(GbBalancingResult result) {
     beginObject("gb_balancing");
     writeLong("baseline_j", result.baselineJ());
-    writeLong("bid_j", result.bidJ());
-    writeLong("bid_pence", result.bidPence());
+    writeString("bid_j", result.bidJ().toString());
+    writeString("bid_pence", result.bidPence().toString());
     writeLong("bid_price", result.bidPrice());
     writeLong("imbalance_j", result.imbalanceJ());
     writeLong("imbalance_pence", result.imbalancePence());
     writeLong("non_delivered_bid_j", result.nonDeliveredBidJ());
     writeLong("non_delivered_offer_j", result.nonDeliveredOfferJ());
     writeLong("non_delivery_pence", result.nonDeliveryPence());
-    writeLong("offer_j", result.offerJ());
-    writeLong("offer_pence", result.offerPence());
+    writeString("offer_j", result.offerJ().toString());
+    writeString("offer_pence", result.offerPence().toString());
     writeLong("offer_price", result.offerPrice());
     endContainer('}');
   }

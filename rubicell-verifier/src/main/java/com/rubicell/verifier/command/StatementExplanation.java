@@ -14,6 +14,7 @@ import com.rubicell.settlement.statement.Statement.Region;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.ReplayedBundle;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -142,14 +143,14 @@ final class StatementExplanation {
           "",
           convertPrice(result.offerPrice()),
           result.offerJ(),
-          result.offerJ() - result.nonDeliveredOfferJ(),
+          result.offerJ().subtract(BigInteger.valueOf(result.nonDeliveredOfferJ())),
           result.offerPence());
       table.addRow(
           "bid",
           "",
           convertPrice(result.bidPrice()),
           result.bidJ(),
-          result.bidJ() - result.nonDeliveredBidJ(),
+          result.bidJ().subtract(BigInteger.valueOf(result.nonDeliveredBidJ())),
           result.bidPence());
       table.addRow(
           "non_delivery",

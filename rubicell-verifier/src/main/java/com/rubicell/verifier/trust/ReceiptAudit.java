@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.RegionInstruction;
 import com.rubicell.settlement.period.PeriodFleet;
@@ -44,6 +45,7 @@ public final class ReceiptAudit {
   private final Set<Receipt> foundReceipts = new HashSet<>();
   private final Map<Receipt, String> mismatchByReceipt = new LinkedHashMap<>();
   private final Map<Long, Unconfirmed> unconfirmedByIndex = new TreeMap<>();
+  private final Map<Long, ExactSum> billedPenceByIndex = new HashMap<>();
   private final Set<Long> examinedSeals = new HashSet<>();
   private final Set<Long> examinedPeriods = new HashSet<>();
 
@@ -54,15 +56,7 @@ public final class ReceiptAudit {
    * @param amountPence what the verified periods bill for it
    */
   public record Unconfirmed(
-      String instructionId, long entryIndex, @Nullable String caller, long amountPence) {
-    private Unconfirmed add(Unconfirmed other) {
-      return new Unconfirmed(
-          instructionId,
-          entryIndex,
-          caller == null ? other.caller : caller,
-          Math.addExact(amountPence, other.amountPence));
-    }
-  }
+      String instructionId, long entryIndex, @Nullable String caller, long amountPence) {}
 
   /**
    * The comparison of all receipts.
@@ -99,7 +93,14 @@ public final class ReceiptAudit {
   public Result createResult() {
     var withoutReceipt = new ArrayList<Unconfirmed>();
     var unchecked = new ArrayList<Unconfirmed>();
-    for (Unconfirmed instruction : unconfirmedByIndex.values()) {
+    for (Unconfirmed entry : unconfirmedByIndex.values()) {
+      ExactSum billedPence = billedPenceByIndex.getOrDefault(entry.entryIndex(), new ExactSum());
+      var instruction =
+          new Unconfirmed(
+              entry.instructionId(),
+              entry.entryIndex(),
+              entry.caller(),
+              ExactSum.saturateValue(billedPence.getValue()));
       if (!receiptsByIndex.containsKey(instruction.entryIndex()) || instruction.caller() != null) {
         withoutReceipt.add(instruction);
       } else if (!isCompared(instruction.entryIndex())) {
@@ -156,10 +157,8 @@ public final class ReceiptAudit {
     if (!hasReceipt) {
       // The journal's text must not be able to add lines or escape sequences to a report.
       String caller = request.caller().replaceAll("[^ -~]", "?");
-      unconfirmedByIndex.merge(
-          header.index(),
-          new Unconfirmed(request.instructionId(), header.index(), caller, 0),
-          Unconfirmed::add);
+      unconfirmedByIndex.put(
+          header.index(), new Unconfirmed(request.instructionId(), header.index(), caller, 0));
     }
   }
 
@@ -177,7 +176,9 @@ public final class ReceiptAudit {
     }
     GbBalancingResult balancing = region.gbBalancing();
     long regionPence =
-        balancing == null ? 0 : Math.addExact(balancing.offerPence(), balancing.bidPence());
+        balancing == null
+            ? 0
+            : ExactSum.saturateValue(balancing.offerPence().add(balancing.bidPence()));
     PeriodInterval interval = inputs.interval();
     int regionIndex = inputs.fleet().regionIds().indexOf(region.regionId());
     for (RegionInstruction instruction : inputs.schedules().get(regionIndex).instructions()) {
@@ -188,14 +189,11 @@ public final class ReceiptAudit {
           compareField(
               receipt, "instruction_id", receipt.instructionId(), instruction.instructionId());
         }
-        unconfirmedByIndex.merge(
-            index,
-            new Unconfirmed(
-                instruction.instructionId(),
-                index,
-                null,
-                penceByIndex.getOrDefault(index, regionPence)),
-            Unconfirmed::add);
+        unconfirmedByIndex.putIfAbsent(
+            index, new Unconfirmed(instruction.instructionId(), index, null, 0));
+        billedPenceByIndex
+            .computeIfAbsent(index, _ -> new ExactSum())
+            .add(penceByIndex.getOrDefault(index, regionPence));
       }
     }
   }

@@ -14,10 +14,14 @@ import com.rubicell.protocol.Digest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Checks replayed bundles against what the auditor holds independently of them: the trust file, a
@@ -30,7 +34,11 @@ public final class TrustVerifier {
   private final Optional<Checkpoint> storedCheckpoint;
   private final List<Receipt> receipts;
   private final Map<Long, Digest> rootHashByTreeSize = new TreeMap<>();
-  private boolean isStoredCheckpointVerified;
+  private final NavigableMap<Long, TreeRange> treeRangeBySeal = new TreeMap<>();
+  private final Set<Long> connectedSeals = new HashSet<>();
+
+  /** The tree sizes of a bundle's frontier and checkpoint. */
+  private record TreeRange(long startSize, long endSize) {}
 
   /** Verifies the signatures of {@code storedCheckpointText} and of each receipt. */
   public TrustVerifier(
@@ -104,25 +112,37 @@ public final class TrustVerifier {
 
     recordRootHash(frontier);
     recordRootHash(tree);
+    treeRangeBySeal.put(
+        checkpoint.sealNumber(), new TreeRange(frontier.treeSize(), tree.treeSize()));
     storedCheckpoint.ifPresent(
         stored ->
             verifyStoredCheckpoint(stored, bundleDirectory, checkpoint, frontier, entryHashes));
   }
 
   /**
-   * Returns a message if no verified bundle was shown to share its history with the stored
-   * checkpoint.
+   * Returns a message unless the bundles of the seals from {@code firstSeal} to {@code lastSeal},
+   * which the caller has checked to be one hash chain, share their history with the stored
+   * checkpoint. The nearest bundle on each side of the checkpoint must be connected with it,
+   * because the history could fork after a more distant one.
    */
-  public synchronized Optional<String> findCheckpointFailure() {
-    return storedCheckpoint
-        .filter(_ -> !isStoredCheckpointVerified)
+  public synchronized Optional<String> findCheckpointFailure(long firstSeal, long lastSeal) {
+    if (storedCheckpoint.isEmpty()) {
+      return Optional.empty();
+    }
+    long storedSize = storedCheckpoint.get().treeSize();
+    var ranges = List.copyOf(treeRangeBySeal.subMap(firstSeal, true, lastSeal, true).entrySet());
+    return Stream.concat(
+            ranges.reversed().stream()
+                .filter(range -> range.getValue().startSize() < storedSize)
+                .limit(1),
+            ranges.stream().filter(range -> range.getValue().endSize() >= storedSize).limit(1))
+        .map(Map.Entry::getKey)
+        .filter(sealNumber -> !connectedSeals.contains(sealNumber))
+        .findFirst()
         .map(
-            stored ->
-                "no bundle covers the stored checkpoint of tree size "
-                    + stored.treeSize()
-                    + " or has a "
-                    + ConsistencyProof.FILE_NAME
-                    + "; export with --checkpoint");
+            sealNumber ->
+                "no bundle covers the stored checkpoint of tree size %s, or no %s connects it with the bundle of seal %s; export with --checkpoint"
+                    .formatted(storedSize, ConsistencyProof.FILE_NAME, sealNumber));
   }
 
   private StatementClaim verifyAttestation(String text) {
@@ -179,6 +199,10 @@ public final class TrustVerifier {
       isConsistent = tree.computeRootHash().equals(stored.rootHash());
     } else if (Files.exists(proofFile)) {
       ConsistencyProof proof = TrustInputs.parseFile(proofFile, ConsistencyProof::parse);
+      if (proof.oldSize() != Math.min(stored.treeSize(), checkpoint.treeSize())) {
+        // The proof is from an export with another checkpoint.
+        return;
+      }
       isConsistent =
           offset < 0
               ? proof.verifyConsistency(stored, checkpoint)
@@ -191,8 +215,11 @@ public final class TrustVerifier {
           "forked history: the checkpoint of tree size "
               + checkpoint.treeSize()
               + " is not consistent with the stored checkpoint of tree size "
-              + stored.treeSize());
+              + stored.treeSize()
+              + (stored.treeSize() > checkpoint.treeSize()
+                  ? ", unless the bundle was exported with another --checkpoint"
+                  : ""));
     }
-    isStoredCheckpointVerified = true;
+    connectedSeals.add(checkpoint.sealNumber());
   }
 }

@@ -16,7 +16,6 @@ import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.ResplitPlanner;
 import com.rubicell.dispatch.split.Splitter;
-import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Genesis;
@@ -51,13 +50,12 @@ final class DispatchLeader {
   private final CommandProcessor commands;
   private final QueryProcessor queries;
   private final ResplitPlanner resplits;
+  private final FleetChangeStarter fleetChanges;
   private final Set<CallId> openCalls = new LinkedHashSet<>();
   private final CommandResultCache commandResults = new CommandResultCache();
 
   /** Calls wait until this entry is applied. */
   private long setupIndex;
-
-  private long fleetChangeIndex;
 
   DispatchLeader(
       Environment environment,
@@ -78,7 +76,8 @@ final class DispatchLeader {
     market = new MarketLeader(state.getMarket(), log::appendEntry);
     instructions =
         new InstructionProcessor(log, state, market, delivery, seals, transfers, splitter);
-    submissions = new SubmissionQueue(log, instructions);
+    fleetChanges = new FleetChangeStarter(log, state);
+    submissions = new SubmissionQueue(log, instructions, fleetChanges);
     commands =
         new CommandProcessor(
             log,
@@ -89,7 +88,12 @@ final class DispatchLeader {
     queries = new QueryProcessor(log, state, delivery, seals, transfers);
     resplits =
         new ResplitPlanner(
-            log, state, instructions.getAppendedSchedule(), splitter, delivery::getRegionOutput);
+            log,
+            state,
+            instructions.getAppendedSchedule(),
+            fleetChanges,
+            splitter,
+            delivery::getRegionOutput);
     appendSetupEntries(settings, firstAlgorithmVersion);
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
   }
@@ -226,12 +230,6 @@ final class DispatchLeader {
     if (log.isOpen()) {
       market.prepareNextPeriod(log.getTimeMillis());
     }
-    // A move or retirement takes effect at the first entry of its period, so an idle journal needs
-    // one.
-    if (state.getFleet().hasDueChange(state.getPeriod(log.getTimeMillis()))
-        && fleetChangeIndex <= log.getAppliedIndex()
-        && log.canUseReserve()) {
-      fleetChangeIndex = log.appendEntry(new AvailabilityEntry(List.of()), log.getTimeMillis());
-    }
+    fleetChanges.startDueChanges();
   }
 }

@@ -31,6 +31,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.ExclusionExpiry;
+import com.rubicell.model.dispatch.FleetChangeBatching;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.GatewayRegistration;
@@ -198,11 +199,9 @@ public final class DispatchReplica implements StateMachine {
     delivery.beginEntry(header);
     instructions.removeEndedLevels(header.timeMillis());
     state.getWear().sampleNextRegion(state.getFleet(), state.getSchedule(), header.timeMillis());
-    // One change for each entry bounds the time of this call.
-    if (state.getFleet().hasDueChange(state.getPeriod(header.timeMillis()))) {
-      delivery.invalidateBatteries(
-          state.getFleet().applyDueChange(header.index()), /* leavesRegion= */ true);
-    }
+    delivery.invalidateBatteries(
+        state.getFleet().applyDueChanges(state.getPeriod(header.timeMillis()), header.index()),
+        /* leavesRegion= */ true);
     DispatchEntry.decode(entry)
         .ifPresent(
             payload -> {
@@ -339,7 +338,11 @@ public final class DispatchReplica implements StateMachine {
         fleet.planMove(move);
         state.getImports().addProgress(0, 0, 0, move.batteryIndexes().length);
       }
-      case BatteryRetirement retirement -> fleet.planRetirement(retirement);
+      case BatteryRetirement retirement -> {
+        fleet.planRetirement(retirement);
+        delivery.invalidateBatteries(retirement.batteryIndexes(), /* leavesRegion= */ false);
+      }
+      case FleetChangeBatching _ -> fleet.enableBatching();
       case BatteryExclusion exclusion -> fleet.applyExclusion(exclusion);
       case RevocationEntry revocation -> revocationListener.accept(revocation.getKey());
       case ArchiveProgress _ ->

@@ -174,6 +174,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
     }
     Battery battery = fleet.getBattery(index);
     BatteryRating rating = battery.rating().deductReserve(fleet.getReserveWattHours(index));
+    boolean hasRetirement = battery.retired() || battery.plannedRegionIndex() == Battery.NO_REGION;
     return Optional.of(
         new BatteryEnrolment(
             index,
@@ -185,9 +186,10 @@ public final class DispatchState implements DeliveryHost, SealContext {
             rating.capacityWattHours(),
             fleet.getReserveWattHours(index),
             battery.enrolledFromSecond(),
-            battery.retired()
-                ? battery.retirementPeriod() * periodMillis / 1000
+            hasRetirement
+                ? fleet.findRetirementPeriod(index) * periodMillis / 1000
                 : BatteryEnrolment.NOT_RETIRED,
+            hasRetirement && !battery.retired(),
             rating.hubId(),
             ratingHistory.listFormerRatings(index)));
   }

@@ -79,14 +79,13 @@ public final class InstructionProcessor {
    * Decides a submission unless its id is decided, and answers it. Returns the number of setpoints
    * computed, or that would have taken as long.
    */
-  long processSubmission(Submit submission, Consumer<DispatchReply> responder) {
+  long processSubmission(Submit submission, long timeMillis, Consumer<DispatchReply> responder) {
     OperatorRequest request = submission.instruction();
     String instructionId = request.instructionId();
     Digest requestDigest = request.computeDigest();
     long setpointCount = 0;
     long index = appended.findIndex(instructionId);
     if (index == 0) {
-      long timeMillis = log.getTimeMillis();
       if (request.issuedAtMillis() < timeMillis - EventStore.RETENTION_MILLIS
           || state.getEvents().hasExpiredSince(request.issuedAtMillis() - MAX_CLOCK_LEAD_MILLIS)) {
         responder.accept(new DispatchReply.OutcomeUnknown());

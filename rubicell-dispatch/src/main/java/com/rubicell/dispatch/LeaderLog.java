@@ -2,6 +2,8 @@ package com.rubicell.dispatch;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
@@ -23,6 +25,8 @@ public final class LeaderLog {
   private final ReplicatedJournal journal;
   private final TreeMap<Long, List<Runnable>> tasksByIndex = new TreeMap<>();
   private final Map<Integer, AppendedSetpoints> lastSetpointsByRegion = new TreeMap<>();
+  private long fleetChangeIndex;
+  private long fleetChangePeriod;
   private long appliedIndex;
   private long lastInstructionMillis;
   private boolean isStopped;
@@ -86,8 +90,21 @@ public final class LeaderLog {
       recordAssignment(resplit.split(), index, resplit.instructionIndex());
     } else if (entry instanceof Cancellation cancellation) {
       cancellation.stops().forEach(stop -> recordAssignment(stop, index, 0));
+    } else if (entry instanceof BatteryMove move) {
+      fleetChangeIndex = index;
+      fleetChangePeriod = move.effectivePeriod();
+    } else if (entry instanceof BatteryRetirement retirement) {
+      fleetChangeIndex = index;
+      fleetChangePeriod = retirement.effectivePeriod();
     }
     return index;
+  }
+
+  /**
+   * Returns whether a move or retirement that is due in {@code period} is appended but not applied.
+   */
+  boolean hasUnappliedFleetChange(long period) {
+    return fleetChangeIndex > appliedIndex && fleetChangePeriod <= period;
   }
 
   /**

@@ -26,6 +26,7 @@ final class SubmissionQueue {
 
   private final LeaderLog log;
   private final InstructionProcessor processor;
+  private final FleetChangeStarter fleetChanges;
   private final ArrayDeque<Item> readyItems = new ArrayDeque<>();
   private final Set<String> readyIds = new TreeSet<>();
   private final HeldSubmissions held;
@@ -57,7 +58,8 @@ final class SubmissionQueue {
     }
   }
 
-  SubmissionQueue(LeaderLog log, InstructionProcessor processor) {
+  SubmissionQueue(LeaderLog log, InstructionProcessor processor, FleetChangeStarter fleetChanges) {
+    this.fleetChanges = fleetChanges;
     this.log = log;
     this.processor = processor;
     held = new HeldSubmissions(log, this::processItems);
@@ -80,7 +82,7 @@ final class SubmissionQueue {
     String instructionId = submission.instruction().instructionId();
     Set<String> awaitedIds = submission.collectPredecessorIds();
     if (processor.hasEntry(instructionId)) {
-      processor.processSubmission(submission, responder);
+      processor.processSubmission(submission, log.getTimeMillis(), responder);
       // What follows a resubmission also follows the held submissions before it.
       awaitedIds.removeIf(id -> !held.isHeld(id));
       if (!awaitedIds.isEmpty()) {
@@ -136,13 +138,14 @@ final class SubmissionQueue {
         .reduce((_, last) -> last)
         .ifPresent(item -> precedingIds.add(item.getId()));
     readyItems.remove(stop);
-    processItem(stop, submission.withPredecessors(submission.afterId(), precedingIds));
+    processItem(
+        stop, submission.withPredecessors(submission.afterId(), precedingIds), log.getTimeMillis());
   }
 
-  private void processItem(Item item, Submit submission) {
+  private void processItem(Item item, Submit submission, long timeMillis) {
     item.isProcessed = true;
     readyIds.remove(item.getId());
-    turnSetpointCount += processor.processSubmission(submission, item.responder);
+    turnSetpointCount += processor.processSubmission(submission, timeMillis, item.responder);
     if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
       log.schedule(
           Submit.MAX_AFTER_TIMEOUT_MILLIS * 1_000_000L,
@@ -164,8 +167,15 @@ final class SubmissionQueue {
         && itemCount++ < maxItemCount
         && turnSetpointCount < SETPOINTS_PER_TURN
         && log.canUseReserve()) {
+      long timeMillis = log.getTimeMillis();
+      if (fleetChanges.delaysSubmission(readyItems.getFirst().submission, timeMillis)) {
+        fleetChanges.startDueChanges();
+        isTurnScheduled = true;
+        log.schedule(RETRY_DELAY_NANOS, nextTurn);
+        return;
+      }
       Item item = readyItems.removeFirst();
-      processItem(item, item.submission);
+      processItem(item, item.submission, timeMillis);
     }
     if (!readyItems.isEmpty() || turnSetpointCount >= SETPOINTS_PER_TURN) {
       isTurnScheduled = true;

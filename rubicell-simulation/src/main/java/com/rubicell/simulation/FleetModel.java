@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.FleetChangeBatching;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.protocol.ClusterSettings;
 import java.util.ArrayDeque;
@@ -39,6 +40,8 @@ final class FleetModel {
   private final Map<Integer, Integer> sizeByRegion = new HashMap<>();
   private final Map<String, Long> retirementSecondById = new HashMap<>();
   private final Queue<BatteryMove> pendingMoves = new ArrayDeque<>();
+  private final Map<Integer, Integer> lastRegionByBattery = new HashMap<>();
+  private boolean isBatching;
 
   FleetModel(ClusterSettings settings, CommittedJournals journals) {
     this.periodMillis = settings.periodSeconds() * 1000L;
@@ -91,25 +94,40 @@ final class FleetModel {
     return Objects.requireNonNull(batteryById.get(batteryId), batteryId);
   }
 
-  /**
-   * Each dispatch entry makes at most one move take effect. A retirement counts as an empty move.
-   */
+  /** A retirement counts as an empty move. A simulated fleet is smaller than one batch. */
   private void applyDueMove(EntryHeader header) {
-    if (header.journalId() == JournalIds.DISPATCH
+    while (header.journalId() == JournalIds.DISPATCH
         && !pendingMoves.isEmpty()
         && pendingMoves.element().effectivePeriod() * periodMillis <= header.timeMillis()) {
       BatteryMove move = pendingMoves.remove();
+      boolean isReplaceable =
+          isBatching
+              && pendingMoves.stream()
+                  .allMatch(later -> later.effectivePeriod() == move.effectivePeriod());
       for (int i = 0; i < move.batteryIndexes().length; i++) {
-        assignPosition(
-            getBatteryId(move.batteryIndexes()[i]), move.regionIndexes()[i], header.index());
+        String batteryId = getBatteryId(move.batteryIndexes()[i]);
+        int regionIndex = move.regionIndexes()[i];
+        if (findPosition(batteryId, header.index()).orElseThrow().regionIndex() != regionIndex
+            && (!isReplaceable
+                || lastRegionByBattery.getOrDefault(move.batteryIndexes()[i], -1) == regionIndex)) {
+          assignPosition(batteryId, regionIndex, header.index());
+        }
+      }
+      if (!isBatching) {
+        return;
       }
     }
   }
 
   private void applyEntry(EntryHeader header, DispatchEntry payload) {
+    isBatching |= payload instanceof FleetChangeBatching;
     if (payload instanceof BatteryMove move) {
       pendingMoves.add(move);
+      for (int i = 0; i < move.batteryIndexes().length; i++) {
+        lastRegionByBattery.put(move.batteryIndexes()[i], move.regionIndexes()[i]);
+      }
     } else if (payload instanceof BatteryRetirement retirement) {
+      Arrays.stream(retirement.batteryIndexes()).forEach(lastRegionByBattery::remove);
       Arrays.stream(retirement.batteryIndexes())
           .mapToObj(this::getBatteryId)
           .forEach(

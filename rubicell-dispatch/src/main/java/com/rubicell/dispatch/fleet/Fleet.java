@@ -6,10 +6,12 @@ import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.FleetChangeBatching;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +35,9 @@ public final class Fleet {
   /** Moves and retirements that are journaled but not yet in effect, in journal order. */
   private final ArrayDeque<PlannedChange> plannedChanges = new ArrayDeque<>();
 
+  /** Whether a {@link FleetChangeBatching} has been applied. */
+  private boolean isBatching;
+
   /** Gives batteries new regions, or {@link Battery#NO_REGION}, from a period's start. */
   record PlannedChange(long effectivePeriod, int[] batteryIndexes, int[] regionIndexes) {}
 
@@ -43,7 +48,8 @@ public final class Fleet {
       List<PlannedChange> plannedChanges,
       @Since(2) List<RegionAvailability> powerLimits,
       @Since(2) int[] reserveWattHours,
-      @Since(2) List<ExclusionExpiry> exclusionExpiries) {
+      @Since(2) List<ExclusionExpiry> exclusionExpiries,
+      @Since(3) boolean isBatching) {
     public static final Snapshot EMPTY =
         new Snapshot(
             List.of(),
@@ -52,14 +58,22 @@ public final class Fleet {
             List.of(),
             List.of(),
             new int[0],
-            List.of());
+            List.of(),
+            false);
   }
 
   public Fleet(Snapshot snapshot) {
     for (int i = 0; i < snapshot.regionIds().size(); i++) {
       addRegion(snapshot.regionIds().get(i), snapshot.regionStates().get(i));
     }
-    batteries = new BatteryTable(snapshot.batteries(), battery -> updateRegion(battery, 0));
+    batteries =
+        new BatteryTable(
+            snapshot.batteries(),
+            battery -> {
+              updateRegion(battery, 0);
+              countTransfer(battery, 1);
+            });
+    isBatching = snapshot.isBatching();
     exclusionTimers = new ExclusionTimers(snapshot.exclusionExpiries());
     for (int index = 0; index < snapshot.reserveWattHours().length; index++) {
       if (snapshot.reserveWattHours()[index] != 0) {
@@ -82,7 +96,8 @@ public final class Fleet {
             .mapToObj(index -> getRegion(index).listPowerLimits(index))
             .toList(),
         reserveWattHours.clone(),
-        exclusionTimers.captureSnapshot());
+        exclusionTimers.captureSnapshot(),
+        isBatching);
   }
 
   public void applyPowerLimits(List<RegionAvailability> changes) {
@@ -191,16 +206,68 @@ public final class Fleet {
     return List.copyOf(plannedChanges);
   }
 
+  /** Returns the first period of the battery's retirement, which must be journaled. */
+  public long findRetirementPeriod(int batteryIndex) {
+    if (getBattery(batteryIndex).retired()) {
+      return getBattery(batteryIndex).retirementPeriod();
+    }
+    long lastPeriod = plannedChanges.getLast().effectivePeriod();
+    for (PlannedChange change : plannedChanges) {
+      if (change.effectivePeriod() == lastPeriod) {
+        break;
+      }
+      for (int i = 0; i < change.batteryIndexes().length; i++) {
+        if (change.batteryIndexes()[i] == batteryIndex
+            && change.regionIndexes()[i] == Battery.NO_REGION) {
+          return change.effectivePeriod();
+        }
+      }
+    }
+    return lastPeriod;
+  }
+
   public boolean hasDueChange(long period) {
     return !plannedChanges.isEmpty() && plannedChanges.getFirst().effectivePeriod() <= period;
   }
 
+  /** Returns whether a planned change would take effect under the rule of format version 2. */
+  public boolean needsBatching() {
+    return !isBatching && !plannedChanges.isEmpty();
+  }
+
+  public void enableBatching() {
+    isBatching = true;
+  }
+
   /**
-   * Puts the oldest planned change into effect, and returns its batteries. A retired battery never
-   * moves.
+   * Puts the next batch of due changes into effect, and returns the batteries that left their
+   * regions.
    */
-  public int[] applyDueChange(long entryIndex) {
-    PlannedChange change = plannedChanges.removeFirst();
+  public int[] applyDueChanges(long period, long entryIndex) {
+    var departedIndexes = new IntArrayList();
+    int batteryCount = 0;
+    while (batteryCount < FleetChangeBatching.MAX_BATTERY_COUNT && hasDueChange(period)) {
+      long lastPeriod = plannedChanges.getLast().effectivePeriod();
+      PlannedChange change = plannedChanges.removeFirst();
+      applyChange(
+          change,
+          isBatching && change.effectivePeriod() == lastPeriod,
+          entryIndex,
+          departedIndexes);
+      batteryCount += change.batteryIndexes().length;
+      if (!isBatching) {
+        break;
+      }
+    }
+    return departedIndexes.toIntArray();
+  }
+
+  /** A retired battery never moves. */
+  private void applyChange(
+      PlannedChange change,
+      boolean skipsReplacedMoves,
+      long entryIndex,
+      IntArrayList departedIndexes) {
     for (int i = 0; i < change.batteryIndexes().length; i++) {
       int index = change.batteryIndexes()[i];
       int regionIndex = change.regionIndexes()[i];
@@ -209,22 +276,39 @@ public final class Fleet {
         putBattery(
             index,
             battery.withPlannedRegion(Battery.NO_REGION).withRetirement(change.effectivePeriod()));
-      } else if (regionIndex != battery.regionIndex()) {
+        departedIndexes.add(index);
+      } else if (regionIndex != battery.regionIndex()
+          && (!skipsReplacedMoves || regionIndex == battery.plannedRegionIndex())) {
         getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
         putBattery(
             index,
             battery.withPosition(regionIndex, getRegion(regionIndex).getOffsetCount(), entryIndex));
+        departedIndexes.add(index);
       }
     }
-    return change.batteryIndexes();
   }
 
   private void planChange(PlannedChange change) {
     for (int i = 0; i < change.batteryIndexes().length; i++) {
       int index = change.batteryIndexes()[i];
-      batteries.setBattery(index, getBattery(index).withPlannedRegion(change.regionIndexes()[i]));
+      setBattery(index, getBattery(index).withPlannedRegion(change.regionIndexes()[i]));
     }
     plannedChanges.add(change);
+  }
+
+  private void setBattery(int batteryIndex, Battery battery) {
+    countTransfer(getBattery(batteryIndex), -1);
+    batteries.setBattery(batteryIndex, battery);
+    countTransfer(battery, 1);
+  }
+
+  private void countTransfer(Battery battery, int increment) {
+    if (!battery.retired() && battery.plannedRegionIndex() != battery.regionIndex()) {
+      getRegion(battery.regionIndex()).addPlannedTransfers(increment);
+      if (battery.plannedRegionIndex() != Battery.NO_REGION) {
+        getRegion(battery.plannedRegionIndex()).addPlannedTransfers(increment);
+      }
+    }
   }
 
   private void addRegion(String regionId, byte[] states) {
@@ -238,7 +322,7 @@ public final class Fleet {
   }
 
   private void putBattery(int batteryIndex, Battery battery) {
-    batteries.setBattery(batteryIndex, battery);
+    setBattery(batteryIndex, battery);
     updateRegion(battery, getReserveWattHours(batteryIndex));
   }
 

@@ -23,6 +23,7 @@ public final class Region {
   private final Map<Integer, Long> moveIndexByOffset = new TreeMap<>();
   private long lastMoveIndex;
   private int offsetCount;
+  private int plannedTransferCount;
 
   private final BatteryClasses classes = new BatteryClasses();
 
@@ -92,6 +93,15 @@ public final class Region {
           offset, battery.rating().deductReserve(reserveWattHours), states[offset], limits[offset]);
     }
     changeCount++;
+  }
+
+  /** Returns whether a journaled change will make a battery leave or join the region. */
+  public boolean hasPlannedTransfer() {
+    return plannedTransferCount > 0;
+  }
+
+  void addPlannedTransfers(int increment) {
+    plannedTransferCount += increment;
   }
 
   void vacateOffset(int offset) {

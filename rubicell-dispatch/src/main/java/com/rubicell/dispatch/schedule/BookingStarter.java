@@ -40,10 +40,7 @@ public final class BookingStarter {
     }
     long endMillis = computeSetpointEndMillis(level);
     if (assignment == null || assignment.instructionIndex() != level.instructionIndex()) {
-      // A booking may count on batteries that move in at its start.
-      if (state.getFleet().hasDueChange(state.getPeriod(timeMillis))) {
-        return false;
-      }
+
       resplits.appendResplit(level.getRemainder(timeMillis, endMillis), Long.MAX_VALUE, timeMillis);
       return true;
     }

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.FleetChangeStarter;
 import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.fleet.Region;
@@ -35,6 +36,7 @@ public final class ResplitPlanner {
   private final LeaderLog log;
   private final DispatchState state;
   private final Schedule appendedSchedule;
+  private final FleetChangeStarter fleetChanges;
   private final BookingStarter starter;
   private final Splitter splitter;
   private final IntFunction<RegionOutput> outputByRegion;
@@ -65,6 +67,7 @@ public final class ResplitPlanner {
       LeaderLog log,
       DispatchState state,
       Schedule appendedSchedule,
+      FleetChangeStarter fleetChanges,
       Splitter splitter,
       IntFunction<RegionOutput> outputByRegion) {
     this.log = log;
@@ -72,6 +75,7 @@ public final class ResplitPlanner {
     this.outputByRegion = outputByRegion;
     this.state = state;
     this.appendedSchedule = appendedSchedule;
+    this.fleetChanges = fleetChanges;
     starter = new BookingStarter(state, appendedSchedule, this);
     startMillis = log.getTimeMillis();
     trims = new TrimController(startMillis);
@@ -92,6 +96,7 @@ public final class ResplitPlanner {
       nextRegionIndex = regionIndex + 1;
       // Levels are read as of the last appended entry, but setpoints from the applied state.
       if (log.findUnappliedAssignment(regionIndex).isEmpty()
+          && !fleetChanges.isChangeDue(regionIndex, timeMillis)
           && (starter.followSchedule(regionIndex, timeMillis)
               || (log.isOpen() && planRegion(regionIndex, timeMillis)))) {
         batteryCount += state.getBatteryCount(regionIndex);

@@ -187,6 +187,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
             0,
             0,
             BatteryEnrolment.NOT_RETIRED,
+            false,
             "",
             List.of()));
   }

@@ -55,7 +55,8 @@ public sealed interface DispatchEntry
         RulesetWithdrawal,
         RatingRestatement,
         SystemPriceVersion,
-        IdentityRevocation {
+        IdentityRevocation,
+        FleetChangeBatching {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -49,7 +49,8 @@ public enum DispatchEntryType {
   RESERVE_CHANGE(61, ReserveChange.class),
   EXCLUSION_EXPIRY(62, ExclusionExpiry.class),
   SEAL_DELAY(71, SealDelay.class),
-  IDENTITY_REVOCATION(80, IdentityRevocation.class);
+  IDENTITY_REVOCATION(80, IdentityRevocation.class),
+  FLEET_CHANGE_BATCHING(46, FleetChangeBatching.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.message;
 
+import com.rubicell.protocol.Since;
 import java.util.List;
 
 /**
@@ -7,8 +8,8 @@ import java.util.List;
  *
  * @param regionOffset the battery's position in its region's setpoint columns
  * @param capacityWattHours the capacity above the reserve
- * @param retirementSecond the first second of a retirement that is in effect, or {@link
- *     #NOT_RETIRED}
+ * @param retirementSecond the first second of a journaled retirement, or {@link #NOT_RETIRED}
+ * @param isRetirementPending whether that retirement has yet to take effect
  * @param hubId the hub that may serve the battery; empty if there is none
  * @param formerRatings newest first
  */
@@ -23,6 +24,7 @@ public record BatteryEnrolment(
     int reserveWattHours,
     long enrolmentSecond,
     long retirementSecond,
+    @Since(3) boolean isRetirementPending,
     String hubId,
     List<FormerRating> formerRatings) {
   public static final long NOT_RETIRED = Long.MAX_VALUE;
@@ -50,6 +52,6 @@ public record BatteryEnrolment(
    * A retired battery gets no setpoint, and may upload only readings from before its retirement.
    */
   public boolean isRetired() {
-    return retirementSecond != NOT_RETIRED;
+    return retirementSecond != NOT_RETIRED && !isRetirementPending;
   }
 }

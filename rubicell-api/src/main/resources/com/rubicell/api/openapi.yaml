@@ -805,6 +805,7 @@ components:
       properties:
         battery_id: {$ref: "#/components/schemas/Id"}
         region_id: {$ref: "#/components/schemas/Id"}
+        next_region_id: {type: [string, "null"], description: "The region from the next period, if the battery is moving."}
         shard: {type: integer}
         max_charge_w: {type: integer}
         max_discharge_w: {type: integer}

@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvWriter;
 import com.rubicell.security.AccessRole;
@@ -72,6 +73,7 @@ final class ListBatteriesCommand implements Callable<Integer> {
                 .getJson("/v1/batteries?offset=" + offset + "&limit=" + PAGE_SIZE)
                 .path("batteries");
         page.valueStream()
+            .map(ListBatteriesCommand::applyPlannedMove)
             .filter(this::matchesFilters)
             .map(ListBatteriesCommand::formatRow)
             .forEach(writer::writeRow);
@@ -80,6 +82,13 @@ final class ListBatteriesCommand implements Callable<Integer> {
     }
     spec.commandLine().getOut().append(text).flush();
     return 0;
+  }
+
+  /** An import compares {@code region_id} with the region of the next period. */
+  private static JsonNode applyPlannedMove(JsonNode battery) {
+    return battery.hasNonNull("next_region_id")
+        ? battery.<ObjectNode>deepCopy().set("region_id", battery.get("next_region_id"))
+        : battery;
   }
 
   private boolean matchesFilters(JsonNode battery) {

@@ -2,12 +2,15 @@ package com.rubicell.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.security.AccessRole;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +26,24 @@ final class FleetImportTest {
       assertEquals("depot", importAndGetHub(client, true, "\nb,north,600,600,900\n"));
       assertEquals("depot", importAndGetHub(client, false, "\nb,north,600,600,900\n"));
       assertEquals("", importAndGetHub(client, true, ",hub_id\nb,north,600,600,900,\n"));
+    }
+  }
+
+  @Test
+  void importingTheListKeepsAPlannedMove(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster =
+        TestCluster.startCluster(
+            directory, document -> document.withObjectProperty("cluster").put("period_s", 1800))) {
+      Path file = directory.resolve("fleet.csv");
+      for (String regionId : List.of("north", "south")) {
+        Files.writeString(file, HEADER + "\nb," + regionId + ",500,500,900\n");
+        TestCluster.runCommand(cluster, "fleet", "import", "--allow-changes", file)
+            .requireSuccess();
+      }
+      String list = TestCluster.runCommand(cluster, "fleet", "list").requireSuccess();
+      assertTrue(list.contains("\nb,south,"), list);
+      TestCluster.runCommand(cluster, "fleet", "import", Files.writeString(file, list))
+          .requireSuccess();
     }
   }
 

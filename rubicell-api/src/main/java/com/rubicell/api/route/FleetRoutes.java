@@ -291,6 +291,7 @@ public final class FleetRoutes {
         .objectNode()
         .put("battery_id", battery.batteryId())
         .put("region_id", battery.regionId())
+        .put("next_region_id", battery.nextRegionId().orElse(null))
         .put("shard", battery.shard())
         .put("max_charge_w", rating.maxChargeWatts())
         .put("max_discharge_w", rating.maxDischargeWatts())

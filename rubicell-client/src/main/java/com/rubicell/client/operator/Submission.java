@@ -50,7 +50,8 @@ final class Submission {
     for (int i = 0; i < PARALLEL_ATTEMPT_COUNT; i++) {
       startAttempt();
     }
-    return result;
+    // A caller may cancel its future or give it a timeout, which must not end the submission.
+    return result.copy();
   }
 
   CompletableFuture<InstructionResult> getResult() {

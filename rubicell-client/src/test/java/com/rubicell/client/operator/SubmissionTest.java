@@ -2,6 +2,7 @@ package com.rubicell.client.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import com.rubicell.client.operator.InstructionResult.Status;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -45,6 +47,14 @@ class SubmissionTest {
     answerAttempt("{\"outcome\":\"accepted\"}");
     assertEquals(Status.ACCEPTED, result.get().status());
     assertEquals(1, attempts.size());
+  }
+
+  @Test
+  void keepsResolvingAfterTheCallerCancelsItsFuture() throws Exception {
+    startSubmission(Duration.ofMinutes(1)).cancel(false);
+    answerAttempt("{\"outcome\":\"pending\"}");
+    answerAttempt("{\"outcome\":\"pending\"}");
+    assertNotNull(attempts.poll(20, TimeUnit.SECONDS));
   }
 
   @Test

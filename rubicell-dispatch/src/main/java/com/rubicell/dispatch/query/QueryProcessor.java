@@ -397,6 +397,9 @@ public final class QueryProcessor {
         battery.excluded(),
         battery.retired(),
         state.getFleet().getReserveWattHours(batteryIndex),
-        state.getFleet().getExclusionTimers().findEndMillis(batteryIndex));
+        state.getFleet().getExclusionTimers().findEndMillis(batteryIndex),
+        Optional.of(battery.plannedRegionIndex())
+            .filter(index -> index != battery.regionIndex() && index != Battery.NO_REGION)
+            .map(index -> state.getFleet().getRegion(index).getRegionId()));
   }
 }

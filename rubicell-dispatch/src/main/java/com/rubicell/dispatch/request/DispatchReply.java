@@ -176,7 +176,8 @@ public sealed interface DispatchReply
       boolean excluded,
       boolean retired,
       int reserveWattHours,
-      Optional<Long> excludedUntilMillis) {}
+      Optional<Long> excludedUntilMillis,
+      @Since(3) Optional<String> nextRegionId) {}
 
   /** Every ruleset that was not withdrawn, in journal order. */
   record Rulesets(List<RulesetEntry> rulesets, long currentPeriod) implements DispatchReply {}

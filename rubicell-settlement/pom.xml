@@ -18,5 +18,10 @@
       <artifactId>java-json-canonicalization</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package com.rubicell.settlement.market;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,6 +17,7 @@ import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.market.AcceptanceCsv.Acceptance;
 import com.rubicell.settlement.market.AcceptanceCsv.Point;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,6 +113,17 @@ final class MarketCsvTest {
     assertEquals(
         new SystemPriceVersion(new SystemPrice("test", 1, 800_000), 86_400_000),
         CSV.parseSystemPrices("f", encode(file)).getLast());
+  }
+
+  @Test
+  void readsAFileInTheHdrFormatOfBmrs() {
+    byte[] file = encode("HDR,SYSTEM BUY SELL DATA\nSSB,19700101,2,7.00000,7.00000\nFTR,1\n");
+    KnownIssue.expectFailure(
+        "a market file in the HDR format of BMRS is refused",
+        () ->
+            assertEquals(
+                List.of(new SystemPrice("test", 1, 700_000)),
+                assertDoesNotThrow(() -> CSV.parseSystemPrices("f", file))));
   }
 
   @Test

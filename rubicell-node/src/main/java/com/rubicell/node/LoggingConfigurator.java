@@ -12,11 +12,14 @@ import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Logs to standard error: one JSON object per line in a server, and plain warnings in a command.
  */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
+  private static final int MAX_QUEUED_EVENT_COUNT = 16_384;
+
   private static volatile boolean isServer;
 
   /** Must be called before the first logger is created. */
@@ -41,23 +44,17 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  /**
-   * Keeps encoding and blocking writes off the node thread. An error is written before the call
-   * returns, because the process may halt next.
-   */
+  /** Waits up to a second until the queued events are written. Later events are discarded. */
+  static void stopLogging() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+  }
+
+  /** Keeps encoding and blocking writes off the node thread. A full queue discards new events. */
   private static Appender<ILoggingEvent> createAsyncAppender(
       LoggerContext loggerContext, Appender<ILoggingEvent> delegate) {
-    var appender =
-        new AsyncAppender() {
-          @Override
-          protected void append(ILoggingEvent event) {
-            if (event.getLevel().isGreaterOrEqual(Level.ERROR)) {
-              delegate.doAppend(event);
-            } else {
-              super.append(event);
-            }
-          }
-        };
+    var appender = new AsyncAppender();
+    appender.setQueueSize(MAX_QUEUED_EVENT_COUNT);
+    appender.setNeverBlock(true);
     appender.setContext(loggerContext);
     appender.setName("log");
     appender.setDiscardingThreshold(0);

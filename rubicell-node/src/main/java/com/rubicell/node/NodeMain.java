@@ -97,6 +97,7 @@ public final class NodeMain {
 
   private static void refuseStart(Path nodeDirectory, Throwable cause) {
     getLogger().error("cannot start the node in {}: {}", nodeDirectory, cause.toString());
+    LoggingConfigurator.stopLogging();
     Runtime.getRuntime().halt(EXIT_CONFIGURATION_ERROR);
   }
 
@@ -104,6 +105,7 @@ public final class NodeMain {
   private static void haltNode(Throwable failure) {
     try {
       getLogger().error("stopping the node: {}", failure.toString(), failure);
+      LoggingConfigurator.stopLogging();
     } finally {
       Runtime.getRuntime().halt(EXIT_SOFTWARE_ERROR);
     }

@@ -2,10 +2,11 @@
 const fs = require("node:fs");
 const mqtt = require("mqtt");
 
-const [port, credentialsDirectory, batteryId, reading] = process.argv.slice(2);
+const [port, credentialsDirectory, batteryId, reading, options] = process.argv.slice(2);
 const readPem = (name) => fs.readFileSync(`${credentialsDirectory}/${name}.pem`);
 const hub = mqtt.connect(`mqtts://127.0.0.1:${port}`, {
   protocolVersion: 5,
+  ...JSON.parse(options),
   ca: readPem("ca"),
   cert: readPem("certificate"),
   key: readPem("key"),

@@ -6,7 +6,7 @@ import sys
 
 import paho.mqtt.client as mqtt
 
-port, credentials_directory, battery_id, reading = sys.argv[1:]
+port, credentials_directory, battery_id, reading = sys.argv[1:5]
 reading_message_id = None
 
 

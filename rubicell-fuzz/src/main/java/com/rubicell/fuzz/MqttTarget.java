@@ -8,6 +8,7 @@ import com.rubicell.mqtt.TopicTable;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -121,7 +122,7 @@ final class MqttTarget implements FuzzTarget {
     }
 
     @Override
-    protected void handleUnknownTopic(String topic, int packetId) {
+    protected void handleUnknownTopic(String topic, int packetId, ByteBuffer payload) {
       events.add("unknown topic " + topic + " " + packetId);
     }
 

@@ -53,6 +53,12 @@ record ConnectRequest(
           Disconnect.RETAIN_NOT_SUPPORTED, "Will Retain must be 0, but was 1");
     }
     MqttProperties properties = message.variableHeader().properties();
+    if (properties.getProperty(MqttProperties.AUTHENTICATION_METHOD)
+        instanceof MqttProperties.StringProperty method) {
+      throw new MqttProtocolException(
+          Disconnect.NOT_AUTHORIZED,
+          "Authentication Method must be absent, but was " + method.value());
+    }
     long maxPacketBytes =
         Integer.toUnsignedLong(
             getInteger(properties, MqttProperties.MAXIMUM_PACKET_SIZE, Integer.MAX_VALUE));

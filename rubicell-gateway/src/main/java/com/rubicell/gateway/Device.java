@@ -25,6 +25,13 @@ final class Device {
   final Identity identity;
   final boolean isHub;
 
+  // Owned by InputLimiter. A battery may answer on another connection than its subscriber's.
+  long allowanceBytes;
+  int creditedReadingCount;
+
+  /** Null unless this is a hub. */
+  @Nullable SlotHistory slotHistory;
+
   private final Gateway gateway;
   private final Int2IntMap slotsByBatteryIndex;
   private @Nullable BatterySession[] sessions = new BatterySession[1];
@@ -116,6 +123,19 @@ final class Device {
     }
   }
 
+  /**
+   * Starts, at most once, to attach the battery that had a free slot on the previous connection.
+   */
+  void resumeSlot(int slot) {
+    String batteryId =
+        slotHistory == null || findBatteryId(slot) != null
+            ? null
+            : slotHistory.takePreviousBatteryId(slot);
+    if (batteryId != null) {
+      requestAttachment(slot, batteryId);
+    }
+  }
+
   void detachSlot(int slot) {
     if (slot < sessions.length) {
       BatterySession session = sessions[slot];
@@ -156,6 +176,7 @@ final class Device {
     }
     startSession(slot, enrolment.get());
     slotsByBatteryIndex.put(enrolment.get().batteryIndex(), slot);
+    Objects.requireNonNull(slotHistory).recordAttachment(slot, batteryId);
     if (subscriber != null) {
       subscriber.prepareCommand().writeAttached(slot);
       gateway.writes.scheduleFlush(subscriber);

@@ -2,6 +2,7 @@ package com.rubicell.gateway;
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.model.battery.CommandWriter;
+import com.rubicell.model.battery.PayloadDecoder;
 import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.Topic;
@@ -20,14 +21,15 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.SubAck;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.UnsubAck;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,8 +56,7 @@ final class DeviceConnection extends MqttConnection {
 
   private static final int MAX_HUB_UNSENT_BYTES = 16 * 1024 * 1024;
 
-  /** The input that each command, and each reading of a credit, entitles the client to send. */
-  private static final int SOLICITED_BYTES = 512;
+  private static final Pattern MQTT_JS_DEFAULT_CLIENT_ID = Pattern.compile("mqttjs_[0-9a-f]{1,8}");
 
   final int id;
 
@@ -66,9 +67,10 @@ final class DeviceConnection extends MqttConnection {
   /** From the latest status. */
   boolean acceptsBatchedAcknowledgements;
 
-  private final Gateway gateway;
+  final MessageResponder responder;
+  final InputLimiter limiter = new InputLimiter();
 
-  private final InputLimiter limiter = new InputLimiter();
+  private final Gateway gateway;
 
   /** Dropped at CONNECT, to save memory. */
   private @Nullable X509Certificate certificate;
@@ -78,18 +80,12 @@ final class DeviceConnection extends MqttConnection {
   private @Nullable Device device;
   private CommandWriter commands = new CommandWriter(PayloadFormat.BINARY);
 
-  /** The first refusal in each unacknowledged message that has one, by packet id. */
-  private @Nullable Int2ObjectMap<String> refusals;
-
   private Set<String> topicFilters = Set.of();
   private int subscribedTopics;
   private int maxCommandBytes;
-  private int unacknowledgedCount;
   private boolean hasOutput;
   private boolean isTimeScheduled;
   private boolean checksReasonCodes;
-  private boolean wasBlockedOnResend;
-  private long publishCount;
   private long inputMillis;
   private long timeSentMillis;
   private long nextFailoverMillis;
@@ -101,7 +97,7 @@ final class DeviceConnection extends MqttConnection {
     this.gateway = gateway;
     this.id = id;
     this.certificate = certificate.orElse(null);
-
+    responder = new MessageResponder(gateway, this);
     inputMillis = gateway.getTickMillis();
     subscriberSeenMillis = inputMillis;
   }
@@ -123,9 +119,15 @@ final class DeviceConnection extends MqttConnection {
     return checksReasonCodes;
   }
 
-  /** Returns whether a reading for an unattached slot is rejected at once instead of being held. */
-  boolean isWaitingToAttach() {
-    return (checksReasonCodes || wasBlockedOnResend) && getDevice().findSubscriber() == null;
+  /**
+   * After a reconnection, MQTT.js resends one message at a time and does nothing else until each is
+   * answered, so it cannot attach. It passes reason codes on. Only its client id distinguishes it
+   * from a Paho hub that subscribes late, and would delete the readings.
+   */
+  boolean isBlockedOnResend() {
+    return getDevice().isHub
+        && subscribedTopics == 0
+        && (checksReasonCodes || MQTT_JS_DEFAULT_CLIENT_ID.matcher(getClientId()).matches());
   }
 
   /** Returns the time of the last received packet. */
@@ -139,8 +141,13 @@ final class DeviceConnection extends MqttConnection {
       publishCommands();
     }
     hasOutput = true;
-    limiter.addAllowance(SOLICITED_BYTES);
     return commands;
+  }
+
+  /** As {@link #prepareCommand}, for a command whose confirmation is free input. */
+  CommandWriter prepareConfirmedCommand() {
+    InputLimiter.allowConfirmation(getDevice());
+    return prepareCommand();
   }
 
   void flushOutput() {
@@ -162,7 +169,7 @@ final class DeviceConnection extends MqttConnection {
 
   void sendCredit(int readingCount) {
     prepareCommand().writeCredit(readingCount);
-    limiter.addAllowance((long) SOLICITED_BYTES * readingCount);
+    InputLimiter.allowBacklog(getDevice(), readingCount);
     scheduleFlush();
   }
 
@@ -192,16 +199,7 @@ final class DeviceConnection extends MqttConnection {
   }
 
   /** Writes a PUBACK, which may wait up to {@code delayMillis} to share a setpoint's write. */
-  void acknowledgeMessage(int packetId, long delayMillis) {
-    if (packetId == NO_PACKET_ID) {
-      return;
-    }
-    String refusal = refusals == null ? null : refusals.remove(packetId);
-    if (refusal != null) {
-      sendRejection(packetId, PubAck.IMPLEMENTATION_SPECIFIC_ERROR, refusal);
-      return;
-    }
-    unacknowledgedCount--;
+  void sendAcknowledgement(int packetId, long delayMillis) {
     writeAcknowledgement(packetId);
     if (delayMillis > 0 && isSubscriber() && !getDevice().isHub) {
       hasOutput = true;
@@ -211,48 +209,31 @@ final class DeviceConnection extends MqttConnection {
     }
   }
 
-  void refuseReading(int packetId, int slot, long second, String reason) {
-    sendReply(reply -> reply.writeReadingRefused(slot, second, reason));
-    if (packetId != NO_PACKET_ID) {
-      if (refusals == null) {
-        refusals = new Int2ObjectArrayMap<>();
-      }
-      refusals.putIfAbsent(
-          packetId,
-          "the reading of slot " + slot + " for second " + second + " was refused: " + reason);
-    }
+  void sendRejection(int packetId, Rejection rejection) {
+    boolean acceptsReasonStrings = request != null && request.acceptsReasonStrings();
+    sendPacket(
+        ServerPackets.createRejection(
+            packetId,
+            rejection.code(),
+            acceptsReasonStrings ? Optional.of(rejection.reason()) : Optional.empty()));
   }
 
-  /** Rejects a message that could not be read. At QoS 0, no answer can be taken for a success. */
-  void rejectInvalidMessage(int packetId, PubAck reason, String message) {
-    if (packetId == NO_PACKET_ID) {
-      rejectMessage(packetId, reason, message);
-    } else {
-      requestResend(packetId, reason, message);
-    }
+  boolean receivesReplies() {
+    return getReplyConnection().findSubscribedFormat(Topic.Kind.REPLY) != null;
   }
 
-  /** Answers a message whose readings the client must keep. The connection stays open. */
-  private void rejectMessage(int packetId, PubAck reason, String message) {
-    gateway.counters.incrementLocal(GatewayCounter.MESSAGES_REJECTED);
-    sendReply(reply -> reply.writeError(ServerPackets.sanitizeMessage(message)));
-    if (packetId != NO_PACKET_ID) {
-      sendRejection(packetId, reason, message);
-    }
-  }
-
-  /**
-   * Rejects a message whose readings the client must send again. Some MQTT libraries report every
-   * PUBACK as a success, so that the battery would delete them. Only a client that declared
-   * otherwise gets a PUBACK; any other is disconnected.
-   */
-  void requestResend(int packetId, PubAck reason, String message) {
-    boolean isBlocked = reason == PubAck.NOT_AUTHORIZED && isBlockedOnResend();
-    wasBlockedOnResend |= isBlocked;
-    if (checksReasonCodes || isBlocked) {
-      rejectMessage(packetId, reason, message);
-    } else {
-      terminate(Disconnect.valueOf(reason.byteValue()), message);
+  void sendReply(Consumer<CommandWriter> recordWriter) {
+    DeviceConnection target = getReplyConnection();
+    PayloadFormat format = target.findSubscribedFormat(Topic.Kind.REPLY);
+    if (format != null) {
+      var reply = new CommandWriter(format);
+      recordWriter.accept(reply);
+      target.writePublish(
+          Topic.computeIndex(format, Topic.Kind.REPLY),
+          NO_PACKET_ID,
+          reply.getBytes(),
+          reply.getLength());
+      target.scheduleFlush();
     }
   }
 
@@ -304,6 +285,10 @@ final class DeviceConnection extends MqttConnection {
   void checkTimers(long nowMillis) {
     checkCertificate();
     trimBuffers();
+    responder.checkBlocked(nowMillis);
+    if (device != null && device.slotHistory != null) {
+      device.slotHistory.checkTimer(nowMillis);
+    }
     long timeoutMillis =
         request == null || device == null
             ? CONNECT_TIMEOUT_MILLIS
@@ -326,7 +311,7 @@ final class DeviceConnection extends MqttConnection {
     gateway.counters.incrementLocal(GatewayCounter.PACKETS_RECEIVED);
     inputMillis = gateway.getTickMillis();
     if (device != null) {
-      limiter.admitPacket(byteCount, device, inputMillis);
+      limiter.chargePacket(byteCount, device, inputMillis);
     }
   }
 
@@ -334,20 +319,27 @@ final class DeviceConnection extends MqttConnection {
   protected void handlePublish(int topicIndex, int packetId, byte[] bytes, int offset, int length) {
     Topic topic = Topic.ALL.get(topicIndex);
     if (topic.isFromGateway()) {
-      handleUnknownTopic(topic.getName(), packetId);
-    } else {
-      admitMessage(packetId);
+      handleUnknownTopic(topic.getName(), packetId, ByteBuffer.wrap(bytes, offset, length));
+      return;
+    }
+    if (admitMessage(packetId)) {
       gateway.reports.processMessage(this, topic, packetId, bytes, offset, length);
     }
+    checkInputRate();
   }
 
   @Override
-  protected void handleUnknownTopic(String topic, int packetId) {
-    admitMessage(packetId);
-    rejectInvalidMessage(
-        packetId,
-        PubAck.TOPIC_NAME_INVALID,
-        "the topic must be v1/{binary,json}/{report,backlog}, but was " + topic);
+  protected void handleUnknownTopic(String topic, int packetId, ByteBuffer payload) {
+    if (admitMessage(packetId)) {
+      responder.rejectInvalidMessage(
+          packetId,
+          isResend(),
+          PayloadDecoder.mayContainReading(payload),
+          new Rejection(
+              PubAck.TOPIC_NAME_INVALID,
+              "the topic must be v1/{binary,json}/{report,backlog}, but was " + topic));
+    }
+    checkInputRate();
   }
 
   @Override
@@ -363,6 +355,7 @@ final class DeviceConnection extends MqttConnection {
       return;
     }
     Device connected = getDevice();
+    checkInputRate();
     switch (message.fixedHeader().messageType()) {
       case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message, connected);
       case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
@@ -432,6 +425,11 @@ final class DeviceConnection extends MqttConnection {
 
   private void acceptConnection(ConnectRequest parsed) {
     device = gateway.devices.addConnection(gateway, parsed.identity(), this);
+    if (device.isHub) {
+      device.slotHistory =
+          new SlotHistory(
+              gateway, new HubSlotTables.HubClient(parsed.identity().name(), parsed.clientId()));
+    }
     maxCommandBytes = parsed.maxPacketBytes() - ProtocolLimits.MAX_RECORD_BYTES;
     limitWriteSize(parsed.maxPacketBytes());
 
@@ -444,6 +442,7 @@ final class DeviceConnection extends MqttConnection {
 
   private void handleSubscribe(MqttSubscribeMessage message, Device connected) {
     var subscriptions = message.payload().topicSubscriptions();
+    requireFilters(subscriptions);
     int[] reasonCodes = new int[subscriptions.size()];
     Set<String> filters = new HashSet<>(topicFilters);
     for (int index = 0; index < reasonCodes.length; index++) {
@@ -462,6 +461,7 @@ final class DeviceConnection extends MqttConnection {
   }
 
   private void handleUnsubscribe(MqttUnsubscribeMessage message, Device connected) {
+    requireFilters(message.payload().topics());
     var result = MqttMessageBuilders.unsubAck().packetId(message.variableHeader().messageId());
     Set<String> filters = new HashSet<>(topicFilters);
     for (String filter : message.payload().topics()) {
@@ -471,6 +471,13 @@ final class DeviceConnection extends MqttConnection {
     }
     sendPacket(result.build());
     updateSubscriber(connected, filters);
+  }
+
+  private static void requireFilters(List<?> filters) {
+    if (filters.isEmpty()) {
+      throw new MqttProtocolException(
+          Disconnect.PROTOCOL_ERROR, "the packet must have at least one topic filter");
+    }
   }
 
   private void updateSubscriber(Device connected, Set<String> filters) {
@@ -500,34 +507,23 @@ final class DeviceConnection extends MqttConnection {
     return subscribed;
   }
 
-  /**
-   * After a reconnection, MQTT.js resends one message at a time and does nothing else until each is
-   * answered, so it cannot attach. It passes reason codes on. Paho 1.6 never waits like that.
-   */
-  private boolean isBlockedOnResend() {
-    return getDevice().isHub
-        && subscribedTopics == 0
-        && unacknowledgedCount == 1
-        && (publishCount == 1 || wasBlockedOnResend)
-        && request != null
-        && !request.clientId().isEmpty();
-  }
-
   private boolean isSubscriber() {
     return device != null && equals(device.findSubscriber());
   }
 
-  private void admitMessage(int packetId) {
-    publishCount++;
-    Device connected = getDevice();
-    if (packetId != NO_PACKET_ID
-        && ++unacknowledgedCount > ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
-      throw new MqttProtocolException(
-          Disconnect.RECEIVE_MAXIMUM_EXCEEDED,
-          connected.identity
-              + " has more than "
-              + ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT
-              + " unacknowledged messages");
+  private boolean admitMessage(int packetId) {
+    var _ = getDevice();
+    boolean isAdmitted = responder.admitMessage(packetId, isResend());
+    if (!isAdmitted && responder.isDraining()) {
+      limiter.refundPacket();
+    }
+    return isAdmitted;
+  }
+
+  private void checkInputRate() {
+    MqttProtocolException violation = limiter.takeViolation(getDevice());
+    if (violation != null) {
+      responder.enforceLimit(violation);
     }
   }
 
@@ -537,29 +533,9 @@ final class DeviceConnection extends MqttConnection {
     scheduleFlush();
   }
 
-  private void sendReply(Consumer<CommandWriter> recordWriter) {
-    PayloadFormat format = findSubscribedFormat(Topic.Kind.REPLY);
+  private DeviceConnection getReplyConnection() {
     DeviceConnection subscriber = getDevice().findSubscriber();
-    if (format != null) {
-      var reply = new CommandWriter(format);
-      recordWriter.accept(reply);
-      writePublish(
-          Topic.computeIndex(format, Topic.Kind.REPLY),
-          NO_PACKET_ID,
-          reply.getBytes(),
-          reply.getLength());
-      scheduleFlush();
-    } else if (subscriber != null && !isSubscriber()) {
-      subscriber.sendReply(recordWriter);
-    }
-  }
-
-  private void sendRejection(int packetId, PubAck reason, String message) {
-    unacknowledgedCount--;
-    boolean acceptsReasonStrings = request != null && request.acceptsReasonStrings();
-    sendPacket(
-        ServerPackets.createRejection(
-            packetId, reason, acceptsReasonStrings ? Optional.of(message) : Optional.empty()));
+    return subscriber == null || findSubscribedFormat(Topic.Kind.REPLY) != null ? this : subscriber;
   }
 
   private void sendPacket(MqttMessage message) {

@@ -8,14 +8,17 @@ import com.rubicell.mqtt.ByteStream;
 import com.rubicell.mqtt.RecoveryGate;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.security.Revocations;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,7 @@ public final class Gateway {
   final Revocations revocations;
 
   final DeviceRegistry devices;
+  final HubSlotTables slotTables;
   final WriteScheduler writes;
   final CreditScheduler credits;
   final ReportProcessor reports;
@@ -68,11 +72,17 @@ public final class Gateway {
   private long tickAppliedIndex;
   private boolean hasNewRevocation;
 
-  public Gateway(Environment environment, ClusterSettings settings, Revocations revocations) {
+  /** {@code gatewaySource} lists the cluster's gateways. */
+  public Gateway(
+      Environment environment,
+      ClusterSettings settings,
+      Revocations revocations,
+      Supplier<List<NodeId>> gatewaySource) {
     this.environment = environment;
     this.revocations = revocations;
     originNanos = environment.getMonotonicNanos();
     devices = new DeviceRegistry();
+    slotTables = new HubSlotTables(environment, gatewaySource);
     writes = new WriteScheduler(environment, devices);
     credits = new CreditScheduler();
     reports = new ReportProcessor(this);
@@ -154,6 +164,10 @@ public final class Gateway {
    */
   boolean hasStarted() {
     return delivery.isReady() && revocationFollower.hasLoaded();
+  }
+
+  long getWallClockMillis() {
+    return environment.getWallClockMillis();
   }
 
   void scheduleTask(long delayMillis, Runnable task) {

@@ -4,19 +4,26 @@ import com.rubicell.metering.ReadingColumns;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A message of which some readings could not be submitted when it arrived. */
 final class HeldMessage {
-  /** An answer that makes the client keep the message's readings and send them again. */
-  record Rejection(PubAck code, String reason) {}
-
   final DeviceConnection connection;
   final int packetId;
   final boolean isBacklog;
 
   /** The readings that still wait, each with its slot in place of its battery index. */
   ReadingColumns readings = new ReadingColumns();
+
+  /** The slots that the message itself attaches. */
+  final BitSet attachedSlots = new BitSet(0);
+
+  /** Whether a hub may have composed the message on an earlier connection. */
+  boolean isResend;
+
+  /** Whether the message has timed out, and stays held because its client cannot be told. */
+  boolean isOverdue;
 
   long waitStartMillis;
 

@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -25,10 +26,16 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts connections and completes their TLS handshakes, then gives them to the node thread. */
 public final class MqttListener implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MqttListener.class);
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** Handshakes that are in progress for longer than this are abandoned. */
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 20;
 
@@ -39,6 +46,8 @@ public final class MqttListener implements AutoCloseable {
   private final EventLoopGroup handshakeGroup;
   private final ServerBootstrap bootstrap = new ServerBootstrap();
   private @Nullable ChannelFuture binding;
+  private volatile @Nullable String lastHandshakeFailure;
+  private long warningNanos;
 
   /** {@code tlsContext} is empty for plaintext. */
   public MqttListener(
@@ -95,6 +104,11 @@ public final class MqttListener implements AutoCloseable {
     return gateway.connectionCount.get();
   }
 
+  /** Returns the peer and the cause of the last TLS error in a handshake. Thread-safe. */
+  public Optional<String> findLastHandshakeFailure() {
+    return Optional.ofNullable(lastHandshakeFailure);
+  }
+
   /** Stops accepting. Established connections stay open. */
   @Override
   public void close() {
@@ -104,6 +118,7 @@ public final class MqttListener implements AutoCloseable {
   }
 
   private void acceptChannel(Channel channel) {
+    SocketAddress peerAddress = channel.remoteAddress();
     Optional<SslHandler> tls = tlsContext.map(context -> context.get().newHandler(channel.alloc()));
     tls.ifPresent(
         handler -> handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
@@ -133,6 +148,9 @@ public final class MqttListener implements AutoCloseable {
             handoff -> {
               if (!handoff.isSuccess()) {
                 countFailure(GatewayCounter.HANDSHAKES_FAILED);
+                if (handoff.cause() instanceof SSLException failure) {
+                  reportHandshakeFailure(peerAddress + ": " + failure.getMessage());
+                }
               }
             });
   }
@@ -167,6 +185,15 @@ public final class MqttListener implements AutoCloseable {
     } catch (CertificateException e) {
       throw new IllegalStateException("cannot parse a certificate that was validated", e);
     }
+  }
+
+  private synchronized void reportHandshakeFailure(String description) {
+    if (lastHandshakeFailure == null
+        || System.nanoTime() - warningNanos >= WARNING_INTERVAL_NANOS) {
+      warningNanos = System.nanoTime();
+      LOGGER.warn("a TLS handshake failed: {}", description);
+    }
+    lastHandshakeFailure = description;
   }
 
   private void countFailure(GatewayCounter counter) {

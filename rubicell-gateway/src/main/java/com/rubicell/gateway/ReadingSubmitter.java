@@ -3,7 +3,6 @@ package com.rubicell.gateway;
 import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
 
 import com.rubicell.dispatch.delivery.gateway.BatterySession;
-import com.rubicell.gateway.HeldMessage.Rejection;
 import com.rubicell.metering.ReadingColumns;
 import com.rubicell.metering.ReadingDeferral;
 import com.rubicell.metering.ReadingRefusal;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +54,25 @@ final class ReadingSubmitter implements UploadListener {
   /** 24 MiB, about the size of one upload queue. */
   private static final int MAX_HELD_READING_COUNT = 1 << 20;
 
+  /** Overdue messages are retried once in this many calls of {@link #retryHeldMessages}. */
+  private static final int OVERDUE_RETRY_INTERVAL = 5;
+
+  /** Two grants of one millisecond also look like a journal time that stands still. */
+  private static final int MIN_STANDSTILL_MILLIS = 1000;
+
+  /** A battery with a correct clock has reported a second this long after that second began. */
+  private static final int LIVE_REPORT_DELAY_SECONDS = 3;
+
+  private static final Rejection EARLY =
+      new Rejection(
+          PubAck.QUOTA_EXCEEDED,
+          "a reading's second is ahead of the cluster's time; retry under credit");
+  private static final Rejection HOLD_LIMIT_EXCEEDED =
+      new Rejection(
+          PubAck.QUOTA_EXCEEDED, "the gateway holds too many waiting readings; retry under credit");
+  private static final Rejection AMBIGUOUS_SLOT =
+      new Rejection(
+          PubAck.NOT_AUTHORIZED, "a resent reading names a slot that may have had another battery");
   private static final Rejection UNDECIDED =
       new Rejection(
           PubAck.QUOTA_EXCEEDED,
@@ -69,15 +88,20 @@ final class ReadingSubmitter implements UploadListener {
 
   private final Queue<HeldMessage> retryQueue = new ArrayDeque<>();
   private int heldReadingCount;
+  private int retryCount;
+  private long journalTimeAdvancedMillis;
 
   // The message that is being submitted.
   private final ReadingColumns readings = new ReadingColumns();
   private final IntArrayList slotByRow = new IntArrayList();
+  private final BitSet attachedSlots = new BitSet();
   private @Nullable DeviceConnection source;
   private @Nullable HeldMessage held;
   private int packetId;
   private boolean isBacklog;
   private boolean isLive;
+  private boolean isResend;
+  private boolean isRetry;
   private long oldestSecond;
   private long journalSecond;
 
@@ -91,11 +115,21 @@ final class ReadingSubmitter implements UploadListener {
     packetId = messageId;
     isBacklog = isBacklogMessage;
     isLive = !isBacklogMessage;
+    isResend = connection.isResend();
+    isRetry = false;
     held = null;
+    attachedSlots.clear();
     oldestSecond = Long.MAX_VALUE;
     journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     readings.clear();
     slotByRow.clear();
+  }
+
+  /**
+   * Records that the message names the battery of {@code slot}, but not for its earlier readings.
+   */
+  void recordAttachment(int slot) {
+    attachedSlots.set(slot, !isResend || held == null);
   }
 
   void addReading(int slot, long second, int energyJoules, long instructionIndex) {
@@ -103,6 +137,19 @@ final class ReadingSubmitter implements UploadListener {
     if (session == null) {
       holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
       return;
+    }
+    SlotHistory history = getSource().getDevice().slotHistory;
+    if (isResend && history != null && !attachedSlots.get(slot)) {
+      if (!history.isLoaded()) {
+        holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
+        return;
+      }
+      // A hub that reads reason codes sends the reading again under its present slot.
+      if (history.isAmbiguous(slot, second)
+          || (getSource().checksReasonCodes() && !history.hasPreviousSlots())) {
+        holdMessage().rejection = AMBIGUOUS_SLOT;
+        return;
+      }
     }
     readings.addReading(
         session.getEnrolment().batteryIndex(), second, energyJoules, instructionIndex);
@@ -114,31 +161,54 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   void submitMessage() {
-    if (held != null) {
-      registerMessage(held);
+    SlotHistory history = getSource().getDevice().slotHistory;
+    if (history != null && held != null && isResend && !held.isResend) {
+      held.isResend = true;
+      history.pendingResendCount++;
+    } else if (history != null && !isResend && !isRetry) {
+      history.recordNewMessage();
     }
     long token =
         createMessageKey(getSource().id, packetId)
             | ((oldestSecond & SECOND_MASK) << SECOND_SHIFT)
             | (isLive ? 0 : BACKLOG_FLAG);
+    if (held != null) {
+      held.attachedSlots.or(attachedSlots);
+      registerMessage(held);
+    }
     gateway.uploader.submitReadings(
-        token, isBacklog, getSource().checksReasonCodes() && !isCutOff(), readings);
+        token,
+        isBacklog,
+        getSource().checksReasonCodes() && !isCutOff(),
+        computeLastDueSecond(),
+        readings);
     if (held != null && held.readings.getReadingCount() > 0) {
       scheduleRetry(held);
     }
   }
 
   void retryHeldMessages() {
+    if (gateway.delivery.isJournalTimeAdvancing() || isCutOff()) {
+      journalTimeAdvancedMillis = gateway.getTickMillis();
+    }
+    boolean retriesOverdueMessages = ++retryCount % OVERDUE_RETRY_INTERVAL == 0;
     for (int count = retryQueue.size(); count > 0; count--) {
       HeldMessage message = retryQueue.remove();
+      if (message.isOverdue && !retriesOverdueMessages) {
+        retryQueue.add(message);
+        continue;
+      }
       ReadingColumns waiting = message.readings;
       heldReadingCount -= waiting.getReadingCount();
       if (message.connection.isClosed()) {
-        abandonReadings(message);
+        abandonReadings(message, Objects.requireNonNull(message.timeoutRejection));
         continue;
       }
       beginMessage(message.connection, message.packetId, message.isBacklog);
       isLive = false;
+      isResend = message.isResend;
+      isRetry = true;
+      attachedSlots.or(message.attachedSlots);
       held = message;
       message.readings = new ReadingColumns();
       message.pendingSubmissionCount++;
@@ -177,7 +247,7 @@ final class ReadingSubmitter implements UploadListener {
         gateway.credits.postponeCredit(message.connection, gateway.getTickMillis());
       }
     } else if (message.bindSlot(slotByRow.getInt(row), findBatteryId(slotByRow.getInt(row)))) {
-      message.timeoutRejection = UNDECIDED;
+      message.timeoutRejection = reason == ReadingDeferral.EARLY ? EARLY : UNDECIDED;
       message.readings.addReading(
           slotByRow.getInt(row),
           readings.getSecond(row),
@@ -192,7 +262,7 @@ final class ReadingSubmitter implements UploadListener {
     gateway.counters.countRefusal(reason);
     DeviceConnection connection = gateway.findConnection(getConnectionId(token));
     if (connection != null) {
-      connection.refuseReading(
+      connection.responder.refuseReading(
           getPacketId(token),
           connection.getDevice().getSlot(batteryIndex),
           second,
@@ -211,10 +281,26 @@ final class ReadingSubmitter implements UploadListener {
     }
     DeviceConnection connection = gateway.findConnection(getConnectionId(token));
     if (connection != null) {
-      connection.acknowledgeMessage(
+      connection.responder.completeMessage(
           getPacketId(token),
           (token & BACKLOG_FLAG) == 0 ? computeDelayMillis(token, connection) : 0);
     }
+  }
+
+  @Override
+  public boolean deferStalledReading(long token, boolean backlog) {
+    DeviceConnection connection = gateway.findConnection(getConnectionId(token));
+    if (connection == null
+        || !connection.getDevice().isHub
+        || !connection.checksReasonCodes()
+        || isCutOff()) {
+      return false;
+    }
+    connection.responder.recordRejection(getPacketId(token), SHARD_UNAVAILABLE);
+    if (backlog) {
+      gateway.credits.postponeCredit(connection, gateway.getTickMillis());
+    }
+    return true;
   }
 
   @Override
@@ -232,9 +318,14 @@ final class ReadingSubmitter implements UploadListener {
           new Rejection(
               PubAck.NOT_AUTHORIZED, "a reading names slot " + slot + ", which is not attached");
     }
+    isResend |= !isRetry && !attachedSlots.get(slot);
+    if (message.isOverdue && isResend && device.findSubscriber() == null) {
+      // The hub's library may do nothing until this message is answered.
+      device.resumeSlot(slot);
+    }
     if (device.isAttaching(slot)) {
       message.waitStartMillis = gateway.getTickMillis();
-    } else if (!device.isHub || getSource().isWaitingToAttach()) {
+    } else if (!device.isHub || getSource().isBlockedOnResend()) {
       message.rejection = message.timeoutRejection;
       return;
     }
@@ -262,9 +353,21 @@ final class ReadingSubmitter implements UploadListener {
 
   private void scheduleRetry(HeldMessage message) {
     int readingCount = message.readings.getReadingCount();
-    if ((gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS && !isCutOff())
-        || heldReadingCount + readingCount > MAX_HELD_READING_COUNT) {
-      abandonReadings(message);
+    Rejection rejection = Objects.requireNonNull(message.timeoutRejection);
+    if (!message.isOverdue
+        && gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS
+        && !isCutOff()) {
+      if (message.packetId == NO_PACKET_ID
+          || message.connection.responder.acceptsRejection(rejection)) {
+        abandonReadings(message, rejection);
+        return;
+      }
+      message.isOverdue = true;
+      message.connection.responder.withholdAnswer(message.packetId, rejection);
+    }
+    // Overdue messages leave half of the limit to new ones.
+    if (heldReadingCount + readingCount > MAX_HELD_READING_COUNT / (message.isOverdue ? 2 : 1)) {
+      abandonReadings(message, HOLD_LIMIT_EXCEEDED);
     } else {
       heldReadingCount += readingCount;
       retryQueue.add(message);
@@ -276,9 +379,23 @@ final class ReadingSubmitter implements UploadListener {
     return gateway.delivery.getGrantAgeMillis() >= CUT_OFF_GRANT_AGE_MILLIS;
   }
 
-  private void abandonReadings(HeldMessage message) {
+  /**
+   * Returns the last second whose reading may be journaled. The first committed value of a second
+   * stands, so one from a clock that was ahead must wait until the on-time value has arrived.
+   * Either of the cluster's clocks may be behind, and both are while journal time stands still.
+   */
+  private long computeLastDueSecond() {
+    if (!gateway.delivery.isJournalTimeAdvancing()
+        && gateway.getTickMillis() - journalTimeAdvancedMillis >= MIN_STANDSTILL_MILLIS) {
+      return Long.MAX_VALUE;
+    }
+    long nowSecond = Math.max(journalSecond, gateway.getWallClockMillis() / 1000);
+    return isLive && !isResend ? nowSecond : nowSecond - LIVE_REPORT_DELAY_SECONDS;
+  }
+
+  private void abandonReadings(HeldMessage message, Rejection rejection) {
     message.readings.clear();
-    message.rejection = message.timeoutRejection;
+    message.rejection = rejection;
     answerIfFinished(message);
   }
 
@@ -288,10 +405,15 @@ final class ReadingSubmitter implements UploadListener {
     }
     unansweredMessages.remove(createMessageKey(message.connection.id, message.packetId));
     Rejection rejection = message.rejection;
-    if (rejection == null) {
-      message.connection.acknowledgeMessage(message.packetId, 0);
-    } else {
-      message.connection.requestResend(message.packetId, rejection.code(), rejection.reason());
+    SlotHistory history = message.connection.getDevice().slotHistory;
+    if (rejection != null) {
+      message.connection.responder.recordRejection(message.packetId, rejection);
+    }
+    message.connection.responder.completeMessage(message.packetId, 0);
+    if (message.isResend
+        && history != null
+        && !message.connection.responder.isWithheld(message.packetId)) {
+      history.pendingResendCount--;
     }
   }
 

@@ -10,6 +10,7 @@ import com.rubicell.protocol.FormatException;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -52,15 +53,22 @@ final class ReportProcessor implements ReportHandler {
     try {
       PayloadDecoder.decodeReports(topic.format(), bytes, offset, length, this);
     } catch (FormatException e) {
-      connection.rejectInvalidMessage(
-          packetId, PubAck.PAYLOAD_FORMAT_INVALID, topic.getName() + ": " + e.getMessage());
+      connection.responder.rejectInvalidMessage(
+          packetId,
+          connection.isResend(),
+          PayloadDecoder.mayContainReading(ByteBuffer.wrap(bytes, offset, length)),
+          new Rejection(PubAck.PAYLOAD_FORMAT_INVALID, topic.getName() + ": " + e.getMessage()));
+      deferredSlotChanges.forEach(Runnable::run);
       return;
     }
-    if (isBacklog) {
-      gateway.credits.consumeCredit(connection, messageReadingCount, gateway.getTickMillis());
+    connection.limiter.refundReadings(
+        connection.getDevice(), messageReadingCount, isBacklog, connection.isResend());
+    DeviceConnection subscriber = connection.getDevice().findSubscriber();
+    if (isBacklog && subscriber != null) {
+      gateway.credits.consumeCredit(subscriber, messageReadingCount, gateway.getTickMillis());
     }
     if (messageReadingCount == 0) {
-      connection.acknowledgeMessage(packetId, 0);
+      connection.responder.completeMessage(packetId, 0);
     } else {
       gateway.submitter.submitMessage();
       deferredSlotChanges.forEach(Runnable::run);
@@ -123,6 +131,7 @@ final class ReportProcessor implements ReportHandler {
   @Override
   public void handleAttach(int slot, String batteryId) {
     Device hub = requireHub("attach");
+    gateway.submitter.recordAttachment(slot);
     changeSlot(slot, batteryId, () -> hub.requestAttachment(slot, batteryId));
   }
 

@@ -65,7 +65,7 @@ final class WriteScheduler implements BatterySink {
     DeviceConnection connection = devices.getDeviceByHandle(session.getHandle()).findSubscriber();
     if (connection != null) {
       connection
-          .prepareCommand()
+          .prepareConfirmedCommand()
           .writeSetpoint(DeviceRegistry.getSlot(session.getHandle()), setpoint);
       addToSlice(connection);
     }
@@ -77,7 +77,7 @@ final class WriteScheduler implements BatterySink {
     DeviceConnection connection = devices.getDeviceByHandle(session.getHandle()).findSubscriber();
     if (connection != null) {
       connection
-          .prepareCommand()
+          .prepareConfirmedCommand()
           .writeContinuation(DeviceRegistry.getSlot(session.getHandle()), continuation);
       addToSlice(connection);
     }
@@ -90,7 +90,7 @@ final class WriteScheduler implements BatterySink {
     DeviceConnection connection = device.findSubscriber();
     if (connection != null) {
       connection
-          .prepareCommand()
+          .prepareConfirmedCommand()
           .writeRenewal(DeviceRegistry.getSlot(session.getHandle()), renewal);
       if (isUrgent) {
         addToSlice(connection);

@@ -48,11 +48,11 @@ class BatteryHealthTest {
   }
 
   @Test
-  void secondsThatAnEarlyClockUsedUpAreShownAsAConflict() {
+  void earlyClockUsesUpNoSecond() {
     sendReports(60, 60, 40);
     sendReports(8, 0, 40);
 
-    assertEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+    assertNotEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
   }
 
   @ParameterizedTest

@@ -35,7 +35,8 @@ class FailoverAdviceTest {
   void acceptsNoConnectionBeforeItsFirstGrant() {
     Environment environment = fixture.simulation.startNode(NodeId.parse("gateway-1"));
     ConnectionShedder starting =
-        createShedder(environment, new Gateway(environment, fixture.settings, new Revocations()));
+        createShedder(
+            environment, new Gateway(environment, fixture.settings, new Revocations(), List::of));
     assertFalse(starting.acceptsConnections());
 
     fixture.simulation.runFor(Duration.ofSeconds(1));

@@ -44,6 +44,7 @@ import java.util.function.Supplier;
 final class GatewayFixture {
   static final Duration TIMEOUT = Duration.ofSeconds(20);
   static final NodeId GATEWAY = NodeId.parse("gateway-0");
+  static final NodeId SECOND_GATEWAY = NodeId.parse("gateway-1");
 
   final Simulation simulation = new Simulation(1);
   final ClusterSettings settings;
@@ -67,8 +68,7 @@ final class GatewayFixture {
     for (int journalId = 0; journalId <= shardCount; journalId++) {
       JournalIds.getReplicas(settings, journalId).forEach(this::startReplica);
     }
-    environments.put(GATEWAY, simulation.startNode(GATEWAY));
-    gateway = new Gateway(getEnvironment(GATEWAY), settings, new Revocations());
+    gateway = startGateway(GATEWAY);
     Environment api = simulation.startNode(NodeId.parse("api-0"));
     client = new DispatchClient(api, settings, new LeaderTracker(api, settings));
     simulation.runUntil(() -> gateway.getDelivery().isReady() && client.hasQuorum(), TIMEOUT);
@@ -80,6 +80,22 @@ final class GatewayFixture {
   static FleetImportPart.Row createRow(String batteryId, String hubId) {
     return new FleetImportPart.Row(
         batteryId, "north", new BatteryRating(5000, 5000, 13_500, hubId));
+  }
+
+  /** Starts or restarts a gateway other than {@link #gateway}. */
+  Gateway startSecondGateway() {
+    Gateway second = startGateway(SECOND_GATEWAY);
+    simulation.runUntil(second::hasStarted, TIMEOUT);
+    return second;
+  }
+
+  private Gateway startGateway(NodeId nodeId) {
+    environments.put(nodeId, simulation.startNode(nodeId));
+    return new Gateway(
+        getEnvironment(nodeId),
+        settings,
+        new Revocations(),
+        () -> List.of(GATEWAY, SECOND_GATEWAY));
   }
 
   long getSecond() {

@@ -73,13 +73,50 @@ class GatewayReportTest {
   }
 
   @Test
+  void refusesOnlyTheReadingWithANegativeInstructionIndex() {
+    JsonClient battery = JsonClient.connectReasonCodeReader(fixture, "battery:b1");
+
+    battery.sendReport(
+        "[%s,%s]"
+            .formatted(
+                formatReading(0, second - 1, 1).replace(":0}", ":-1}"),
+                formatReading(0, second, 1)));
+
+    battery.expectPacket("PUBACK", 0x83, "invalid_instruction_index");
+    assertEquals(1, countCommittedReadings());
+  }
+
+  @Test
+  void forgetsTheRefusalOfARejectedMessage() {
+    JsonClient hub = connectHub();
+    hub.sendReport("[" + formatReading(700, 1, 1) + "," + formatReading(1, second, 1) + "]");
+    hub.expectPacket("PUBACK", 0x87, "slot 1");
+
+    hub.reusePacketId();
+    hub.sendReport(formatReading(700, second, 1));
+
+    hub.expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void takesAnAttachmentBetweenAReadingAndAnInvalidRecord() {
+    JsonClient hub = connectHub();
+
+    hub.sendReport(
+        "[" + formatReading(700, second, 1) + ",{'type':'attach','slot':1,'battery_id':'b3'},7]");
+
+    hub.expectPacket("PUBACK", 0x99, "record 3");
+    assertEquals(1, hub.awaitEvent("attached").get("slot").asInt());
+  }
+
+  @Test
   void letsABatteryReportOnlyAsItself() {
     JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
 
     battery.sendReport("{'type':'attach','slot':1,'battery_id':'b2'}");
-    battery.expectPacket("DISCONNECT", 0x99, "only a hub");
-    battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+    battery.expectPacket("PUBACK", 0x99, "only a hub");
     battery.sendReport(formatReading(1, second, 1));
+    battery.runSeconds(30);
     battery.expectPacket("DISCONNECT", 0x87, "slot 1");
   }
 

@@ -1,57 +1,85 @@
 package com.rubicell.gateway;
 
+import static com.rubicell.gateway.JsonClient.formatReading;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hub that may take every PUBACK for success must get none for a reading that it has to keep. */
 class HiddenReasonCodeTest {
   private final GatewayFixture fixture = new GatewayFixture();
+  private final String reading = formatReading(7, fixture.getSecond(), 1);
 
-  @Test
-  void disconnectsAHubThatHasPublishedBefore() {
-    JsonClient hub = connectHub();
-    hub.sendReport("{'type':'attach','slot':1,'battery_id':'b2'}");
-    hub.expectPacket("PUBACK", 0, "");
-    assertAnswerToUnattachedReading("DISCONNECT", hub);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void disconnectsAHubThatSendsNothingAfterAnUnattachedReading(boolean hasPublished) {
+    JsonClient hub = connectHub("publisher");
+    if (hasPublished) {
+      hub.sendReport("{'type':'attach','slot':1,'battery_id':'b2'}");
+      hub.expectPacket("PUBACK", 0, "");
+    }
+    assertUnattachedReadingIsWithheld(hub);
   }
 
   @Test
-  void answersAHubThatIsBlockedOnItsResendsOnlyUntilItSubscribes() {
-    JsonClient hub = connectHub();
-    assertAnswerToUnattachedReading("PUBACK", hub);
-    assertAnswerToUnattachedReading("PUBACK", hub);
+  void answersMqttJsOnlyUntilItSubscribes() {
+    JsonClient hub = connectHub("mqttjs_0123abcd");
+    for (int count = 0; count < 2; count++) {
+      hub.resendMessage("report", reading);
+      hub.expectPacket("PUBACK", 0x87, "not attached");
+    }
     hub.sendSubscribe();
-    hub.awaitEvent("time");
-    assertAnswerToUnattachedReading("DISCONNECT", hub);
+    assertUnattachedReadingIsWithheld(hub);
   }
 
   @Test
   void disconnectsAfterAnInvalidRecordBesideAValidReading() {
-    JsonClient hub = connectHub();
-    hub.sendReport(
-        "["
-            + JsonClient.formatReading(1, fixture.simulation.getTimeMillis() / 1000, 1)
-            + ",{'type':'reading'}]");
+    JsonClient hub = connectHub("publisher");
+    hub.sendReport("[" + reading + ",{'type':'reading'}]");
     hub.expectPacket("DISCONNECT", 0x99, "record 2");
   }
 
   @Test
   void disconnectsAfterAReadingOnAWrongTopic() {
-    JsonClient hub = connectHub();
-    hub.sendBytes(hub.encodePublish("v1/json/reports", JsonClient.formatReading(1, 1, 1)));
+    JsonClient hub = connectHub("publisher");
+    hub.sendBytes(hub.encodePublish("v1/json/reports", reading));
     hub.expectPacket("DISCONNECT", 0x90, "v1/json/reports");
   }
 
-  /** Connects with a client id, and without Request Problem Information. */
-  private JsonClient connectHub() {
+  @ParameterizedTest
+  @ValueSource(strings = {"report", "diagnostics"})
+  void keepsASubscriberConnectedAfterAnInvalidMessage(String topicKind) {
+    JsonClient hub = connectHub("publisher");
+    hub.resendMessage(topicKind, "[" + reading + ",7]");
+    hub.sendSubscribe();
+
+    hub.sendBytes(hub.encodePublish("v1/json/" + topicKind, "[" + reading + ",7]"));
+    hub.sendBytes(hub.encodePublish("v1/json/" + topicKind, "{'type':'status','volts':48}"));
+
+    hub.runSeconds(8);
+    assertTrue(hub.isOpen());
+    assertEquals(List.of(topicKind.equals("report") ? 0x99 : 0x90), hub.takeReasonCodes());
+    hub.awaitEvent("error");
+    hub.awaitEvent("error");
+  }
+
+  /** Connects without Request Problem Information. */
+  private JsonClient connectHub(String clientId) {
     var hub = new JsonClient(fixture, Optional.empty());
-    hub.sendPacket(JsonClient.createConnect("hub:h1").clientId("publisher").build());
+    hub.sendPacket(JsonClient.createConnect("hub:h1").clientId(clientId).build());
     hub.expectPacket("CONNACK", 0, "");
     return hub;
   }
 
-  private void assertAnswerToUnattachedReading(String expectedType, JsonClient hub) {
-    hub.sendReport(JsonClient.formatReading(7, fixture.simulation.getTimeMillis() / 1000, 1));
-    hub.expectPacket(expectedType, 0x87, "not attached");
+  private void assertUnattachedReadingIsWithheld(JsonClient hub) {
+    hub.sendReport(reading);
+    hub.runSeconds(35);
+    hub.expectPacket("DISCONNECT", 0x87, "not attached");
+    assertEquals(List.of(), hub.takeReasonCodes());
   }
 }

@@ -27,9 +27,11 @@ import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * A client on Netty's own MQTT codec, which so checks the gateway's framing. Received records, and
@@ -48,9 +50,13 @@ final class JsonClient {
   private int largestWriteBytes;
 
   JsonClient(GatewayFixture fixture, Optional<X509Certificate> certificate) {
+    this(fixture, fixture.gateway, certificate);
+  }
+
+  JsonClient(GatewayFixture fixture, Gateway gateway, Optional<X509Certificate> certificate) {
     this.fixture = fixture;
     var stream = new ChannelStream(gatewayChannel);
-    stream.startReceiving(fixture.gateway.acceptStream(stream, certificate));
+    stream.startReceiving(gateway.acceptStream(stream, certificate));
   }
 
   static JsonClient connectPublisher(GatewayFixture fixture, String identity) {
@@ -115,6 +121,60 @@ final class JsonClient {
   /** Publishes to the report topic at QoS 1. Single quotes stand for double quotes. */
   void sendReport(String json) {
     sendBytes(encodePublish("v1/json/report", json));
+  }
+
+  /** Publishes with the DUP flag, as a library does with a message of an earlier connection. */
+  void resendMessage(String topicKind, String json) {
+    byte[] packet = encodePublish("v1/json/" + topicKind, json);
+    packet[0] |= 0x08;
+    sendBytes(packet);
+  }
+
+  void reusePacketId() {
+    lastPacketId--;
+  }
+
+  /** Requests, at QoS 0, the attachment of each battery at its index in {@code batteryIds}. */
+  void sendAttachments(String... batteryIds) {
+    for (int slot = 0; slot < batteryIds.length; slot++) {
+      String json =
+          "{'type':'attach','slot':%d,'battery_id':'%s'}".formatted(slot, batteryIds[slot]);
+      sendPacket(
+          MqttMessageBuilders.publish()
+              .topicName("v1/json/report")
+              .qos(MqttQoS.AT_MOST_ONCE)
+              .payload(Unpooled.copiedBuffer(json.replace('\'', '"'), UTF_8))
+              .build());
+    }
+  }
+
+  /** Runs the simulation, with a PINGREQ each second. */
+  void runSeconds(int secondCount) {
+    for (int count = 0; count < secondCount; count++) {
+      sendPacket(MqttMessage.PINGREQ);
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  void disconnect() {
+    sendPacket(MqttMessageBuilders.disconnect().build());
+    gatewayChannel.runPendingTasks();
+  }
+
+  /** Removes the PUBACKs that have arrived, and returns their reason codes. */
+  List<Integer> takeReasonCodes() {
+    List<Integer> codes = new ArrayList<>();
+    while (findEvent("PUBACK").isPresent()) {
+      codes.add(awaitEvent("PUBACK").get("code").asInt());
+    }
+    return codes;
+  }
+
+  static String formatReadings(int slot, long endSecond, int readingCount) {
+    return LongStream.range(endSecond - readingCount, endSecond)
+        .mapToObj(second -> formatReading(slot, second, 1))
+        .toList()
+        .toString();
   }
 
   byte[] encodePublish(String topic, String json) {

@@ -46,6 +46,41 @@ class MqttConformanceTest {
   }
 
   @Test
+  void acceptsAConnectWithALargeWill() {
+    var battery = new JsonClient(fixture, Optional.empty());
+
+    battery.sendPacket(
+        JsonClient.createConnect("battery:b1")
+            .willFlag(true)
+            .willTopic("will")
+            .willMessage(new byte[65_535])
+            .build());
+
+    battery.expectPacket("CONNACK", 0, "");
+  }
+
+  @Test
+  void refusesAnAuthenticationMethod() {
+    var properties = new MqttProperties();
+    properties.add(new MqttProperties.StringProperty(MqttProperties.AUTHENTICATION_METHOD, "GS2"));
+    var battery = new JsonClient(fixture, Optional.empty());
+
+    battery.sendPacket(JsonClient.createConnect("battery:b1").properties(properties).build());
+
+    battery.expectPacket("CONNACK", 0x87, "GS2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0x82", "0xA2"})
+  void disconnectsAfterASubscriptionPacketWithoutFilters(int header) {
+    JsonClient battery = JsonClient.connectPublisher(fixture, "battery:b1");
+
+    battery.sendBytes(new byte[] {(byte) header, 3, 0, 1, 0});
+
+    battery.expectPacket("DISCONNECT", 0x82, "topic filter");
+  }
+
+  @Test
   void noWriteExceedsTheMaximumPacketSize() {
     var properties = new MqttProperties();
     properties.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, 1024));

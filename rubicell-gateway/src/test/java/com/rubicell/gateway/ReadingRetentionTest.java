@@ -111,6 +111,7 @@ class ReadingRetentionTest {
     hub.expectPacket("PUBACK", 0, "");
     assertEquals(1, countCommittedReadings());
     hub.sendReport(formatReading(6, second, 1));
+    hub.runSeconds(30);
     hub.expectPacket("DISCONNECT", 0x87, "slot 6");
     assertEquals(Optional.empty(), hub.findEvent("PUBACK"));
   }
@@ -178,6 +179,21 @@ class ReadingRetentionTest {
     hub.expectPacket("PUBACK", 0x97, "shard");
     hub.sendReport("{'type':'credit_request','reading_count':2000}");
     hub.awaitEvent("credit");
+  }
+
+  @Test
+  void answersAHubsMessagesThatWereQueuedBeforeTheirShardStalled() {
+    JsonClient hub = connectHub();
+    fixture.pauseNodes(fixture.settings.getMeteringReplicas(1));
+    sendRecords(hub, formatReading(0, second, 1), formatReading(1, second, 1));
+    hub.sendBytes(hub.encodePublish("v1/json/backlog", formatReading(0, second - 9, 1)));
+
+    hub.runSeconds(4);
+
+    assertEquals(List.of(0x97, 0x97), hub.takeReasonCodes());
+    fixture.resumeNodes(fixture.settings.getMeteringReplicas(1));
+    hub.runSeconds(8);
+    assertEquals(List.of(), hub.takeReasonCodes());
   }
 
   /** Slot 0 is in shard 1, and slot 1 in shard 0. */

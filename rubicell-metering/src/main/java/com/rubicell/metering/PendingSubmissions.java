@@ -29,6 +29,10 @@ final class PendingSubmissions {
     return slot;
   }
 
+  long getToken(int slot) {
+    return tokens.getLong(slot);
+  }
+
   void refuseReading(int slot, int batteryIndex, long second, ReadingRefusal reason) {
     listener.handleReadingRefused(tokens.getLong(slot), batteryIndex, second, reason);
     resolveReading(slot);

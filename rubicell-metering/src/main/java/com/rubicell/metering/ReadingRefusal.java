@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** Why a reading was not journaled. */
 public enum ReadingRefusal {
-  /** Its second is more than 5 s ahead of journal time. */
+  /** Its second is more than 15 hours ahead of journal time. */
   IN_FUTURE,
   /** Its second precedes the battery's enrolment or the start of settlement. */
   BEFORE_ENROLMENT,

@@ -76,9 +76,14 @@ public final class ReadingUploader {
    * under {@code token}.
    *
    * @param defersOnStall whether a reading of a stalled shard is deferred instead of queued
+   * @param lastDueSecond a valid reading of a later second is deferred
    */
   public void submitReadings(
-      long token, boolean backlog, boolean defersOnStall, ReadingColumns readings) {
+      long token,
+      boolean backlog,
+      boolean defersOnStall,
+      long lastDueSecond,
+      ReadingColumns readings) {
     int readingCount = readings.getReadingCount();
     if (readingCount > MAX_SUBMISSION_READINGS) {
       throw new IllegalArgumentException(
@@ -96,7 +101,10 @@ public final class ReadingUploader {
       if (refusal == null) {
         listener.handleReadingValid(row);
         UploadQueue queue = getQueue(batteryIndex, backlog);
-        if (queue.getReadingCount() >= MAX_QUEUED_READINGS || (defersOnStall && isStalled(queue))) {
+        if (readings.getSecond(row) > lastDueSecond) {
+          deferReading(slot, row, ReadingDeferral.EARLY);
+        } else if (queue.getReadingCount() >= MAX_QUEUED_READINGS
+            || (defersOnStall && isStalled(queue))) {
           deferReading(slot, row, ReadingDeferral.SHARD_UNAVAILABLE);
         } else {
           queue.addReading(readings, row, slot);
@@ -161,7 +169,24 @@ public final class ReadingUploader {
   private void handleTick(ShardQueues shard) {
     shard.live().handleTick();
     shard.backlog().handleTick();
+    deferStalledReadings(shard.live(), /* backlog= */ false);
+    deferStalledReadings(shard.backlog(), /* backlog= */ true);
     sendDueUploads(shard);
+  }
+
+  /** The readings that were queued before a stall was known would hold up their messages. */
+  private void deferStalledReadings(UploadQueue queue, boolean backlog) {
+    if (!isStalled(queue) || queue.getSilentTickCount() % STALL_TICK_COUNT != 0) {
+      return;
+    }
+    queue.replaceSlots(
+        slot -> {
+          if (!listener.deferStalledReading(submissions.getToken(slot), backlog)) {
+            return slot;
+          }
+          submissions.resolveReading(slot);
+          return UploadQueue.NO_SLOT;
+        });
   }
 
   private UploadQueue getQueue(int batteryIndex, boolean backlog) {
@@ -225,7 +250,9 @@ public final class ReadingUploader {
         duplicateCounters.incrementCount(batteryIndex);
       }
       committedCount++;
-      submissions.resolveReading(upload.slotByRow[row]);
+      if (upload.slotByRow[row] != UploadQueue.NO_SLOT) {
+        submissions.resolveReading(upload.slotByRow[row]);
+      }
     }
   }
 

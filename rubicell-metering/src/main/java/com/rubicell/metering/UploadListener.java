@@ -11,6 +11,12 @@ public interface UploadListener {
   /** Reports, during the call, that the reading at {@code row} must be submitted again. */
   void handleReadingDeferred(int row, ReadingDeferral reason);
 
+  /**
+   * Asks whether to defer a queued reading of {@code token} whose shard has stalled. It may still
+   * be committed.
+   */
+  boolean deferStalledReading(long token, boolean backlog);
+
   /** Reports one refused reading. The other readings of {@code token} are unaffected. */
   void handleReadingRefused(long token, int batteryIndex, long second, ReadingRefusal reason);
 

@@ -3,9 +3,11 @@ package com.rubicell.metering;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's uncommitted readings of one shard and one kind, live or backlog, oldest first. */
@@ -15,6 +17,9 @@ final class UploadQueue {
 
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
   private static final long REJECTION_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The slot of a row that its submission no longer waits for. */
+  static final int NO_SLOT = -1;
 
   /** An upload, and for each of its rows the slot in {@link PendingSubmissions}. */
   static final class PendingUpload {
@@ -88,6 +93,18 @@ final class UploadQueue {
       if (windowReadingCount >= SEND_WINDOW_READINGS) {
         return;
       }
+    }
+  }
+
+  /** Replaces the slot of each row that has one. */
+  void replaceSlots(IntUnaryOperator operator) {
+    if (!openSlots.isEmpty()) {
+      closeUpload();
+    }
+    for (PendingUpload upload : uploadById.values()) {
+      int[] slots = upload.slotByRow;
+      Arrays.setAll(
+          slots, row -> slots[row] == NO_SLOT ? NO_SLOT : operator.applyAsInt(slots[row]));
     }
   }
 

@@ -104,7 +104,8 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
         reading ->
             columns.addReading(
                 reading.batteryIndex(), reading.second(), reading.energyJoules(), 0));
-    uploader.submitReadings(++nextToken, backlog, /* defersOnStall= */ false, columns);
+    uploader.submitReadings(
+        ++nextToken, backlog, /* defersOnStall= */ false, Long.MAX_VALUE, columns);
     return nextToken;
   }
 
@@ -186,6 +187,11 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
 
   @Override
   public void handleReadingValid(int row) {}
+
+  @Override
+  public boolean deferStalledReading(long token, boolean backlog) {
+    return false;
+  }
 
   @Override
   public void handleReadingConflict(int batteryIndex) {}

@@ -9,6 +9,7 @@ import com.rubicell.gateway.GatewayOptions;
 import com.rubicell.gateway.MqttListener;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadStatistics;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Assembles a gateway process. */
 final class GatewayNode {
@@ -52,8 +54,14 @@ final class GatewayNode {
   }
 
   static void start(NodeContext context) throws IOException {
+    Supplier<List<NodeId>> gatewaySource =
+        () -> context.getConfiguration().getTopology().getNodes(NodeRole.GATEWAY);
     var gateway =
-        new Gateway(context.getEnvironment(), context.getSettings(), context.getRevocations());
+        new Gateway(
+            context.getEnvironment(),
+            context.getSettings(),
+            context.getRevocations(),
+            gatewaySource);
     GatewayOptions options = context.getSection("gateway", GatewayOptions.class);
     var listener =
         new MqttListener(
@@ -68,7 +76,7 @@ final class GatewayNode {
             context.getEnvironment(),
             context.getSettings(),
             gateway,
-            () -> context.getConfiguration().getTopology().getNodes(NodeRole.GATEWAY),
+            gatewaySource,
             options.maxConnections());
     context
         .getEnvironment()
@@ -144,6 +152,9 @@ final class GatewayNode {
     details.put("uptime_s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
     details.put("applied_index", gateway.getDelivery().getAppliedIndex());
     values.forEach((key, value) -> details.put(key, value.getAsLong()));
+    listener
+        .findLastHandshakeFailure()
+        .ifPresent(failure -> details.put("last_handshake_failure", failure));
     details.put("most_duplicates", describeCounts(uploadStatistics.mostDuplicates()));
     details.put(
         "most_skewed",

@@ -32,11 +32,11 @@ final class GatewayNode extends SimulatedNode {
   void startProcess(Environment newEnvironment) {
     sockets.forEach(SimulatedSocket::sendEndOfStream);
     sockets.clear();
-    gateway = new Gateway(newEnvironment, context.settings(), new Revocations());
     List<NodeId> gatewayIds =
         IntStream.range(0, MAX_GATEWAY_COUNT)
             .mapToObj(index -> NodeId.of(NodeRole.GATEWAY, index))
             .toList();
+    gateway = new Gateway(newEnvironment, context.settings(), new Revocations(), () -> gatewayIds);
     shedder =
         new ConnectionShedder(
             newEnvironment, context.settings(), gateway, () -> gatewayIds, MAX_CONNECTION_COUNT);

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Follows the readings of stock MQTT clients through faults. Each battery has its own region. */
 final class MeteringSystemTest {
@@ -191,19 +193,27 @@ final class MeteringSystemTest {
 
   @Test
   void pahoHubResendsAcrossALostLink() throws Exception {
-    runHub("paho", findPython(), "/test_paho_hub.py");
+    runHub("paho", findPython(), "/test_paho_hub.py", /* options= */ "");
   }
 
-  @Test
-  void mqttJsHubResendsAcrossALostLink() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          mqttjs              | {}
+          mqttjs-client-id    | {"clientId":"hub"}
+          mqttjs-reason-codes | {"clientId":"hub","properties":{"requestProblemInformation":true}}
+          """)
+  void mqttJsHubResendsAcrossALostLink(String batteryId, String options) throws Exception {
     assumeTrue(
         ExternalPrograms.isInstalled("node")
             && startProcess("node", "-e", "require('mqtt')").waitFor() == 0,
         "NODE_PATH lacks MQTT.js");
-    runHub("mqttjs", "node", "/test-mqttjs-hub.cjs");
+    runHub(batteryId, "node", "/test-mqttjs-hub.cjs", options);
   }
 
-  private void runHub(String batteryId, String interpreter, String scriptResource)
+  private void runHub(String batteryId, String interpreter, String scriptResource, String options)
       throws Exception {
     String hubId = batteryId + "-hub";
     importBattery(batteryId, 5000, hubId);
@@ -215,7 +225,8 @@ final class MeteringSystemTest {
             getGatewayPort(0),
             issueCredentials(AccessRole.HUB, hubId),
             batteryId,
-            formatReading(second, 123));
+            formatReading(second, 123),
+            options);
 
     waitUntil("the hub has its acknowledgement", () -> !hub.isAlive());
 

@@ -52,7 +52,8 @@ final class ControlPacketCodec {
   }
 
   private static EmbeddedChannel createChannel() {
-    var channel = new EmbeddedChannel(new MqttDecoder(), MqttEncoder.INSTANCE);
+    // MqttConnection has already checked the packet's size.
+    var channel = new EmbeddedChannel(new MqttDecoder(Integer.MAX_VALUE), MqttEncoder.INSTANCE);
     // The codec takes its protocol version from the first CONNECT that passes through it.
     channel.writeOutbound(
         MqttMessageBuilders.connect().protocolVersion(MqttVersion.MQTT_5).clientId("").build());

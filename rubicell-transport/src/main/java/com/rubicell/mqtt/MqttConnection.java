@@ -2,6 +2,7 @@ package com.rubicell.mqtt;
 
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -24,6 +25,7 @@ public abstract class MqttConnection implements ByteStream.Receiver {
   private static final int RETAIN_FLAG = 0x01;
   private static final int QOS_1_FLAG = 0x02;
   private static final int QOS_2_FLAG = 0x04;
+  private static final int DUP_FLAG = 0x08;
   private static final int NO_PROPERTIES = 0;
   private static final int MAX_HEADER_BYTES = 5;
   private static final int VERSION_OFFSET = 6;
@@ -47,6 +49,7 @@ public abstract class MqttConnection implements ByteStream.Receiver {
 
   private int inputLength;
   private boolean isInputPaused;
+  private boolean isResend;
   private boolean isClosed;
 
   protected MqttConnection(ByteStream stream, TopicTable topics, int maxPacketBytes) {
@@ -62,7 +65,13 @@ public abstract class MqttConnection implements ByteStream.Receiver {
   protected abstract void handlePublish(
       int topicIndex, int packetId, byte[] bytes, int offset, int length);
 
-  protected abstract void handleUnknownTopic(String topic, int packetId);
+  /** {@code payload} is valid only during the call. */
+  protected abstract void handleUnknownTopic(String topic, int packetId, ByteBuffer payload);
+
+  /** Returns whether the PUBLISH that is being handled has QoS 1 and the DUP flag. */
+  public final boolean isResend() {
+    return isResend;
+  }
 
   protected abstract void handleAcknowledgement(int packetId, byte reasonCode);
 
@@ -269,10 +278,13 @@ public abstract class MqttConnection implements ByteStream.Receiver {
       }
     }
     payloadOffset = skipProperties(bytes, payloadOffset, limit);
+    isResend = packetId != NO_PACKET_ID && (header & DUP_FLAG) != 0;
     int topicIndex = topics.findIndex(bytes, topicOffset, topicLength);
     if (topicIndex < 0) {
       handleUnknownTopic(
-          new String(bytes, topicOffset, topicLength, StandardCharsets.UTF_8), packetId);
+          new String(bytes, topicOffset, topicLength, StandardCharsets.UTF_8),
+          packetId,
+          ByteBuffer.wrap(bytes, payloadOffset, limit - payloadOffset));
     } else {
       handlePublish(topicIndex, packetId, bytes, payloadOffset, limit - payloadOffset);
     }

@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.internal.tcnative.SSL;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
@@ -62,6 +63,10 @@ public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
     if (tls != null && !channel.isActive()) {
       ReferenceCountUtil.release(tls.engine());
       return channel.eventLoop().newFailedFuture(new ClosedChannelException());
+    }
+    if (tls != null && tls.engine() instanceof ReferenceCountedOpenSslEngine engine) {
+      // TLS 1.3 tickets follow the handshake in one record, which a small device cannot buffer.
+      SSL.setOptions(engine.sslPointer(), SSL.SSL_OP_NO_TICKET);
     }
     var handoff = new StreamHandoff(channel, tls, targetLoop, receiverFactory);
     Runnable deregistration =

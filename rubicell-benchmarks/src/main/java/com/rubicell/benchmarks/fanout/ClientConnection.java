@@ -1,5 +1,6 @@
 package com.rubicell.benchmarks.fanout;
 
+import java.nio.ByteBuffer;
 import com.rubicell.client.battery.GatewayConnector;
 import com.rubicell.model.battery.PayloadWriter;
 import com.rubicell.model.battery.ProtocolLimits;
@@ -66,7 +67,7 @@ class ClientConnection extends MqttConnection {
       int topicIndex, int packetId, byte[] bytes, int offset, int length) {}
 
   @Override
-  protected void handleUnknownTopic(String topic, int packetId) {
+  protected void handleUnknownTopic(String topic, int packetId, ByteBuffer payload) {
     throw new IllegalStateException("unexpected topic " + topic);
   }
 

@@ -27,6 +27,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -382,7 +383,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   }
 
   @Override
-  protected void handleUnknownTopic(String topic, int packetId) {
+  protected void handleUnknownTopic(String topic, int packetId, ByteBuffer payload) {
     closeWithReason("the gateway published to the unknown topic " + topic);
   }
 

@@ -133,6 +133,9 @@ final class ReadingStore {
     }
     boolean hasRefusals = reasonCode == PubAck.IMPLEMENTATION_SPECIFIC_ERROR.byteValue();
     if (!hasRefusals && reasonCode != PubAck.SUCCESS.byteValue()) {
+      for (int row = 0; refusalReasons != null && row < message.getReadingCount(); row++) {
+        takeRefusal(new ReadingKey(message.getSlot(row), message.getSecond(row)));
+      }
       moveAllToBacklog(message);
       return;
     }

@@ -123,6 +123,19 @@ class BatteryClientTest {
   }
 
   @Test
+  void forgetsTheRefusalsOfARejectedMessage() {
+    reportReadings(11, 12);
+    sendCommand("{'type':'reading_refused','second':11,'reason':'in_future'}");
+    sendAcknowledgement(1, 0x97);
+    sendCommand("{'type':'credit','reading_count':2}");
+
+    sendCommand("{'type':'reading_refused','second':12,'reason':'in_future'}");
+    sendAcknowledgement(2, 0x83);
+
+    assertEquals(List.of("acknowledged 11", "in_future 12"), events);
+  }
+
+  @Test
   void stepsBackOnlySlightlyForADelayedTimeRecord() {
     long previousMillis = client.toJournalTimeMillis(0);
 

@@ -21,6 +21,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -132,7 +133,7 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   protected void handlePublish(int topicIndex, int packetId, byte[] bytes, int offset, int length) {
     Topic topic = Topic.ALL.get(topicIndex);
     if (topic.isFromGateway()) {
-      handleUnknownTopic(topic.getName(), packetId);
+      handleUnknownTopic(topic.getName(), packetId, ByteBuffer.wrap(bytes, offset, length));
       return;
     }
     messageReadingCount = 0;
@@ -184,6 +185,9 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
 
   @Override
   public void handleReading(int slot, long second, int energyJoules, long instructionIndex) {
+    if (instructionIndex < 0) {
+      reportError("instruction_index must not be negative, but was " + instructionIndex);
+    }
     messageReadingCount++;
     addEvent(slot, new DeviceEvent.Reading(second, energyJoules, instructionIndex));
   }
@@ -224,7 +228,7 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   }
 
   @Override
-  protected void handleUnknownTopic(String topic, int packetId) {
+  protected void handleUnknownTopic(String topic, int packetId, ByteBuffer payload) {
     reportError("published to " + topic + ", which is neither a report nor a backlog topic");
   }
 

@@ -1,6 +1,8 @@
 package com.rubicell.model.battery;
 
 import com.rubicell.protocol.FormatException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -12,7 +14,16 @@ public final class PayloadDecoder {
   private static final List<ConfirmationResult> RESULTS = List.of(ConfirmationResult.values());
   private static final Pattern BATTERY_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
+  /** A reading's binary code, or its JSON type or a field, which may be misspelled or escaped. */
+  private static final Pattern READING_MARKER =
+      Pattern.compile("\\x01|reading|second|energy|\\\\u", Pattern.CASE_INSENSITIVE);
+
   private PayloadDecoder() {}
+
+  /** Returns false only if an invalid payload holds no reading in either format. */
+  public static boolean mayContainReading(ByteBuffer payload) {
+    return READING_MARKER.matcher(StandardCharsets.ISO_8859_1.decode(payload)).find();
+  }
 
   public static void decodeReports(
       PayloadFormat format, byte[] bytes, int offset, int length, ReportHandler handler) {
@@ -91,7 +102,10 @@ public final class PayloadDecoder {
     int slot = fields.readSlot();
     long second = readSecond(fields);
     int energyJoules = fields.readSignedInt("energy_j");
-    long instructionIndex = fields.readNonNegativeLong("instruction_index");
+    // A negative index gets this reading refused, and blocks no other.
+    long instructionIndex =
+        fields.readInteger(
+            "instruction_index", Long.BYTES, Long.MIN_VALUE, ProtocolLimits.MAX_SAFE_INTEGER);
     fields.endRecord();
     handler.handleReading(slot, second, energyJoules, instructionIndex);
   }

@@ -1,0 +1,217 @@
+package com.rubicell.gateway;
+
+import static com.rubicell.model.battery.ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT;
+import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
+
+import com.rubicell.mqtt.MqttProtocolException;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the messages of one connection.
+ *
+ * <p>Some MQTT libraries report every PUBACK as a success, so that the battery deletes the
+ * readings, and resend after each DISCONNECT. Unless the client declared that it reads reason
+ * codes, the PUBACK of a message that it must keep is therefore withheld, and the connection stays
+ * open.
+ */
+final class MessageResponder {
+  /** A client with a withheld PUBACK that sends no QoS 1 message for this long is blocked by it. */
+  private static final int BLOCKED_TIMEOUT_MILLIS = 30_000;
+
+  /** The longest wait for the PUBACKs of a connection that has exceeded a limit. */
+  private static final int DRAIN_TIMEOUT_MILLIS = 10_000;
+
+  /** Closing a socket with unread input resets it, which discards the PUBACKs in transit. */
+  private static final int CLOSE_DELAY_MILLIS = 1000;
+
+  private final Gateway gateway;
+  private final DeviceConnection connection;
+  private final IntSet unansweredPacketIds = new IntArraySet();
+
+  /** By packet id, the answers that replace success once a message's other readings commit. */
+  private final Int2ObjectMap<Rejection> pendingRejections = new Int2ObjectArrayMap<>();
+
+  private final Int2ObjectMap<Rejection> withheldRejections = new Int2ObjectArrayMap<>();
+  private @Nullable MqttProtocolException exceededLimit;
+  private long lastMessageMillis;
+
+  MessageResponder(Gateway gateway, DeviceConnection connection) {
+    this.gateway = gateway;
+    this.connection = connection;
+  }
+
+  /** Counts a received message, or returns false if it must be ignored. */
+  boolean admitMessage(int packetId, boolean isResend) {
+    if (packetId == NO_PACKET_ID) {
+      return true;
+    }
+    if (unansweredPacketIds.contains(packetId)) {
+      if (isResend) {
+        return false;
+      }
+      throw new MqttProtocolException(
+          Disconnect.PROTOCOL_ERROR, "packet id " + packetId + " is in use");
+    }
+    if (!isDraining() && unansweredPacketIds.size() == MAX_UNACKNOWLEDGED_COUNT) {
+      enforceLimit(
+          new MqttProtocolException(
+              Disconnect.RECEIVE_MAXIMUM_EXCEEDED,
+              connection.getDevice().identity
+                  + " has more than "
+                  + MAX_UNACKNOWLEDGED_COUNT
+                  + " unacknowledged messages"));
+    }
+    if (isDraining()) {
+      return false;
+    }
+    unansweredPacketIds.add(packetId);
+    lastMessageMillis = gateway.getTickMillis();
+    return true;
+  }
+
+  /**
+   * Ends the connection once the messages that it has sent are answered, so that a client that
+   * resends the others advances with each connection. A second violation ends it at once.
+   */
+  void enforceLimit(MqttProtocolException violation) {
+    if (isDraining() || !hasPendingMessages()) {
+      throw violation;
+    }
+    exceededLimit = violation;
+    gateway.scheduleTask(DRAIN_TIMEOUT_MILLIS, () -> connection.handleFailure(violation));
+  }
+
+  /** Returns whether QoS 1 messages are ignored, because the connection is about to end. */
+  boolean isDraining() {
+    return exceededLimit != null;
+  }
+
+  /**
+   * Answers a message whose readings are resolved. A success may wait up to {@code delayMillis} to
+   * share a setpoint's write.
+   */
+  void completeMessage(int packetId, long delayMillis) {
+    if (packetId == NO_PACKET_ID) {
+      return;
+    }
+    Rejection rejection = pendingRejections.remove(packetId);
+    if (rejection == null) {
+      releasePacketId(packetId);
+      connection.sendAcknowledgement(packetId, isDraining() ? 0 : delayMillis);
+    } else if (rejection.code() == PubAck.IMPLEMENTATION_SPECIFIC_ERROR) {
+      sendRejection(packetId, rejection);
+    } else {
+      rejectMessage(packetId, rejection);
+    }
+  }
+
+  void refuseReading(int packetId, int slot, long second, String reason) {
+    connection.sendReply(reply -> reply.writeReadingRefused(slot, second, reason));
+    if (packetId != NO_PACKET_ID && !pendingRejections.containsKey(packetId)) {
+      pendingRejections.put(
+          packetId,
+          new Rejection(
+              PubAck.IMPLEMENTATION_SPECIFIC_ERROR,
+              "the reading of slot " + slot + " for second " + second + " was refused: " + reason));
+    }
+  }
+
+  /** Records that a reading of the message was not taken, so that the client must keep it. */
+  void recordRejection(int packetId, Rejection rejection) {
+    if (packetId == NO_PACKET_ID) {
+      sendError(rejection);
+    } else {
+      pendingRejections.put(packetId, rejection);
+    }
+  }
+
+  /** Rejects a message that could not be read. */
+  void rejectInvalidMessage(
+      int packetId, boolean isResend, boolean mayContainReading, Rejection rejection) {
+    if (packetId == NO_PACKET_ID || !mayContainReading || connection.checksReasonCodes()) {
+      sendError(rejection);
+      sendRejection(packetId, rejection);
+    } else if (isResend || connection.receivesReplies()) {
+      withholdAnswer(packetId, rejection);
+    } else {
+      // Nothing else can tell this client the cause.
+      disconnect(rejection);
+    }
+  }
+
+  /** Reports why a message has no PUBACK. It still gets one if it completes later. */
+  void withholdAnswer(int packetId, Rejection rejection) {
+    if (!rejection.equals(withheldRejections.put(packetId, rejection))) {
+      sendError(rejection);
+    }
+  }
+
+  boolean isWithheld(int packetId) {
+    return withheldRejections.containsKey(packetId);
+  }
+
+  /** Returns whether the client keeps the readings of a message that gets this PUBACK. */
+  boolean acceptsRejection(Rejection rejection) {
+    return connection.checksReasonCodes()
+        || (rejection.code() == PubAck.NOT_AUTHORIZED && connection.isBlockedOnResend());
+  }
+
+  /** A new connection lets Paho send the messages that wait behind a window of withheld ones. */
+  void checkBlocked(long nowMillis) {
+    if (!withheldRejections.isEmpty() && nowMillis - lastMessageMillis >= BLOCKED_TIMEOUT_MILLIS) {
+      Rejection first = withheldRejections.values().iterator().next();
+      disconnect(
+          new Rejection(
+              first.code(),
+              first.reason() + "; set Request Problem Information to get this in a PUBACK"));
+    }
+  }
+
+  private void rejectMessage(int packetId, Rejection rejection) {
+    if (acceptsRejection(rejection)) {
+      sendError(rejection);
+      sendRejection(packetId, rejection);
+    } else if (rejection.code() == PubAck.QUOTA_EXCEEDED && !isWithheld(packetId)) {
+      // The cause is temporary, and only a new connection makes the client resend.
+      disconnect(rejection);
+    } else {
+      withholdAnswer(packetId, rejection);
+    }
+  }
+
+  private boolean hasPendingMessages() {
+    return unansweredPacketIds.size() > withheldRejections.size();
+  }
+
+  private void releasePacketId(int packetId) {
+    unansweredPacketIds.remove(packetId);
+    withheldRejections.remove(packetId);
+    MqttProtocolException violation = exceededLimit;
+    if (violation != null && !hasPendingMessages()) {
+      gateway.scheduleTask(CLOSE_DELAY_MILLIS, () -> connection.handleFailure(violation));
+    }
+  }
+
+  private void sendRejection(int packetId, Rejection rejection) {
+    if (packetId != NO_PACKET_ID) {
+      releasePacketId(packetId);
+      connection.sendRejection(packetId, rejection);
+    }
+  }
+
+  private void sendError(Rejection rejection) {
+    gateway.counters.incrementLocal(GatewayCounter.MESSAGES_REJECTED);
+    connection.sendReply(
+        reply -> reply.writeError(ServerPackets.sanitizeMessage(rejection.reason())));
+  }
+
+  private void disconnect(Rejection rejection) {
+    connection.terminate(Disconnect.valueOf(rejection.code().byteValue()), rejection.reason());
+  }
+}

@@ -1,0 +1,82 @@
+package com.rubicell.gateway;
+
+import static com.rubicell.gateway.JsonClient.formatReading;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reading from a clock that is ahead must neither displace the true one nor be lost. */
+class EarlyReadingTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+  private final long second = fixture.getSecond() + 12;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"report", "backlog"})
+  void commitsTheOnTimeReadingOfASecondFirst(String topicKind) {
+    JsonClient beforeReboot = JsonClient.connectPublisher(fixture, "battery:b1");
+    beforeReboot.runSeconds(topicKind.equals("backlog") ? 12 : 0);
+    beforeReboot.sendBytes(
+        beforeReboot.encodePublish("v1/json/" + topicKind, formatReading(0, second, 0)));
+    beforeReboot.runSeconds((int) (second + 1 - fixture.getSecond()));
+    JsonClient afterReboot = JsonClient.connectPublisher(fixture, "battery:b1");
+
+    afterReboot.sendReport(formatReading(0, second, 3000));
+
+    afterReboot.expectPacket("PUBACK", 0, "");
+    assertEquals(1, countCommittedReadings());
+    assertEquals(0, fixture.gateway.getUploader().getStatistics().duplicateCount());
+  }
+
+  @Test
+  void commitsEveryReadingOfABatteryThatStaysAhead() {
+    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+
+    for (int offset = 0; offset < 40; offset++) {
+      battery.sendReport(formatReading(0, second + offset, 3000));
+      battery.runSeconds(1);
+    }
+
+    battery.runSeconds(16);
+    assertEquals(Collections.nCopies(40, 0), battery.takeReasonCodes());
+    assertEquals(40, countCommittedReadings());
+  }
+
+  @Test
+  void tellsAClientThatReadsReasonCodesToKeepAnEarlyReading() {
+    JsonClient battery = JsonClient.connectReasonCodeReader(fixture, "battery:b1");
+
+    battery.sendReport(formatReading(0, second, 3000));
+
+    battery.expectPacket("PUBACK", 0x97, "ahead");
+    assertEquals(0, countCommittedReadings());
+  }
+
+  @Test
+  void refusesAnEarlyReadingAboveTheRatingWithoutADisconnection() {
+    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+
+    battery.sendReport(formatReading(0, second, 99_999));
+
+    battery.runSeconds(17);
+    assertEquals(List.of(0x83), battery.takeReasonCodes());
+  }
+
+  @Test
+  void holdsNoReadingThatIsAheadOnlyOfAJournalTimeThatIsBehind() {
+    fixture.getEnvironment(GatewayFixture.GATEWAY).setWallClockOffsetMillis(600_000);
+    JsonClient battery = JsonClient.connectPublisher(fixture, "battery:b1");
+
+    battery.sendReport(formatReading(0, fixture.getSecond() + 599, 3000));
+
+    battery.runSeconds(1);
+    assertEquals(List.of(0), battery.takeReasonCodes());
+  }
+
+  private long countCommittedReadings() {
+    return fixture.gateway.getUploader().getStatistics().committedCount();
+  }
+}

@@ -1,0 +1,234 @@
+package com.rubicell.gateway;
+
+import static com.rubicell.gateway.JsonClient.formatReading;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.testkit.KnownIssue;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A hub without Request Problem Information, whose library resends on each new connection. */
+class HubResendTest {
+  private final GatewayFixture fixture = new GatewayFixture();
+  private final String report =
+      List.of(
+              formatReading(0, fixture.getSecond() - 9, 1),
+              formatReading(1, fixture.getSecond() - 9, 2))
+          .toString();
+  private Gateway gateway = fixture.gateway;
+  private String clientId = "hub";
+
+  @Test
+  void holdsAResendUntilALateSubscriberAttachesItsSlots() {
+    JsonClient hub = connectHub();
+    hub.resendMessage("report", report);
+    hub.runSeconds(20);
+    assertEquals(List.of(), hub.takeReasonCodes());
+
+    attachBatteries(hub, "b2", "b3");
+
+    hub.expectPacket("PUBACK", 0, "");
+    assertEquals(2, countCommittedReadings());
+  }
+
+  @Test
+  void resumesThePreviousSlotsOfAHubThatWaitsForItsResends() {
+    runConnection("b2", "b3");
+    JsonClient hub = connectHub();
+
+    hub.resendMessage("report", report);
+
+    hub.expectPacket("PUBACK", 0, "");
+    attachBatteries(hub, "b2", "b3");
+    hub.sendReport(report);
+    hub.expectPacket("PUBACK", 0, "");
+    assertEquals(2, gateway.getUploader().getStatistics().duplicateCount());
+  }
+
+  @Test
+  void detectsARenumberingAfterEveryGatewayHasRestarted() {
+    fixture.pauseNodes(List.of(GatewayFixture.GATEWAY));
+    gateway = fixture.startSecondGateway();
+    runConnection("b2", "b3");
+
+    gateway = fixture.startSecondGateway();
+
+    KnownIssue.expectFailure(
+        "a hub's renumbering goes undetected after a restart of every gateway",
+        () -> assertResendIsWithheld("b3", "b2"));
+  }
+
+  @Test
+  void staysConnectedWithAResendForABatteryThatHasMoved() {
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    JsonClient hub = reconnectHub("b2", "b3");
+
+    for (int count = 0; count < 60; count++) {
+      hub.sendReport(formatReading(1, fixture.getSecond() - 1, 1));
+      hub.runSeconds(1);
+    }
+
+    assertTrue(hub.isOpen());
+    assertEquals(Collections.nCopies(60, 0), hub.takeReasonCodes());
+    assertTrue(hub.awaitEvent("error").get("message").asText().contains("slot 0"));
+    fixture.importRows(GatewayFixture.createRow("b2", "h1"));
+    hub.sendAttachments("b2");
+    hub.expectPacket("PUBACK", 0, "");
+    assertEquals(62, countCommittedReadings());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hub, false", "hub, true", "'', false", "'', true"})
+  void countsNoResendForTheBatteryThatTookItsSlot(String id, boolean changesGateway) {
+    clientId = id;
+    Gateway second = fixture.startSecondGateway();
+    runConnection("b2", "b3");
+    gateway = changesGateway ? second : gateway;
+    if (changesGateway) {
+      fixture.pauseNodes(List.of(GatewayFixture.GATEWAY));
+    }
+
+    // The second connection has the same slots as the first, but the message is older than both.
+    assertResendIsWithheld("b3", "b2");
+    assertResendIsWithheld("b3", "b2");
+  }
+
+  @Test
+  void remembersTheSlotsOfAConnectionWhoseReadingsWereAllLost() {
+    JsonClient hub = connectHub();
+    attachBatteries(hub, "b2", "b3");
+    hub.disconnect();
+
+    assertResendIsWithheld("b3", "b2");
+  }
+
+  @Test
+  void restartedGatewayGetsThePreviousSlotsFromAPeer() {
+    gateway = fixture.startSecondGateway();
+    runConnection("b2", "b3");
+
+    gateway = fixture.startSecondGateway();
+
+    assertResendIsWithheld("b3", "b2");
+  }
+
+  @Test
+  void checksAResendThatArrivesAfterTheAttachments() {
+    runConnection("b2", "b3");
+    JsonClient hub = connectHub();
+    attachBatteries(hub, "b3", "b2");
+
+    hub.resendMessage("report", report);
+
+    hub.runSeconds(8);
+    assertEquals(List.of(), hub.takeReasonCodes());
+  }
+
+  @Test
+  void countsTheResendsOfAHubThatRenumberedWithoutUnacknowledgedMessages() {
+    runConnection("b2", "b3");
+    runConnection("b3", "b2");
+
+    reconnectHub("b3", "b2").expectPacket("PUBACK", 0, "");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first, second", "'', ''"})
+  void doesNotCompareTheSlotsOfTwoClientsOfAHub(String firstId, String secondId) {
+    fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
+    clientId = firstId;
+    runConnection("b2", "b3");
+    clientId = secondId;
+    runConnection("b5", "b6");
+    clientId = firstId;
+
+    reconnectHub("b2", "b3").expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void countsAReadingThatFollowsItsAttachmentInOneMessage() {
+    runConnection("b2", "b3");
+    JsonClient hub = connectHub();
+
+    hub.sendReport(
+        "[{'type':'attach','slot':0,'battery_id':'b3'},"
+            + formatReading(0, fixture.getSecond() - 9, 1)
+            + "]");
+
+    hub.expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void returnsAResendWithUnknownSlotsToAHubThatReadsReasonCodes() {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
+    hub.resendMessage("report", report);
+
+    hub.sendAttachments("b2", "b3");
+
+    hub.expectPacket("PUBACK", 0x87, "another battery");
+    assertEquals(0, countCommittedReadings());
+  }
+
+  @Test
+  void answersARepeatOfAHeldMessageOnlyWithThatMessage() {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
+    hub.sendReport(report);
+
+    hub.reusePacketId();
+    hub.resendMessage("report", report);
+
+    hub.runSeconds(8);
+    assertEquals(List.of(0x87), hub.takeReasonCodes());
+  }
+
+  private void assertResendIsWithheld(String... batteryIds) {
+    long initialCount = countCommittedReadings();
+    JsonClient hub = reconnectHub(batteryIds);
+    hub.runSeconds(8);
+    assertEquals(List.of(), hub.takeReasonCodes());
+    assertEquals(initialCount, countCommittedReadings());
+    assertTrue(hub.awaitEvent("error").get("message").asText().contains("another battery"));
+    reportAndDisconnect(hub);
+  }
+
+  private void runConnection(String... batteryIds) {
+    JsonClient hub = connectHub();
+    attachBatteries(hub, batteryIds);
+    reportAndDisconnect(hub);
+  }
+
+  private void reportAndDisconnect(JsonClient hub) {
+    hub.sendReport(formatReading(0, fixture.getSecond() - 1, 1));
+    hub.expectPacket("PUBACK", 0, "");
+    hub.disconnect();
+  }
+
+  private JsonClient reconnectHub(String... batteryIds) {
+    JsonClient hub = connectHub();
+    hub.resendMessage("report", report);
+    attachBatteries(hub, batteryIds);
+    return hub;
+  }
+
+  private JsonClient connectHub() {
+    var hub = new JsonClient(fixture, gateway, Optional.empty());
+    hub.sendPacket(JsonClient.createConnect("hub:h1").clientId(clientId).build());
+    hub.expectPacket("CONNACK", 0, "");
+    return hub;
+  }
+
+  private static void attachBatteries(JsonClient hub, String... batteryIds) {
+    hub.sendSubscribe();
+    hub.sendAttachments(batteryIds);
+    hub.awaitEvent("attached");
+  }
+
+  private long countCommittedReadings() {
+    return gateway.getUploader().getStatistics().committedCount();
+  }
+}

@@ -49,6 +49,27 @@ public record Capacity(
         remainingWatts);
   }
 
+  /** Returns a copy without the capacities that are too small to be delivered. */
+  Capacity removeUndeliverable() {
+    int[] watts = wattsByClass.clone();
+    long remainingWatts = totalWatts;
+    for (int i = 0; i < watts.length; i++) {
+      if (watts[i] < SetpointColumn.MIN_WATTS) {
+        remainingWatts -= (long) watts[i] * memberCounts[i];
+        watts[i] = 0;
+      }
+    }
+    return new Capacity(
+        direction,
+        watts,
+        linkClassByClass,
+        memberCounts,
+        classByOffset,
+        membersByLinkClass,
+        offsetCount,
+        remainingWatts);
+  }
+
   /** Returns the sum of the capacities in each link class. */
   long[] sumByLinkClass() {
     long[] sums = new long[RegionAvailability.LINK_CLASS_COUNT];
@@ -58,14 +79,20 @@ public record Capacity(
     return sums;
   }
 
-  /** Returns a fraction of each class's capacity, rounded up, and 0 below {@code minLinkClass}. */
+  /**
+   * Returns a fraction of each class's capacity, rounded up to a deliverable setpoint, and 0 below
+   * {@code minLinkClass}.
+   */
   int[] computeTargets(int minLinkClass, int thousandths) {
     int[] targets = new int[wattsByClass.length];
     for (int i = 0; i < targets.length; i++) {
       targets[i] =
           linkClassByClass[i] < minLinkClass
               ? 0
-              : (int) Math.ceilDiv((long) wattsByClass[i] * thousandths, 1000);
+              : Math.clamp(
+                  Math.ceilDiv((long) wattsByClass[i] * thousandths, 1000),
+                  Math.min(SetpointColumn.MIN_WATTS, wattsByClass[i]),
+                  wattsByClass[i]);
     }
     return targets;
   }

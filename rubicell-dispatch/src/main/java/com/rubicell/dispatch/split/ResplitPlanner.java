@@ -8,6 +8,7 @@ import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.schedule.BookingStarter;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.TrimmedResplit;
@@ -139,7 +140,7 @@ public final class ResplitPlanner {
               region.getChangeCount(),
               assignment.setpointIndex(),
               trimThousandths,
-              lacksZeroPoint(assignment)
+              needsRefinement(assignment)
                   ? Misfit.MATERIAL
                   : assessMisfit(region, level.profile(), trimThousandths, assignment, timeMillis));
       lastCheckByRegion.put(regionIndex, check);
@@ -163,10 +164,32 @@ public final class ResplitPlanner {
     return hasReadBatteries;
   }
 
-  /** An instruction's own entry has only the points that the operator gave. */
-  private static boolean lacksZeroPoint(Schedule.Assignment assignment) {
+  /**
+   * An instruction's own entry has only the operator's points, and setpoints that each battery can
+   * hold to its end.
+   */
+  private static boolean needsRefinement(Schedule.Assignment assignment) {
+    Profile profile = assignment.profile();
     return assignment.setpointIndex() == assignment.instructionIndex()
-        && assignment.profile().divideAtZero().watts().length > assignment.profile().watts().length;
+        && (profile.divideAtZero().watts().length > profile.watts().length
+            || assignment.split().columns().stream()
+                .map(IntColumn::decode)
+                .anyMatch(ResplitPlanner::hasUndeliverablePower));
+  }
+
+  /**
+   * Returns whether setpoints that are too small to be delivered make up a material error, and more
+   * than one remainder.
+   */
+  private static boolean hasUndeliverablePower(int[] setpoints) {
+    long totalWatts = 0;
+    long smallWatts = 0;
+    for (int watts : setpoints) {
+      totalWatts += Math.abs(watts);
+      smallWatts += Math.abs(watts) < SetpointColumn.MIN_WATTS ? Math.abs(watts) : 0;
+    }
+    return smallWatts >= SetpointColumn.MIN_WATTS
+        && smallWatts * MATERIAL_ERROR_DIVISOR > totalWatts;
   }
 
   /**

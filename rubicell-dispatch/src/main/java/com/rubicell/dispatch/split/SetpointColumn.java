@@ -12,7 +12,7 @@ import java.util.Arrays;
  */
 final class SetpointColumn {
   /** Inverters deliver nothing of a smaller setpoint. */
-  private static final int MIN_WATTS = 100;
+  static final int MIN_WATTS = 100;
 
   private final Capacity capacity;
   private final int directionSign;
@@ -139,7 +139,40 @@ final class SetpointColumn {
     return setpoints;
   }
 
-  /** Limits {@code signedWatts} in place, and returns the sums of their magnitudes by class. */
+  /**
+   * As {@link #scaleTo}, but setpoints below {@link #MIN_WATTS} are gathered on fewer batteries.
+   * Those may then move more than their share of the energy.
+   */
+  int[] scaleToDeliverable(long levelWatts) {
+    int[] setpoints = scaleTo(levelWatts);
+    if (levelWatts == totalWatts) {
+      return setpoints;
+    }
+    int gatheredWatts = 0;
+    for (int offset = 0; offset < setpoints.length; offset++) {
+      if (Math.abs(setpoints[offset]) < MIN_WATTS && getWatts(offset) >= MIN_WATTS) {
+        gatheredWatts += Math.abs(setpoints[offset]);
+        int watts = gatheredWatts < MIN_WATTS ? 0 : MIN_WATTS;
+        setpoints[offset] = directionSign * watts;
+        gatheredWatts -= watts;
+      }
+    }
+    for (int minWatts : new int[] {MIN_WATTS, 0}) {
+      for (int offset = 0; offset < setpoints.length && gatheredWatts > 0; offset++) {
+        if (Math.abs(setpoints[offset]) >= minWatts) {
+          int extraWatts = Math.min(gatheredWatts, getWatts(offset) - Math.abs(setpoints[offset]));
+          setpoints[offset] += directionSign * extraWatts;
+          gatheredWatts -= extraWatts;
+        }
+      }
+    }
+    return setpoints;
+  }
+
+  /**
+   * Limits {@code signedWatts} in place, clears those too small to be delivered, and returns the
+   * sums of their magnitudes by class.
+   */
   private static long[] limitSetpoints(
       int[] signedWatts, int sign, int[] classByOffset, int[] maxWattsByClass) {
     long[] sums = new long[maxWattsByClass.length];
@@ -147,6 +180,7 @@ final class SetpointColumn {
       int classIndex = classByOffset[offset];
       int keptWatts =
           Math.max(0, Math.min(sign * signedWatts[offset], maxWattsByClass[classIndex]));
+      keptWatts = keptWatts < Math.min(MIN_WATTS, maxWattsByClass[classIndex]) ? 0 : keptWatts;
       signedWatts[offset] = sign * keptWatts;
       sums[classIndex] += keptWatts;
     }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 
 /**
@@ -114,6 +115,7 @@ public final class Splitter {
                     new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[i]),
                     capacities[i],
                     Cause.NEW_LEVEL,
+                    SetpointColumn::scaleTo,
                     profile.startMillis()));
     return new Feasible(List.of(splits));
   }
@@ -139,7 +141,8 @@ public final class Splitter {
       long horizonMillis =
           Math.max(MIN_HORIZON_MILLIS, level.computeFullPowerMillis(direction, timeMillis));
       Capacity capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
-      while (capacity.totalWatts() < Math.abs(peakWatts) && horizonMillis > MIN_HORIZON_MILLIS) {
+      while (capacity.removeUndeliverable().totalWatts() < Math.abs(peakWatts)
+          && horizonMillis > MIN_HORIZON_MILLIS) {
         horizonMillis = Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4);
         capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
       }
@@ -161,6 +164,7 @@ public final class Splitter {
             limited.toProfile(),
             capacities,
             cause,
+            SetpointColumn::scaleToDeliverable,
             timeMillis));
   }
 
@@ -174,7 +178,7 @@ public final class Splitter {
 
   /**
    * Chooses the batteries at the peak of each direction, and scales their setpoints to the other
-   * points. No battery then moves more energy than its capacity allows for.
+   * points. In proportion, no battery moves more energy than its capacity allows for.
    */
   private RegionSplit splitRegion(
       int regionIndex,
@@ -182,6 +186,7 @@ public final class Splitter {
       Profile level,
       Capacity[] capacities,
       Cause cause,
+      BiFunction<SetpointColumn, Long, int[]> scaler,
       long timeMillis) {
     if (cause == Cause.NEW_LEVEL) {
       history.previousLevelMillis = history.levelMillis;
@@ -196,7 +201,10 @@ public final class Splitter {
       int peakIndex = level.findPeakIndex(direction);
       if (peakIndex >= 0) {
         long peakWatts = level.watts()[peakIndex];
-        Capacity capacity = capacities[getCapacityIndex(peakWatts)];
+        Capacity capacity = capacities[getCapacityIndex(peakWatts)].removeUndeliverable();
+        if (capacity.totalWatts() < Math.abs(peakWatts)) {
+          capacity = capacities[getCapacityIndex(peakWatts)];
+        }
         long basisMillis =
             cause == Cause.NEW_LEVEL
                 ? timeMillis
@@ -226,7 +234,7 @@ public final class Splitter {
                 watts ->
                     watts == 0
                         ? new int[state.getBatteryCount(regionIndex)]
-                        : peakColumns[getCapacityIndex(watts)].scaleTo(Math.abs(watts))));
+                        : scaler.apply(peakColumns[getCapacityIndex(watts)], Math.abs(watts))));
     history.profile = level;
     history.splitMillis = timeMillis;
     return createSplit(

@@ -1,0 +1,12 @@
+# A long instruction was split into setpoints that no inverter delivers
+
+- **Found by** a model that tested the core.
+- **Symptom.** 1,200 W for 8 hours became 15 setpoints of 78 W and one of 30 W. Inverters with a minimum of 100 W delivered nothing for 45 s, and no shortfall was journaled.
+- **Cause.** A split aimed at half of each capacity with no lower bound. Capacities below 100 W, and a profile's low steps, gave such setpoints too.
+- **Fix.** A target is at least 100 W if the capacity allows, and smaller capacities are used only if the level needs them. An
+  instruction's own entry must fit each battery's energy, so if it still has such setpoints, one re-split follows. That shortens its
+  horizon until the capacities reach 100 W, and gathers a low point's setpoints on fewer batteries.
+- **Rejected.** Counting capacities below 100 W as 0 would refuse instructions that the batteries can deliver in turns.
+- **Cost.** One more re-split for such an instruction.
+- **Remains.** Near 0 W on a ramp, each battery's power still passes through the range below 100 W, and a remainder below 100 W may fit nowhere else.
+- **Test.** `MinimumSetpointTest`.

@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RefusalReason;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +68,25 @@ class PeriodStartTest {
     assertEquals(1, fleet.getBattery(0).regionIndex());
     fleet.applyDueChanges(7, 11);
     assertEquals(1, fleet.getBattery(0).regionOffset());
+  }
+
+  @Test
+  void dispatchesNoBatteryBeforeItsEnrolment() {
+    cluster.appendEntry(
+        new FleetImportPart(
+            "administrator:test",
+            1,
+            0,
+            1,
+            Optional.of(fixture.originMillis / 1000 + 10),
+            false,
+            DispatchFixture.createRows("east", 1)));
+    cluster.connectBattery("east-0", 8_000);
+    fixture.runUntil(9);
+    fixture.requireRefused(
+        RefusalReason.INSUFFICIENT_CAPACITY, cluster.createRequest("early", 1_000, "east"));
+    fixture.runUntil(13);
+    fixture.dispatchNow("enrolled", 60, 1_000, "east");
   }
 
   @Test

@@ -110,6 +110,11 @@ final class RegionScan {
 
   /** Late grants cost only the links that no longer fit in what remains of their window. */
   private byte computeState(BatterySession session, long inputMillis) {
+    // Its readings would be refused as before_enrolment.
+    if (clock.hasReceivedGrant()
+        && session.getEnrolment().enrolmentSecond() > clock.getGrantJournalTimeMillis() / 1000) {
+      return RegionAvailability.OFFLINE;
+    }
     byte state = session.computeAvailability(inputMillis);
     int roundTripMillis = session.link.getLeastWindowMillis(windowMillis);
     if (RegionAvailability.isAvailable(state) && roundTripMillis > clock.getLastingWindowMillis()) {

@@ -109,7 +109,7 @@ final class CommandProcessor {
       Item item = queue.removeFirst();
       boolean changesFleet =
           !(item.command() instanceof Append append) || append.entry() instanceof FleetImportPart;
-      if (changesFleet && state.getImports().isFullyStaged()) {
+      if (changesFleet && state.getImports().isFullyStaged() && !canPassImport(item)) {
         deferredItems.add(item);
       } else {
         runCommand(item, log.getTimeMillis());
@@ -126,6 +126,22 @@ final class CommandProcessor {
     if (!isBusy && state.getImports().isFullyStaged() && log.isOpen() && !postponeImportStep()) {
       continueImport();
     }
+  }
+
+  /**
+   * An import reads no exclusion, so one waits only for its batteries' enrolment or an earlier
+   * exclusion.
+   */
+  private boolean canPassImport(Item item) {
+    return changesExclusion(item)
+        && deferredItems.stream().noneMatch(CommandProcessor::changesExclusion)
+        && ((ChangeBatteries) item.command())
+            .batteryIds().stream().allMatch(id -> state.getFleet().findBatteryIndex(id) >= 0);
+  }
+
+  private static boolean changesExclusion(Item item) {
+    return item.command() instanceof ChangeBatteries change
+        && change.action() != DispatchRequest.BatteryAction.RETIRE;
   }
 
   private void runCommand(Item item, long timeMillis) {

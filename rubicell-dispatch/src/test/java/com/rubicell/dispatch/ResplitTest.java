@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchRequest;
@@ -135,6 +136,32 @@ class ResplitTest {
     assertPowerAfter(3_000, 45_000);
     fixture.requireAccepted(fixture.createRequest("import", -44_000, "north"));
     assertPowerAfter(1_000, -44_000);
+  }
+
+  @Test
+  void excludesABatteryWhileAnImportIsCompleted() {
+    for (int partIndex = 0; partIndex < 100; partIndex++) {
+      var _ =
+          fixture.startCommand(
+              fixture.client,
+              new DispatchRequest.Append(
+                  new FleetImportPart(
+                      "administrator:test",
+                      1,
+                      partIndex,
+                      100,
+                      Optional.empty(),
+                      false,
+                      DispatchFixture.createRows("region" + partIndex, 1))));
+      fixture.runForMillis(30);
+    }
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.EXCLUDE, List.of("north-4")));
+    assertTrue(fixture.awaitLeader().stateMachine().getBatteryCount() < 120);
+    fixture.runForMillis(3_000);
+    assertEquals(120, fixture.awaitLeader().stateMachine().getBatteryCount());
+    assertEquals(1, fixture.listRegions().getFirst().excludedCount());
   }
 
   @Test

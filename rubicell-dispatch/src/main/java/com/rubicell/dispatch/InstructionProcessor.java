@@ -18,11 +18,15 @@ import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.Overtake;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -102,8 +106,42 @@ public final class InstructionProcessor {
       setpointCount += SETPOINTS_PER_PROJECTED_LEVEL * decision.countProjectedLevels();
     }
     log.awaitApplied(
-        index, () -> sendOutcome(instructionId, requestDigest, MAX_RESULT_POLL_COUNT, responder));
+        index,
+        () ->
+            sendOutcome(
+                instructionId,
+                findVersion1Digest(request).orElse(requestDigest),
+                MAX_RESULT_POLL_COUNT,
+                responder));
     return setpointCount;
+  }
+
+  /**
+   * Format version 1 stored 0 W for one second as a cease, which means the same under a /1 ruleset.
+   */
+  private Optional<Digest> findVersion1Digest(OperatorRequest submitted) {
+    ProfilePoints zeroPoints =
+        ProfilePoints.createConstant(0, InstructionRequest.CEASE_DURATION_MILLIS);
+    if (!(submitted instanceof InstructionRequest request)
+        || !Arrays.equals(request.pointOffsetsMillis(), zeroPoints.offsetsMillis())
+        || !Arrays.equals(request.totalWatts(), zeroPoints.watts())) {
+      return Optional.empty();
+    }
+    var cease =
+        new InstructionRequest(
+            request.instructionId(),
+            request.issuedAtMillis(),
+            request.regionIds(),
+            request.price(),
+            request.startAtMillis(),
+            new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS},
+            new long[2]);
+    return state
+        .getEvents()
+        .findDecision(request.instructionId())
+        .filter(status -> !state.isSpanRuleInForce(status.timeMillis()))
+        .map(status -> ((Decision) status.event()).requestDigest())
+        .filter(cease.computeDigest()::equals);
   }
 
   private long appendDecision(Submit submission, DispatchEntry entry, long timeMillis) {

@@ -78,6 +78,17 @@ class BookingUpgradeTest {
   }
 
   @Test
+  void repeatsTheOutcomeOfAZeroPowerSecondThatWasStoredAsACease() {
+    InstructionRequest stored = fixture.createCease("stop", fixture.getNowMillis(), "north");
+    InstructionRequest repeated =
+        InstructionRequest.createConstant(
+            "stop", stored.issuedAtMillis(), List.of("north"), 0, 0, 1);
+    assertEquals(
+        cluster.requireAccepted(stored).requestDigest(),
+        cluster.requireAccepted(repeated).requestDigest());
+  }
+
+  @Test
   void firstVersionAcceptsCeaseWhenCarriedStateIsFull() {
     cluster.importRows(
         IntStream.range(2, 1_000)

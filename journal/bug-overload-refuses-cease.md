@@ -2,7 +2,8 @@
 
 - **Found by** a model that compared the documents: two said that a cease is never refused, and two limits had no exception.
 - **Symptom.** In the simulated cluster, a cease behind 4,096 unanswered instructions got `overloaded`. While the journal stayed
-  at its limit of unapplied bytes, a cease was not decided.
+  at its limit of unapplied bytes, a cease was not decided. A model that tested the core saw 200 amendments of a long
+  schedule hold the node thread until an election, and a cease wait 2.9 s.
 - **Cause.** The limits on open calls counted all submissions alike, and the leader's one queue stood still during overload. That queue
   also never yielded the node thread for bookings, whose cost is in projected spans and not in setpoints.
 - **Fix.** Ceases and cancellations are exempt from the limits on open calls. After 100 ms in the queue, one is decided ahead of all

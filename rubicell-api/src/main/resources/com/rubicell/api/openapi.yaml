@@ -25,7 +25,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Instruction"}}}
       responses:
         "200":
-          description: Accepted. No battery starts an older instruction in its regions after this answer.
+          description: Accepted. After this answer and from its start, no battery starts any part of an older instruction that it displaced.
           content: {application/json: {schema: {$ref: "#/components/schemas/Acceptance"}}}
         "400": {$ref: "#/components/responses/NotAccepted", description: invalid}
         "409": {$ref: "#/components/responses/NotAccepted", description: id_conflict or out_of_order}
@@ -566,7 +566,7 @@ components:
         cancel: {$ref: "#/components/schemas/Id", description: The instruction to end in all its regions.}
         start_at: {type: string, format: date-time, description: At most 48 hours after issued_at. The default is on acceptance.}
         after: {$ref: "#/components/schemas/Id", description: Wait for this instruction to be journaled first.}
-        after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100}
+        after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100, description: The longest wait for that instruction to arrive.}
     Acceptance:
       type: object
       required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, unsent, displaced, at_risk, receipt]

@@ -16,6 +16,7 @@ import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.ResplitPlanner;
 import com.rubicell.dispatch.split.Splitter;
+import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Genesis;
@@ -56,6 +57,8 @@ final class DispatchLeader {
 
   /** Calls wait until this entry is applied. */
   private long setupIndex;
+
+  private long lastTickIndex;
 
   DispatchLeader(
       Environment environment,
@@ -231,5 +234,14 @@ final class DispatchLeader {
       market.prepareNextPeriod(log.getTimeMillis());
     }
     fleetChanges.startDueChanges();
+    // Unsent instructions are reported at an entry, so an idle journal needs one.
+    if (log.getAppliedIndex() == journal.getNextIndex() - 1
+        && log.getAppliedIndex() == lastTickIndex
+        && log.canUseReserve()
+        && (state.getEvents().hasIncompleteDeliveries()
+            || state.getSchedule().hasMissedLevel(log.getTimeMillis()))) {
+      log.appendEntry(new AvailabilityEntry(List.of()), log.getTimeMillis());
+    }
+    lastTickIndex = log.getAppliedIndex();
   }
 }

@@ -1,11 +1,15 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
+import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.CancellationRequest;
+import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -24,6 +28,25 @@ class BookingStartTest {
   void startsDuringRepeatedCancellationsOfItsPredecessor() {
     fixture.dispatchNow("active", 60, 1_000, "north");
     assertStartsDuring(i -> new CancellationRequest("c" + i, fixture.getNowMillis(), "active"));
+  }
+
+  @Test
+  void reportsAMissedBookingInAnIdleJournal() {
+    // Starts are checked every 20 ms, so at most one of these is started.
+    for (int offsetMillis : new int[] {3_000, 3_007}) {
+      fixture.cluster.requireAccepted(
+          new InstructionRequest(
+              "b" + offsetMillis,
+              fixture.getNowMillis(),
+              List.of("north"),
+              0,
+              Optional.of(fixture.originMillis + offsetMillis),
+              new int[] {0, 1},
+              new long[] {1_000, 1_000}));
+    }
+    fixture.runUntil(4);
+    assertInstanceOf(
+        DispatchEvent.InstructionsUnsent.class, fixture.cluster.listEvents().getLast().event());
   }
 
   @Test

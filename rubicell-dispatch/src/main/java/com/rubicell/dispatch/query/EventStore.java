@@ -109,6 +109,10 @@ public final class EventStore {
     return statuses;
   }
 
+  public boolean hasIncompleteDeliveries() {
+    return !incompleteIndexes.isEmpty();
+  }
+
   /** Includes the instruction in the next {@link #drainIncompleteDeliveries}. */
   public void markDeliveryIncomplete(long instructionIndex) {
     incompleteIndexes.add(instructionIndex);

@@ -203,6 +203,14 @@ public final class Schedule {
     return assignment != null && assignment.instructionIndex() == level.instructionIndex();
   }
 
+  /** Returns whether a level has ended since the last entry without getting setpoints. */
+  public boolean hasMissedLevel(long timeMillis) {
+    return timeMillis >= earliestEndMillis
+        && levelsByRegion.values().stream()
+            .flatMap(levels -> levels.subList(0, findPosition(levels, timeMillis)).stream())
+            .anyMatch(level -> !isAssigned(level));
+  }
+
   public IssueOrder getIssueOrder() {
     return issueOrder;
   }

@@ -87,9 +87,16 @@ final class FileRegenerator implements FileCache.Regenerator {
       return downloadRanges(id.sealNumber());
     }
     var settlement = new StoreSettlement(outputDirectory, resolver, threadCount);
+    List<String> paths =
+        id.isSeal()
+            ? settlement.prepareSeal(id.sealNumber()).files()
+            : settlement.settlePeriod(id.sealNumber(), id.period()).files();
+    if (new DirectoryArchive(outputDirectory).hasIntactFile(file)) {
+      return paths;
+    }
     return id.isSeal()
-        ? settlement.prepareSeal(id.sealNumber()).files()
-        : settlement.settlePeriod(id.sealNumber(), id.period()).files();
+        ? settlement.openVersion1Files().writeSealFiles(id.sealNumber())
+        : settlement.openVersion1Files().writeRevisionFiles(id.sealNumber(), id.period());
   }
 
   private void installOutputs(StoredFile requestedFile, List<String> paths, FileCache cache)

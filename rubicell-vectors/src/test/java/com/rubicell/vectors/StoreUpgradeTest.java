@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.SettledStatement;
+import com.rubicell.verifier.replay.StoreSettlement;
+import com.rubicell.verifier.replay.Version1Files;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -57,6 +59,37 @@ class StoreUpgradeTest {
               "--trust",
               BundleSigner.writeTrustFile(directory))
           .assertResult(0, "11 statements");
+    }
+  }
+
+  @Test
+  void recomputesTheFilesOfTheFirstRelease(@TempDir Path directory) throws IOException {
+    Path store = directory.resolve("store");
+    var settler = new SyntheticSettler(store, 1);
+    var journals = new AgedJournals(settler::appendEntry);
+    var statements = new ArrayList<SettledStatement>();
+    for (int sealNumber = 1; sealNumber <= STORED_SEAL_COUNT; sealNumber++) {
+      journals.writeNextSeal();
+      statements.addAll(settler.settleNewSeals());
+    }
+    replaceDerivedFiles(store);
+
+    Path output = directory.resolve("output");
+    Version1Files files = new StoreSettlement(output, store::resolve, 1).openVersion1Files();
+    var paths = new ArrayList<String>();
+    for (int sealNumber = 1; sealNumber <= STORED_SEAL_COUNT; sealNumber++) {
+      paths.addAll(files.writeSealFiles(sealNumber));
+    }
+    for (SettledStatement settled : statements) {
+      if (settled.claim().period() == AgedJournals.FIRST_PERIOD) {
+        paths.addAll(
+            files.writeRevisionFiles(settled.claim().sealNumber(), AgedJournals.FIRST_PERIOD));
+      }
+    }
+
+    assertEquals(2 * STORED_SEAL_COUNT + 4 * 3, paths.size());
+    for (String path : paths) {
+      assertEquals(-1, Files.mismatch(store.resolve(path), output.resolve(path)), path);
     }
   }
 

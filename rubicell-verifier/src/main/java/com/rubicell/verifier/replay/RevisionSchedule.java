@@ -2,6 +2,7 @@ package com.rubicell.verifier.replay;
 
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.VersionedRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,6 +58,11 @@ record RevisionSchedule(
 
   byte[] encode() {
     return VersionedRecords.encodeRecord(RevisionSchedule.class, this);
+  }
+
+  byte[] encodeVersion1() {
+    return RecordCodec.of(Version1.class)
+        .encode(new Version1(latestSealColumn, registrySeals, dueRevisions, deferredRevisions));
   }
 
   /** Returns the schedule as of the next seal. */

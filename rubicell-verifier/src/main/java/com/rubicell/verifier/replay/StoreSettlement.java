@@ -46,7 +46,7 @@ public final class StoreSettlement {
    */
   public static final String REGION_TOTALS_FILE = "regions.json";
 
-  private static final String SCHEDULE_FILE = "schedule.state";
+  static final String SCHEDULE_FILE = "schedule.state";
   private static final String CLOSING_INPUTS_FILE = "closing.state";
   private static final String TOTALS_FILE = "totals.state";
 
@@ -62,7 +62,7 @@ public final class StoreSettlement {
   private final Map<Long, PeriodReplay.PartialTotals> partialTotalsByPeriod = new HashMap<>();
 
   /** A computed revision, with what is stored of the previous one. */
-  private record Computation(
+  record Computation(
       SealedRanges seal,
       RevisionSchedule schedule,
       PlannedRevision planned,
@@ -181,7 +181,7 @@ public final class StoreSettlement {
     Computation computation = computeRevision(sealNumber, period);
     PeriodReplay.Result result = computation.result();
     Revision revision = result.revision();
-    StoredRevision stored = describeRevision(computation);
+    StoredRevision stored = describeRevision(computation, /* forcesWhole= */ false);
     String directory = SealFiles.getRevisionPath(sealNumber, period, "");
     var files = new ArrayList<String>();
     if (stored instanceof StoredRevision.Whole) {
@@ -211,6 +211,10 @@ public final class StoreSettlement {
         revision.statementJson(),
         SettledStatement.createClaim(revision),
         files);
+  }
+
+  public Version1Files openVersion1Files() {
+    return new Version1Files(this, source, writer);
   }
 
   /** Computes a settled revision again, and writes nothing. */
@@ -281,7 +285,7 @@ public final class StoreSettlement {
         entries);
   }
 
-  private Computation computeRevision(long sealNumber, long period) {
+  Computation computeRevision(long sealNumber, long period) {
     RevisionSchedule schedule = readSchedule(sealNumber);
     PlannedRevision planned = schedule.getDueRevision(period);
     Optional<RevisionHistory> history =
@@ -318,7 +322,7 @@ public final class StoreSettlement {
     }
   }
 
-  private static StoredRevision describeRevision(Computation computation) {
+  static StoredRevision describeRevision(Computation computation, boolean forcesWhole) {
     long sealNumber = computation.seal().seal().number();
     RevisionSchedule schedule = computation.schedule();
     Revision revision = computation.result().revision();
@@ -336,8 +340,9 @@ public final class StoreSettlement {
 
     RevisionHistory history = computation.history().get();
     List<ReadingsFile> newReadings = ReadingsFile.describeChunks(additions.readings());
-    if (ReadingsFile.sumBytes(history.listLateReadings()) + ReadingsFile.sumBytes(newReadings)
-        >= (long) revision.statementJson().length + revision.batteriesCsv().length) {
+    if (forcesWhole
+        || ReadingsFile.sumBytes(history.listLateReadings()) + ReadingsFile.sumBytes(newReadings)
+            >= (long) revision.statementJson().length + revision.batteriesCsv().length) {
       inputPaths.addAll(history.listInputPaths());
       return new StoredRevision.Whole(
           history.base().firstSeal(),
@@ -384,7 +389,7 @@ public final class StoreSettlement {
     cachedRegistry = registry;
   }
 
-  private RevisionSchedule readSchedule(long sealNumber) {
+  RevisionSchedule readSchedule(long sealNumber) {
     return sealNumber == RevisionSchedule.NO_SEAL
         ? RevisionSchedule.EMPTY
         : reader.decodeStateFile(

@@ -39,5 +39,5 @@ without keeping it. They now store it.
 
 ## Still open
 
-State files that version 0.1.0 wrote cannot be computed again byte for byte. A lost `totals.state` of that age is rebuilt in
-memory for each correction, but a lost `schedule.state` or `bundle.state` must come from a backup.
+A `totals.state` that version 0.1.0 wrote cannot be computed again byte for byte, so a lost one is rebuilt in memory for each
+correction. For the other files of that age, see `bug-version-1-files-not-recomputed.md`.

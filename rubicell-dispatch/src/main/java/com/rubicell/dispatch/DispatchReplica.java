@@ -5,6 +5,7 @@ import com.rubicell.consensus.StateMachine;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.leader.DeliverySnapshot;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.Registry;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionProbe;
 import com.rubicell.dispatch.request.DispatchMessages.AdmissionReport;
@@ -187,6 +188,11 @@ public final class DispatchReplica implements StateMachine {
 
   public int getShardCount() {
     return state.getShardCount();
+  }
+
+  /** Returns the applied administrative state, which the caller must not modify. */
+  public Registry getRegistry() {
+    return state.getRegistry();
   }
 
   public int getEpoch() {

@@ -126,6 +126,14 @@ public final class Registry {
     }
   }
 
+  /** Returns the fact of the last {@link KeyAnnouncement} of {@code signerName}. */
+  public Optional<Fact> findLastAnnouncement(String signerName) {
+    String prefix = DispatchEntryType.KEY_ANNOUNCEMENT.getNumber() + "/" + signerName + "/";
+    return factBySubject.reversed().values().stream()
+        .filter(fact -> fact.subject().startsWith(prefix))
+        .findFirst();
+  }
+
   /** Returns the periods for which the first release recorded bid and offer prices. */
   public List<Long> listPricedPeriods() {
     String prefix = DispatchEntryType.BID_OFFER_PRICES.getNumber() + "/";

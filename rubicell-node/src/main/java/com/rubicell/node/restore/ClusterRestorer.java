@@ -17,19 +17,12 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.ClusterSettings;
-import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.settler.archive.ArchiveConfiguration;
-import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileSource;
-import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.StoredSeal;
 import com.rubicell.settler.snapshot.ArchivedSnapshots;
-import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,8 +47,7 @@ public final class ClusterRestorer {
   private final ClusterDirectory oldCluster;
   private final ClusterDirectory cluster;
   private final ClusterSettings settings;
-  private final List<FileSource> archives;
-  private final List<FileSource> stores;
+  private final RestoreSources sources;
   private final ArchivedHistory history;
   private final ArchivedSnapshots snapshots;
   private final Optional<StoredSeal> lastArchivedSeal;
@@ -89,16 +81,9 @@ public final class ClusterRestorer {
                 .configuration()
                 .edit(document -> document.withObjectProperty("cluster").put("epoch", epoch)));
     settings = cluster.configuration().getSettings();
-    TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
-    var archiveConfiguration =
-        cluster
-            .configuration()
-            .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class);
-    archives =
-        addDirectories(
-            List.of(archive),
-            settler -> archiveConfiguration.resolveDirectory(cluster.getHostDirectory(settler)));
-    stores = addDirectories(archives, cluster::getDataDirectory);
+    sources = new RestoreSources(cluster, archive);
+    TrustFile trustFile = sources.getTrustFile();
+    List<FileSource> stores = sources.getStores();
     history = new ArchivedHistory(stores, trustFile);
     snapshots = new ArchivedSnapshots(stores, trustFile, history.getLastManifestNumber());
     lastArchivedSeal = new ArchivedHistory(List.of(archive), trustFile).findLastSignedSeal();
@@ -123,45 +108,6 @@ public final class ClusterRestorer {
     }
   }
 
-  /** Returns {@code sources}, followed by each settler's directory that exists. */
-  private List<FileSource> addDirectories(
-      List<FileSource> sources, Function<NodeId, Path> directoryOfSettler) {
-    Stream<FileSource> directories =
-        cluster.getTopology().getNodes(NodeRole.SETTLER).stream()
-            .map(directoryOfSettler)
-            .filter(directory -> !Files.notExists(directory))
-            .map(DirectoryArchive::new);
-    return Stream.concat(sources.stream(), directories).distinct().toList();
-  }
-
-  /**
-   * Returns the signed seals that neither an archive nor a disk holds. A journal starts from a
-   * snapshot, so nothing else would show that an archive was left out.
-   */
-  private List<Long> checkArchivedSeals() throws IOException {
-    long lastSealNumber = 0;
-    for (FileSource archive : archives) {
-      lastSealNumber = Math.max(lastSealNumber, ManifestFiles.findLastSealNumber(archive));
-    }
-    List<Long> missingSeals =
-        history.listMissingSeals(
-            lastSealNumber + 1,
-            journals.stream().map(RecoveredJournal::getFirstRetainedIndex).toList());
-    if (!acceptsGaps && !missingSeals.isEmpty()) {
-      throw new IOException(
-          "the entries of seal "
-              + missingSeals.getFirst()
-              + " and of "
-              + (missingSeals.size() - 1)
-              + " later seals are in none of "
-              + history
-              + ". Supply the archive: if each host has its own, copy it into "
-              + cluster.root().resolve("hosts/HOST")
-              + ". If it is lost, pass --accept-gaps to restore without the statements of those seals");
-    }
-    return missingSeals;
-  }
-
   private RestoreReport rebuildJournals(IntFunction<List<ReplicaSeeder>> seedersOfJournal)
       throws IOException {
     scanTails();
@@ -177,7 +123,10 @@ public final class ClusterRestorer {
           "the entries of seal " + (lastSealNumber + 1), lastSealNumber + 1);
     }
 
-    List<Long> missingSeals = checkArchivedSeals();
+    List<Long> missingSeals = sources.listMissingSeals(history, journals);
+    if (!acceptsGaps) {
+      sources.requireNoMissingSeals(missingSeals);
+    }
 
     var builder = new SnapshotBuilder(settings, JournalIds.DISPATCH);
     var rebuilder =
@@ -189,6 +138,10 @@ public final class ClusterRestorer {
             entry -> DispatchTail.annulLaterSeal(entry, lastSealNumber));
     DispatchReplica state = builder.getDispatchReplica();
     requireMatchingConfiguration(state);
+    sources.requireCurrentTrustFile(state.getRegistry(), signedSealNumber);
+    if (!acceptsGaps) {
+      sources.requireArchive(state.getRegistry());
+    }
     LostRestrictions restrictions = readLostRestrictions(state, signedSealNumber);
     boolean isComplete =
         intersectsEveryMajority(dispatch)
@@ -290,7 +243,7 @@ public final class ClusterRestorer {
     var restrictions =
         LostRestrictions.findRestrictions(
             journals.getFirst(),
-            stores,
+            sources.getStores(),
             settings.getSettlers(),
             state.getEpoch(),
             Math.max(state.getEpoch(), previousEpoch),

@@ -5,11 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.node.restore.RestoreReport.Gap;
+import com.rubicell.protocol.Digest;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,6 +90,23 @@ class ClusterRestorerTest extends RestoreFixture {
 
     assertEquals(List.of(new Gap(2, 2)), report.journals().get(SHARD).gaps());
     assertArrayEquals(shardLog.get(2).payload(), readLog("metering-0-1").get(1).payload());
+  }
+
+  @Test
+  void keepsTheDispatchEntriesAfterAnAcceptedGap() throws IOException {
+    appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of()));
+    enrolBattery(1, List.of());
+    writeReplica("dispatch-0", dispatchLog, 4);
+    damagePayload("dispatch-0", dispatchLog, 3);
+
+    assertRefused("from entry 3 of journal 0");
+    createRestorer(true).restoreCluster();
+
+    List<Digest> payloadHashes =
+        readLog("dispatch-1").stream().map(entry -> entry.header().payloadHash()).toList();
+    KnownIssue.expectFailure(
+        "a restore ends the dispatch journal at a gap",
+        () -> assertTrue(payloadHashes.contains(dispatchLog.getLast().header().payloadHash())));
   }
 
   @Test

@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.attestation.VerificationKey;
 import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.FileSource;
@@ -94,6 +97,27 @@ class RestoreArchiveTest extends RestoreFixture {
   }
 
   @Test
+  void refusesATrustFileThatLacksTheLastAnnouncedKey() throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    TrustFile original = TrustInputs.readTrustFile(cluster.getTrustFile());
+    NodeId settler = NodeId.parse("settler-0");
+    TrustFile rotated = original;
+    // The second rotation replaces a key that has not started.
+    for (long firstSeal : List.of(9L, 2L)) {
+      VerificationKey key = SigningKey.generate(new SecureRandom()).getVerificationKey();
+      rotated = rotated.rotateKey(settler, key, firstSeal);
+      appendEntry(
+          dispatchLog, 1, new KeyAnnouncement(settler.toString(), key.toBytes(), firstSeal));
+    }
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+
+    assertRefused("lacks the newest key of settler-0");
+
+    Files.writeString(cluster.getTrustFile(), rotated.format());
+    assertEquals(2, openRestorer().checkRestore().lastSeal());
+  }
+
+  @Test
   void refusesWithoutTheHostArchiveThatHoldsAnEvictedSeal() throws IOException {
     NodeId settler = NodeId.parse("settler-0");
     Files.writeString(
@@ -111,6 +135,15 @@ class RestoreArchiveTest extends RestoreFixture {
 
     Files.move(hostArchive, cluster.getHostDirectory(settler).resolve("archive"));
     assertEquals(List.of(), openRestorer().restoreCluster().missingSeals());
+  }
+
+  @Test
+  void refusesAnEmptyArchiveToWhichSettlersHaveWritten() throws IOException {
+    appendEntry(dispatchLog, 1, new ArchiveProgress(0, 1, new long[] {2, 1}));
+    publishSeals(cluster.getDataDirectory(NodeId.parse("settler-0")));
+
+    assertRefused("settlers have archived seals");
+    assertEquals(2, createRestorer(true).checkRestore().lastSeal());
   }
 
   @Test

@@ -1,0 +1,143 @@
+package com.rubicell.node.restore;
+
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.dispatch.fleet.Registry;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.settler.archive.ArchiveConfiguration;
+import com.rubicell.settler.archive.DirectoryArchive;
+import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ManifestFiles;
+import com.rubicell.settler.history.ArchivedHistory;
+import com.rubicell.verifier.trust.TrustInputs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The archives, settlers' directories and trust file of a restore, and the checks that none is left
+ * out or outdated.
+ */
+final class RestoreSources {
+  private final ClusterDirectory cluster;
+  private final List<FileSource> archives;
+  private final List<FileSource> stores;
+  private final TrustFile trustFile;
+  private final long lastArchivedSeal;
+
+  RestoreSources(ClusterDirectory cluster, FileSource archive) throws IOException {
+    this.cluster = cluster;
+    trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
+    var configuration =
+        cluster
+            .configuration()
+            .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class);
+    archives =
+        addDirectories(
+            List.of(archive),
+            settler -> configuration.resolveDirectory(cluster.getHostDirectory(settler)));
+    stores = addDirectories(archives, cluster::getDataDirectory);
+    long sealNumber = 0;
+    for (FileSource source : archives) {
+      sealNumber = Math.max(sealNumber, ManifestFiles.findLastSealNumber(source));
+    }
+    lastArchivedSeal = sealNumber;
+  }
+
+  /** Returns the archive, each host's own archive directory, and each settler's data directory. */
+  List<FileSource> getStores() {
+    return stores;
+  }
+
+  TrustFile getTrustFile() {
+    return trustFile;
+  }
+
+  /**
+   * Returns the signed seals that neither an archive nor a disk holds. A journal starts from a
+   * snapshot, so its replay would not show that an archive was left out.
+   */
+  List<Long> listMissingSeals(ArchivedHistory history, List<RecoveredJournal> journals)
+      throws IOException {
+    return history.listMissingSeals(
+        lastArchivedSeal + 1,
+        journals.stream().map(RecoveredJournal::getFirstRetainedIndex).toList());
+  }
+
+  void requireNoMissingSeals(List<Long> missingSeals) throws IOException {
+    if (!missingSeals.isEmpty()) {
+      throw createArchiveError(
+          "the entries of seal "
+              + missingSeals.getFirst()
+              + " and of "
+              + (missingSeals.size() - 1)
+              + " later seals are in none of "
+              + stores);
+    }
+  }
+
+  /** An archive that is not mounted looks empty, but may hold later seals than any disk. */
+  void requireArchive(Registry registry) throws IOException {
+    if (lastArchivedSeal == 0 && registry.getArchivedIndex(JournalIds.DISPATCH, 1) > 0) {
+      throw createArchiveError("settlers have archived seals, but none is in " + archives);
+    }
+  }
+
+  /** The last manifest need not show a rotation, because a majority of the settlers signs it. */
+  void requireCurrentTrustFile(Registry registry, long signedSealNumber) throws IOException {
+    for (NodeId settler : cluster.getTopology().getNodes(NodeRole.SETTLER)) {
+      Registry.Fact announcement = registry.findLastAnnouncement(settler.toString()).orElse(null);
+      // A key that has not started may have replaced the announced one, and not reached its host.
+      if (announcement != null
+          && trustFile.keys().stream()
+              .filter(key -> key.signer().equals(settler))
+              .noneMatch(
+                  key ->
+                      key.firstSeal() > signedSealNumber + 1
+                          || announcement
+                              .payloadHash()
+                              .equals(
+                                  Digest.compute(
+                                      new KeyAnnouncement(
+                                              settler.toString(),
+                                              key.key().toBytes(),
+                                              key.firstSeal())
+                                          .encode())))) {
+        throw new IOException(
+            "the trust file "
+                + cluster.getTrustFile()
+                + " lacks the newest key of "
+                + settler
+                + ", which dispatch entry "
+                + announcement.index()
+                + " announces. Use a cluster directory from after that rotate-key. If none exists, copy the auditors' trust file there and to each settler's directory, and rotate that key again after the restore");
+      }
+    }
+  }
+
+  private IOException createArchiveError(String finding) {
+    return new IOException(
+        finding
+            + ". Supply the archive: mount it, or copy each host's own into "
+            + cluster.root().resolve("hosts/HOST")
+            + ". If it is lost, pass --accept-gaps to restore without it");
+  }
+
+  /** Returns {@code sources}, followed by each settler's directory that exists. */
+  private List<FileSource> addDirectories(
+      List<FileSource> sources, Function<NodeId, Path> directoryOfSettler) {
+    Stream<FileSource> directories =
+        cluster.getTopology().getNodes(NodeRole.SETTLER).stream()
+            .map(directoryOfSettler)
+            .filter(directory -> !Files.notExists(directory))
+            .map(DirectoryArchive::new);
+    return Stream.concat(sources.stream(), directories).distinct().toList();
+  }
+}

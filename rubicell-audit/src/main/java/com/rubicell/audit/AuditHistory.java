@@ -27,7 +27,11 @@ final class AuditHistory {
    *
    * @param digests the SHA-256 of each revision up to it
    */
-  record Period(long seal, List<String> digests, String netPence, ReceiptCheck receipts) {}
+  record Period(long seal, List<String> digests, String netPence, ReceiptCheck receipts) {
+    Period withReceipts(ReceiptCheck newReceipts) {
+      return new Period(seal, digests, netPence, newReceipts);
+    }
+  }
 
   /**
    * A correction that a seal's late inputs require.
@@ -101,7 +105,7 @@ final class AuditHistory {
     putPeriod(
         period,
         previous != null && previous.seal() > seal.number()
-            ? new Period(previous.seal(), previous.digests(), previous.netPence(), receipts)
+            ? previous.withReceipts(receipts)
             : new Period(
                 seal.number(),
                 bundle.claims().stream().map(claim -> claim.statementDigest().toHex()).toList(),

@@ -85,6 +85,10 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
 
   protected abstract ApiClient createApiClient() throws IOException;
 
+  Instant getTime() {
+    return Instant.now();
+  }
+
   @Override
   public Integer call() throws InterruptedException {
     Auditor.Settings settings = createSettings();
@@ -122,6 +126,8 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
     String previousError = "";
     while (true) {
       String error = "";
+      // A statement that is published during a long verification is not in its listing.
+      Instant listingTime = getTime();
       try {
         auditor.auditNewStatements(new StatementClient(apiClient));
       } catch (IOException | AttestationException | IllegalArgumentException e) {
@@ -131,10 +137,10 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
           printError(error);
         }
       }
-      var alarms = new LinkedHashSet<>(auditor.listAlarms(Instant.now()));
+      var alarms = new LinkedHashSet<>(auditor.listAlarms(listingTime));
       printAlarms("RESOLVED", previousAlarms, alarms);
       printAlarms("ALARM", alarms, previousAlarms);
-      directory.writeMetrics(alarms, Instant.now());
+      directory.writeMetrics(alarms, getTime());
       if (!followsStatements || auditor.hasFailedBundle() || System.out.checkError()) {
         return !alarms.isEmpty() ? 1 : error.isEmpty() ? 0 : 3;
       }

@@ -20,6 +20,8 @@ import com.rubicell.verifier.trust.TrustInputs;
 import com.rubicell.verifier.trust.TrustVerifier;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,14 +53,16 @@ final class Auditor {
       String from,
       int overdueSeconds) {}
 
+  /** The auditor's own files, as read for one listing. */
+  private record Evidence(TrustFile trustFile, ReceiptIndex receipts) {}
+
   private final Settings settings;
   private final StateDirectory directory;
   private final PrintWriter output;
   private final AuditHistory history;
   private final NavigableMap<Long, AuditHistory.Period> periods;
   private final Instant startTime = Instant.now();
-  private ReceiptIndex receipts;
-  private TrustFile trustFile;
+
   private List<Alarm> listingAlarms = List.of();
   private Optional<Alarm> bundleFailure = Optional.empty();
   private boolean needsListing = true;
@@ -70,8 +74,15 @@ final class Auditor {
     this.output = output;
     history = directory.readHistory();
     periods = history.getPeriods();
-    trustFile = TrustInputs.readTrustFile(settings.trustFile());
-    receipts = new ReceiptIndex(settings.receiptsFiles());
+    // Once an audit may have open alarms, a file that cannot be read must not hide them.
+    if (periods.isEmpty()) {
+      var _ = TrustInputs.readTrustFile(settings.trustFile());
+      for (Path file : settings.receiptsFiles()) {
+        if (!Files.exists(file)) {
+          throw new NoSuchFileException(file.toString());
+        }
+      }
+    }
   }
 
   /** Returns whether a bundle failed. Nothing after it can be trusted. */
@@ -96,10 +107,18 @@ final class Auditor {
     String from = periods.isEmpty() ? settings.from() : periods.firstKey().toString();
     List<StatementSummary> listing = client.listStatements(from, Long.toString(Long.MAX_VALUE));
     // These are read second, so that they include the receipts of every listed statement.
-    trustFile = TrustInputs.readTrustFile(settings.trustFile());
-    receipts = new ReceiptIndex(settings.receiptsFiles());
+    var evidence =
+        new Evidence(
+            TrustInputs.readTrustFile(settings.trustFile()),
+            new ReceiptIndex(settings.receiptsFiles()));
     try {
-      auditListing(client, listing);
+      periods.replaceAll(
+          (_, verified) ->
+              verified.withReceipts(
+                  verified
+                      .receipts()
+                      .applyEarlierReceipts(evidence.receipts(), evidence.trustFile())));
+      auditListing(client, listing, evidence);
     } finally {
       listingAlarms = history.compareListing(listing);
       saveHistory();
@@ -127,8 +146,7 @@ final class Auditor {
   private void addReceiptAlarms(long period, ReceiptCheck check, List<Alarm> alarms) {
     check.mismatches().forEach(message -> alarms.add(new Alarm(Kind.RECEIPT, message)));
     for (ReceiptAudit.Unconfirmed instruction : check.withoutReceipt()) {
-      if (!receipts.hasEarlierReceipt(instruction, check.afterIndex())
-          && !settings.acceptedEntries().contains(instruction.entryIndex())) {
+      if (!settings.acceptedEntries().contains(instruction.entryIndex())) {
         alarms.add(
             new Alarm(
                 Kind.RECEIPT,
@@ -145,14 +163,15 @@ final class Auditor {
     }
   }
 
-  private void auditListing(StatementClient client, List<StatementSummary> listing)
+  private void auditListing(
+      StatementClient client, List<StatementSummary> listing, Evidence evidence)
       throws IOException {
     for (int index = 0; index < listing.size() && !hasFailedBundle(); index++) {
       StatementSummary listed = listing.get(index);
       boolean isLatest =
           index + 1 == listing.size() || listing.get(index + 1).period() != listed.period();
-      if (needsVerification(listed, isLatest)) {
-        auditBundle(client, listed);
+      if (needsVerification(listed, isLatest, evidence.receipts())) {
+        auditBundle(client, listed, evidence);
         if (System.nanoTime() - lastSaveNanos > SAVE_INTERVAL.toNanos()) {
           saveHistory();
         }
@@ -161,19 +180,21 @@ final class Auditor {
   }
 
   /** The replay of a period's latest revision recomputes those between it and revision 0. */
-  private boolean needsVerification(StatementSummary listed, boolean isLatest) {
+  private boolean needsVerification(
+      StatementSummary listed, boolean isLatest, ReceiptIndex receipts) {
     AuditHistory.Period verified = periods.get(listed.period());
     if (verified == null) {
       return listed.revision() == 0
           && (periods.isEmpty() || listed.period() == periods.lastKey() + 1);
     }
-    ReceiptCheck check = verified.receipts();
+
     return listed.revision() == 0
-        ? receipts.listReceipts(check.afterIndex(), check.lastIndex()).size() > check.receiptCount()
+        ? !settings.receiptsFiles().isEmpty() && verified.receipts().needsComparison(receipts)
         : isLatest && listed.revision() >= verified.digests().size();
   }
 
-  private void auditBundle(StatementClient client, StatementSummary listed) throws IOException {
+  private void auditBundle(StatementClient client, StatementSummary listed, Evidence evidence)
+      throws IOException {
     Path bundleDirectory = directory.getBundleDirectory(listed.formatBundleName());
     client.exportBundle(listed.period(), listed.revision(), bundleDirectory);
     directory.deleteOtherBundles(bundleDirectory);
@@ -183,7 +204,7 @@ final class Auditor {
       client.exportConsistencyProof(bundleDirectory, stored.get());
     }
     try {
-      long treeSize = verifyBundle(bundleDirectory, listed, storedText);
+      long treeSize = verifyBundle(bundleDirectory, listed, storedText, evidence);
       if (treeSize > stored.map(Checkpoint::treeSize).orElse(0L)) {
         directory.copyCheckpoint(bundleDirectory);
       }
@@ -199,7 +220,10 @@ final class Auditor {
 
   /** Adds the bundle to the history, and returns the tree size of its checkpoint. */
   private long verifyBundle(
-      Path bundleDirectory, StatementSummary listed, Optional<String> storedCheckpoint) {
+      Path bundleDirectory,
+      StatementSummary listed,
+      Optional<String> storedCheckpoint,
+      Evidence evidence) {
     long afterIndex =
         TrustInputs.parseFile(
                 bundleDirectory.resolve(MerkleFrontier.FILE_NAME), MerkleFrontier::parse)
@@ -212,8 +236,8 @@ final class Auditor {
     // No correction changes what was instructed.
     boolean checksReceipts = listed.revision() == 0 && !settings.receiptsFiles().isEmpty();
     List<Receipt> rangeReceipts =
-        checksReceipts ? receipts.listReceipts(afterIndex, lastIndex) : List.of();
-    var trustVerifier = new TrustVerifier(trustFile, storedCheckpoint, rangeReceipts);
+        checksReceipts ? evidence.receipts().listReceipts(afterIndex, lastIndex) : List.of();
+    var trustVerifier = new TrustVerifier(evidence.trustFile(), storedCheckpoint, rangeReceipts);
     var verifier =
         new BundleVerifier(
             () -> trustVerifier,
@@ -237,18 +261,22 @@ final class Auditor {
         throw new AttestationException(failure);
       }
     }
-    history.addBundle(
-        bundle,
-        listed.revision() > 0
-            ? Objects.requireNonNull(periods.get(listed.period())).receipts()
-            : new ReceiptCheck(
+    ReceiptCheck check =
+        new ReceiptCheck(
                 afterIndex,
                 lastIndex,
                 rangeReceipts.size(),
+                checksReceipts
+                    ? ReceiptCheck.computeDigest(rangeReceipts)
+                    : ReceiptCheck.NOT_COMPARED,
                 result.mismatches(),
-                result.withoutReceipt().stream()
-                    .filter(instruction -> !receipts.hasEarlierReceipt(instruction, afterIndex))
-                    .toList()));
+                result.withoutReceipt())
+            .applyEarlierReceipts(evidence.receipts(), evidence.trustFile());
+    AuditHistory.Period verified = periods.get(listed.period());
+    if (verified != null) {
+      check = checksReceipts ? verified.receipts().mergeComparison(check) : verified.receipts();
+    }
+    history.addBundle(bundle, check);
     output.println(Verification.formatResult(bundle));
     return lastIndex;
   }

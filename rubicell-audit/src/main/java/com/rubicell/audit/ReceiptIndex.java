@@ -1,6 +1,7 @@
 package com.rubicell.audit;
 
 import com.rubicell.attestation.Receipt;
+import com.rubicell.attestation.TrustFile;
 import com.rubicell.verifier.trust.ReceiptAudit.Unconfirmed;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The distinct receipts in some files, by entry index. Their signatures are not verified here. */
+/** The distinct receipts in some files, by entry index. */
 final class ReceiptIndex {
   private final NavigableMap<Long, Set<Receipt>> receiptsByIndex = new TreeMap<>();
 
@@ -31,13 +32,11 @@ final class ReceiptIndex {
         .toList();
   }
 
-  /**
-   * Returns whether {@code instruction} has a receipt and an index up to {@code afterIndex}. An
-   * earlier period's bundle compares the two.
-   */
-  boolean hasEarlierReceipt(Unconfirmed instruction, long afterIndex) {
-    return instruction.entryIndex() <= afterIndex
-        && receiptsByIndex.getOrDefault(instruction.entryIndex(), Set.of()).stream()
-            .anyMatch(receipt -> receipt.instructionId().equals(instruction.instructionId()));
+  boolean hasSignedReceipt(Unconfirmed instruction, TrustFile trustFile) {
+    return receiptsByIndex.getOrDefault(instruction.entryIndex(), Set.of()).stream()
+        .anyMatch(
+            receipt ->
+                receipt.instructionId().equals(instruction.instructionId())
+                    && receipt.isSignedBy(trustFile));
   }
 }

@@ -1,5 +1,7 @@
 package com.rubicell.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.protocol.Digest;
@@ -41,8 +43,17 @@ final class StateDirectory implements AutoCloseable {
       return new AuditHistory(AuditHistory.Snapshot.EMPTY);
     }
     try {
+      JsonNode document = StatementJson.decodeValue(Files.readAllBytes(file), JsonNode.class);
+      // Earlier releases stored no digest, so the receipts that are still in the files are compared
+      // again.
+      for (JsonNode check : document.findValues("receipts")) {
+        if (check instanceof ObjectNode object && !object.has("receipts_digest")) {
+          object.put("receipts_digest", "");
+        }
+      }
       var snapshot =
-          StatementJson.decodeValue(Files.readAllBytes(file), AuditHistory.Snapshot.class);
+          StatementJson.decodeValue(
+              StatementJson.encodeValue(document), AuditHistory.Snapshot.class);
       if (snapshot.formatVersion() != AuditHistory.FORMAT_VERSION) {
         throw new IOException(
             "format_version must be "

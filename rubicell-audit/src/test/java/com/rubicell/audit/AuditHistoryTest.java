@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,21 @@ class AuditHistoryTest {
     assertEquals(List.of(Kind.FORK), listKinds(history.compareListing(List.of())));
   }
 
+  @Test
+  void readsAStateWithoutReceiptDigests(@TempDir Path root) throws IOException {
+    try (var directory = new StateDirectory(root)) {
+      Files.writeString(
+          root.resolve("state.json"),
+          """
+   {"format_version":1,"period_seconds":1800,"seal_hashes":{},"expected_revisions":[],
+    "periods":{"1000":{"seal":1,"digests":["a"],"net_pence":"5","receipts":
+     {"after_index":0,"last_index":0,"receipt_count":0,"mismatches":[],"without_receipt":[]}}}}
+   """);
+
+      assertEquals(history.createSnapshot(), directory.readHistory().createSnapshot());
+    }
+  }
+
   private List<Kind> compareListing(String digest, String netPence) {
     return listKinds(
         history.compareListing(
@@ -84,7 +100,7 @@ class AuditHistoryTest {
 
   private static AuditHistory.Period createPeriod(long seal, String... digests) {
     return new AuditHistory.Period(
-        seal, List.of(digests), "5", new ReceiptCheck(0, 0, 0, List.of(), List.of()));
+        seal, List.of(digests), "5", new ReceiptCheck(0, 0, 0, "", List.of(), List.of()));
   }
 
   private static Seal createSeal(long number, boolean revisesAll, long... periods) {

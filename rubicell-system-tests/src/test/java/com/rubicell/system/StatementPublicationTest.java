@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.SignedCheckpoint.NoteSignature;
 import com.rubicell.attestation.StatementClaim;
@@ -170,6 +171,59 @@ class StatementPublicationTest {
     assertAuditAlarm("ALARM fork: " + state.resolve("failed-bundles"), state, "--follow");
     assertAuditAlarm(
         "ALARM difference: ", output.resolve("other"), "--ruleset", Digest.ZERO.toHex());
+  }
+
+  @Test
+  void comparesALateReceiptAfterTheVerifiedOnesWereRemoved(@TempDir Path output) throws Exception {
+    Receipt lateReceipt =
+        SettlingCluster.waitForValue(
+            "two instructions in the range of one seal",
+            () -> {
+              Receipt first = fixture.dispatchInstruction();
+              Receipt second = fixture.dispatchInstruction();
+              return waitForClosingPeriod(first) == waitForClosingPeriod(second)
+                  ? Optional.of(second)
+                  : Optional.empty();
+            });
+    fixture.waitForSeal(fixture.waitForSeal(1).seal() + 4);
+    String lateLine = lateReceipt.toJson() + "\n";
+    Path receipts =
+        Files.writeString(
+            output.resolve("receipts.jsonl"),
+            Files.readString(fixture.receiptsFile).replace(lateLine, ""));
+    Path state = output.resolve("state");
+    String expectedAlarm = "ALARM receipt: instruction " + lateReceipt.instructionId();
+    assertAuditAlarm(
+        expectedAlarm, state, "--receipts", receipts, "--from", waitForClosingPeriod(lateReceipt));
+
+    Files.writeString(receipts, lateLine.substring(0, 20));
+    assertAuditAlarm(expectedAlarm, state, "--receipts", receipts);
+
+    for (String content : List.of(lateLine, "")) {
+      Files.writeString(receipts, content);
+      CommandResult.runRubicell(listAuditArguments(state, "--receipts", receipts)).requireSuccess();
+    }
+  }
+
+  @Test
+  void comparesPeriodsThatWereAuditedWithoutReceipts(@TempDir Path output) throws Exception {
+    Receipt receipt = fixture.dispatchInstruction();
+    Path state = output.resolve("state");
+    CommandResult.runRubicell(listAuditArguments(state, "--from", waitForClosingPeriod(receipt)))
+        .requireSuccess();
+
+    assertAuditAlarm(
+        "was sent by operator:",
+        state,
+        "--receipts",
+        Files.createFile(output.resolve("receipts.jsonl")));
+  }
+
+  private static long waitForClosingPeriod(Receipt receipt) throws Exception {
+    return SettlingCluster.waitForValue(
+            "the statement of entry " + receipt.index(),
+            () -> Optional.of(fixture.statements.getStatementOfEntry(receipt.index())))
+        .period();
   }
 
   @Test

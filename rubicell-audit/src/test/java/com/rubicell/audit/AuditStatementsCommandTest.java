@@ -1,0 +1,72 @@
+package com.rubicell.audit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.model.statement.StatementJson;
+import com.rubicell.model.statement.StatementPage;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class AuditStatementsCommandTest {
+  @Test
+  void judgesOverdueStatementsAtTheTimeOfTheListing(@TempDir Path root) throws IOException {
+    var time = new AtomicReference<>(Instant.now());
+    var verified =
+        new AuditHistory.Period(
+            1, List.of("a"), "0", new ReceiptCheck(0, 0, 0, "", List.of(), List.of()));
+    try (var directory = new StateDirectory(root)) {
+      directory.writeHistory(
+          new AuditHistory(
+              new AuditHistory.Snapshot(
+                  AuditHistory.FORMAT_VERSION,
+                  1800,
+                  Map.of(time.get().getEpochSecond() / 1800, verified),
+                  Map.of(),
+                  List.of())));
+    }
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          time.set(time.get().plusSeconds(86_400));
+          byte[] body = StatementJson.encodeValue(new StatementPage(List.of(), false));
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    var command =
+        new AuditStatementsCommand() {
+          @Override
+          protected ApiClient createApiClient() {
+            return new ApiClient(
+                List.of(URI.create("http://localhost:" + server.getAddress().getPort())),
+                Optional.empty());
+          }
+
+          @Override
+          Instant getTime() {
+            return time.get();
+          }
+        };
+
+    server.start();
+    try {
+      assertEquals(0, new CommandLine(command).execute("--state=" + root, "--trust=unused"));
+    } finally {
+      server.stop(0);
+    }
+  }
+}

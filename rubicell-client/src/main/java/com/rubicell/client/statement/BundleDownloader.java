@@ -16,12 +16,15 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Downloads bundles. A file has its final name only once its digest matches the listing; until then
@@ -30,6 +33,9 @@ import java.util.function.LongConsumer;
 final class BundleDownloader {
   static final int REQUEST_BYTES = 4 << 20;
   private static final int PARALLEL_FILE_COUNT = 4;
+
+  /** A verifier reads the files of these names in every seal's directory. */
+  private static final Set<String> MERGED_FILE_NAMES = Set.of("registry.entries", "chain.entries");
 
   /** Reads part of a published file. */
   @FunctionalInterface
@@ -77,8 +83,33 @@ final class BundleDownloader {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while writing " + outputDirectory);
     }
+    deleteStaleFiles(listing, outputDirectory);
     for (BundleListing.Document document : listing.documents()) {
       Files.writeString(outputDirectory.resolve(document.path()), document.text());
+    }
+  }
+
+  /**
+   * Settlers merge these files, so an interrupted download of an earlier revision may have left
+   * some that {@code listing} lacks.
+   */
+  private static void deleteStaleFiles(BundleListing listing, Path outputDirectory)
+      throws IOException {
+    Path sealsDirectory = outputDirectory.resolve("seals");
+    if (!Files.isDirectory(sealsDirectory)) {
+      return;
+    }
+    Set<Path> listedFiles =
+        listing.files().stream()
+            .map(file -> outputDirectory.resolve(file.path()))
+            .collect(Collectors.toSet());
+    try (Stream<Path> files = Files.walk(sealsDirectory, 2)) {
+      for (Path file : files.toList()) {
+        if (MERGED_FILE_NAMES.contains(file.getFileName().toString())
+            && !listedFiles.contains(file)) {
+          Files.delete(file);
+        }
+      }
     }
   }
 

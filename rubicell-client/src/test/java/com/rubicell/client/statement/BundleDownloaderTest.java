@@ -60,6 +60,18 @@ class BundleDownloaderTest {
   }
 
   @Test
+  void removesOnlyTheFilesOfAnEarlierAttemptThatAVerifierWouldRead() throws IOException {
+    Path sealDirectory = Files.createDirectories(directory.resolve("seals/1"));
+    for (String name : List.of("registry.entries", "chain.entries", "notes.txt")) {
+      Files.createFile(sealDirectory.resolve(name));
+    }
+
+    downloadBundle();
+
+    assertArrayEquals(new String[] {"notes.txt"}, sealDirectory.toFile().list());
+  }
+
+  @Test
   void namesAFileThatTheServerAltered() {
     content[7] ^= 1;
     var error = assertThrows(IOException.class, this::downloadBundle);

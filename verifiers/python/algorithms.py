@@ -1,4 +1,4 @@
-"""Both versions of pay-as-instructed and gb-balancing: docs/spec/algorithms.md.
+"""All versions of pay-as-instructed and gb-balancing: docs/spec/algorithms.md.
 
 Each settle function returns a region's net pence and its algorithm-specific statement member.
 """
@@ -9,6 +9,7 @@ from itertools import pairwise
 
 from encoding import JsonObject, format_decimals
 from period_inputs import PeriodInputs, RegionInputs
+from registry import PAY_AS_INSTRUCTED_3
 from schedules import NOT_DISPLACED, RegionSchedule
 from spans import Span
 
@@ -58,6 +59,7 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
     start_ms, end_ms = 1000 * inputs.start_s, 1000 * (inputs.start_s + inputs.period_seconds)
     instructed_by_second: defaultdict[int, int] = defaultdict(int)
     prices_by_second: defaultdict[int, set[int]] = defaultdict(set)
+    value_by_second: defaultdict[int, int] = defaultdict(int)
     lines = []
     amount_pence = 0
     rounder = _AmountRounder(inputs)
@@ -70,6 +72,7 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
             if energy:
                 instructed_by_second[second] += energy
                 prices_by_second[second].add(instruction.price)
+                value_by_second[second] += energy * instruction.price
         instructed_j = sum(energies.values())
         line_pence = rounder.round_amount(instructed_j * instruction.price)
         amount_pence += line_pence
@@ -95,6 +98,10 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
             highest_price = max(direction * price for second in seconds for price in prices_by_second[second])
             shortfall_j += shortfall
             scaled_charge += shortfall * max(parameters["non_delivery_price"], highest_price)
+    if inputs.ruleset.version == PAY_AS_INSTRUCTED_3:
+        for second, value in value_by_second.items():
+            net_value = max(instructed_by_second[second] * price for price in prices_by_second[second])
+            scaled_charge += max(0, value - net_value)
     charge_pence = -rounder.round_amount(-scaled_charge)
     totals = format_decimals(amount_pence=amount_pence, shortfall_j=shortfall_j, non_delivery_charge_pence=charge_pence)
     return amount_pence - charge_pence, {"pay_as_instructed": {"lines": lines, **totals}}

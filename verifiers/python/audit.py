@@ -13,6 +13,7 @@ from invoice import compute_invoice
 from merkle import Checkpoint, Frontier, check_consistency_proof, read_signed_checkpoint
 from receipt_audit import ReceiptAudit
 from replay import Replay, RevisionSummary, replay_bundle
+from ruleset_change import RulesetChange
 from statement import Revision
 from trust import MAX_SIGNATURE_COUNT, MAX_TRUST_FILE_BYTES, TrustFile, decode_base64
 
@@ -76,6 +77,7 @@ class Audit:
         self._connected_seals: set[int] = set()
         self._receipts = receipts
         self._roots: dict[int, bytes] = {}
+        self._ruleset_changes: dict[int, RulesetChange] = {}
         self._seals: dict[int, Seal] = {}
         self._journaled_digests: set[JournaledDigest] = set()
 
@@ -168,6 +170,8 @@ class Audit:
                 with prefix_errors(f"forked history: seal {number}"):
                     check_chain_rules(self._seals[number - 1], self._seals[number])
         self._journaled_digests.update(replay.closing_range.journaled_digests)
+        if replay.ruleset_change:
+            self._ruleset_changes[replay.period] = replay.ruleset_change
         document = replay.revision.document
         if document["revision"] == 0:
             self._periods_with_revision_zero.add(replay.period)
@@ -216,6 +220,8 @@ class Audit:
         stored = self._stored_checkpoint
         if stored:
             failures += self._find_checkpoint_failures(stored)
+        changes = [change for _, change in sorted(self._ruleset_changes.items())]
+        failures += [change.describe_change() for change in changes if change.is_forbidden]
         # A correction of a period outside the span does not extend the span.
         first, last = min(self._periods_with_revision_zero, default=0), max(self._periods_with_revision_zero, default=0)
         if has_every_period and (gaps := _list_gaps(period for period in self._periods if first <= period <= last)):
@@ -239,6 +245,7 @@ class Audit:
             "last_seal": str(last_seal),
             "unexamined_seals": _list_gaps({*self._seals, max(last_seal, checkpoint_seal) + 1}),
             "periods_awaiting_revision": [format_decimals(first=item, last=item) for item in periods_awaiting_revision],
+            "periods_with_changed_ruleset": [format_decimals(first=item.period, last=item.period) for item in changes],
             "invoice": compute_invoice(((item.settlement_date, item.revisions) for item in periods), checkpoint_seal),
             **({"receipts": receipts} if receipts else {}),
         }

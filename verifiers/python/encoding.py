@@ -36,11 +36,16 @@ def read_file(path: Path, size_limit: int) -> bytes:
     return path.read_bytes()
 
 
-def decode_text(content: bytes) -> str:
+def decode_text(content: bytes, encoding: str = "utf-8") -> str:
     try:
-        return content.decode()
+        return content.decode(encoding)
     except UnicodeDecodeError as error:
-        raise VerificationError(f"invalid UTF-8 at byte {error.start}") from None
+        raise VerificationError(f"invalid {error.encoding.upper()} at byte {error.start}") from None
+
+
+def split_lines(text: str) -> list[str]:
+    """Split at LF, CR and CRLF. `str.splitlines` would also split at other characters."""
+    return [line.decode() for line in text.encode().splitlines()]
 
 
 def parse_decimal(field_name: str, value: object) -> int:
@@ -77,9 +82,13 @@ def _build_object(members: list[tuple[str, Any]]) -> JsonObject:
     return result
 
 
+def _reject_constant(name: str) -> None:
+    raise ValueError(f"{name} is not a JSON value")
+
+
 def parse_json_sequence(text: str) -> list[Any]:
     """Parse consecutive JSON values."""
-    decoder = json.JSONDecoder(object_pairs_hook=_build_object)
+    decoder = json.JSONDecoder(object_pairs_hook=_build_object, parse_constant=_reject_constant)
     token_pattern = re.compile(r"[^ \t\r\n]")
     values = []
     position = 0

@@ -32,6 +32,7 @@ class ReceiptAudit:
         self._mismatches: dict[Receipt, str] = {}
         self._unconfirmed: dict[int, _Unconfirmed] = {}
         self._examined_periods: set[int] = set()
+        self._algorithm_changes: dict[int, str] = {}
 
     def examine_replay(self, replay: Replay) -> None:
         for header in replay.dispatch_headers:
@@ -47,6 +48,8 @@ class ReceiptAudit:
                 self._compare_entry(header, entry, replay.inputs.registry)
         for region in replay.revision.document["regions"]:
             self._add_amounts(replay, region)
+        if replay.ruleset_change and replay.ruleset_change.changes_algorithm:
+            self._algorithm_changes[replay.period] = replay.ruleset_change.describe_change()
 
     def create_result(self) -> JsonObject:
         without_receipt, unchecked = [], []
@@ -66,7 +69,7 @@ class ReceiptAudit:
         return {
             "found_count": len(self._found_receipts),
             "outside_count": receipt_count - len(self._found_receipts) - len(mismatches),
-            "mismatches": [message for _, message in mismatches],
+            "mismatches": [message for _, message in (*mismatches, *sorted(self._algorithm_changes.items()))],
             "without_receipt": without_receipt,
             "unchecked": unchecked,
         }
@@ -111,9 +114,15 @@ class ReceiptAudit:
         region_pence = sum(int(region.get("gb_balancing", {}).get(name, 0)) for name in ("offer_pence", "bid_pence"))
         start_ms, end_ms = 1000 * inputs.start_s, 1000 * (inputs.start_s + inputs.period_seconds)
         schedule = inputs.regions[inputs.registry.region_ids.index(region["region_id"])].schedule
+        bills_whole_profiles = inputs.ruleset.is_gb_balancing and not inputs.ruleset.is_version_2
+        billed_spans = {span.entry_index: span for span, _ in reversed(schedule.accepted_spans)}
         for index, span in schedule.instructions.items():
+            profile_overlaps = span.profile_start_ms < end_ms and span.profile_start_ms + span.offsets_ms[-1] > start_ms
+            if profile_overlaps if bills_whole_profiles else span.overlaps(start_ms, end_ms):
+                billed_spans[index] = span
+        for index, span in billed_spans.items():
             receipts = self._receipts.get(index, [])
-            if span.overlaps(start_ms, end_ms) and self._found_receipts.isdisjoint(receipts):
+            if self._found_receipts.isdisjoint(receipts):
                 for receipt in receipts:
                     self._compare_field(receipt, "instruction_id", receipt.instruction_id, span.instruction_id)
                 item = self._unconfirmed.setdefault(index, _Unconfirmed(span.instruction_id))

@@ -1,7 +1,8 @@
 """The receipts of accepted instructions: docs/spec/attestation.md."""
 
+import json
 import struct
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from encoding import (
     check_range,
@@ -42,16 +43,20 @@ def _read_signed_receipt(document: object, trust: TrustFile) -> Receipt:
     return Receipt(instruction_id, parse_decimal("index", index), entry_hash, request_digest, signature)
 
 
+def _list_outcomes(value: object) -> list[Any]:
+    container = value.get("outcomes") if isinstance(value, dict) else value
+    return container if isinstance(container, list) else [value]
+
+
 def read_signed_receipts(content: bytes, trust: TrustFile) -> list[Receipt]:
     """Parse a receipts file, and check the cluster and the signature of each receipt."""
-    values = parse_json_sequence(decode_text(content).removeprefix("\ufeff"))
-    values = [value.get("outcomes", value) if isinstance(value, dict) else value for value in values]
-    documents = [document for value in values for document in (value if isinstance(value, list) else [value])]
+    values = parse_json_sequence(decode_text(content, json.detect_encoding(content)))
+    documents = [document for value in values for document in _list_outcomes(value)]
     receipts = []
     for number, document in enumerate(documents, 1):
         with prefix_errors(f"object {number}"):
             require(isinstance(document, dict), "expected a JSON object")
-            if document.get("outcome", "accepted") == "accepted":
+            if document["outcome"] == "accepted" if "outcome" in document else "reason" not in document:
                 receipts.append(_read_signed_receipt(document.get("receipt", document), trust))
     return receipts
 

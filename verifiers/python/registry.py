@@ -16,6 +16,7 @@ from entries import MAX_S, Entry, EntryType, Header
 from errors import VerificationError, format_value, require, require_equal
 
 PAY_AS_INSTRUCTED = "pay-as-instructed"
+PAY_AS_INSTRUCTED_3 = "pay-as-instructed/3"
 GB_BALANCING = "gb-balancing"
 PARAMETER_RANGES = {
     PAY_AS_INSTRUCTED: {
@@ -41,7 +42,8 @@ class Ruleset:
 
     @property
     def is_version_2(self) -> bool:
-        return self.version.endswith("/2")
+        """Version 3 has every rule of version 2."""
+        return not self.version.endswith("/1")
 
 
 def parse_ruleset(content: bytes, period_seconds: int) -> Ruleset:
@@ -49,7 +51,7 @@ def parse_ruleset(content: bytes, period_seconds: int) -> Ruleset:
     version = get_member(document, "algorithm", str)
     algorithm, _, number = version.partition("/")
     require(
-        algorithm in PARAMETER_RANGES and number in ("1", "2"),
+        (algorithm in PARAMETER_RANGES and number in ("1", "2")) or version == PAY_AS_INSTRUCTED_3,
         f"algorithm {format_value(version)} is unknown to this verifier",
     )
     members = get_member(document, "parameters", dict)
@@ -63,6 +65,8 @@ def parse_ruleset(content: bytes, period_seconds: int) -> Ruleset:
         else:
             value = get_member(members, name, int)
         parameters[name] = check_range(name, value, *bounds)
+    if version == PAY_AS_INSTRUCTED_3:
+        check_range("tolerance_bp", parameters["tolerance_bp"], 0, 9_999)
     window = parameters.get("assessment_window_s", 1)
     require(period_seconds % window == 0, f"assessment_window_s {window} does not divide {period_seconds}")
     require(content == encode_json({"algorithm": version, "parameters": members}), "the ruleset is not canonical")
@@ -142,6 +146,8 @@ class Registry:
         self._used_ids: dict[str, set[str]] = {"region": set(), "battery": set()}
         self._rulesets: dict[int, Ruleset] = {}
         self._first_version_2_period: int | None = None
+        self.ruleset_history: list[tuple[int, Ruleset]] = []
+        """The index of each ruleset entry or withdrawal, and the ruleset of `period` after it."""
 
     def get_ruleset(self) -> Ruleset:
         effective_periods = [period for period in self._rulesets if period <= self.period]
@@ -181,6 +187,9 @@ class Registry:
             case entry_type:
                 raise VerificationError(f"type {entry_type} cannot follow genesis in the registry")
         reader.require_end()
+        changes_rulesets = entry.header.entry_type in (EntryType.RULESET, EntryType.RULESET_WITHDRAWAL)
+        if changes_rulesets and min(self._rulesets) <= self.period:
+            self.ruleset_history.append((entry.header.index, self.get_ruleset()))
         if self.closed_period is not None and self._has_version_2(self.closed_period):
             end_ms = 1000 * (self.closed_period + 1) * self.genesis.period_seconds
             check_range("time_ms", entry.header.time_ms, end_ms, 2**63 - 1)

@@ -21,6 +21,7 @@ from entries import (
 from errors import VerificationError, format_value, prefix_errors, require, require_equal
 from period_inputs import PeriodInputs
 from registry import Registry, extend_registry_digest
+from ruleset_change import RulesetChange, find_ruleset_change
 from statement import FORMATS, JournalRange, Revision, build_revision
 
 
@@ -45,6 +46,7 @@ class Replay:
     ranges: list[JournalRange]
     input_files: dict[str, Path]
     """By name in the bundle, the files from which `closing_range` and `inputs` were computed."""
+    ruleset_change: RulesetChange | None
 
 
 def _replay_closing_range(bundle: Bundle, seal: Seal) -> ClosingRange:
@@ -208,4 +210,5 @@ def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
         input_names.add(f"seals/{closing.seal.number - 1}/carried.state")
     input_files = {name: bundle.directory / name for name in input_names}
     headers = bundle.read_ranges(last_seal)[DISPATCH_JOURNAL]
-    return Replay(period, revision, summaries, last_seal, headers, closing, inputs, ranges, input_files)
+    change = earlier.ruleset_change if earlier else find_ruleset_change(inputs.registry, closing.state)
+    return Replay(period, revision, summaries, last_seal, headers, closing, inputs, ranges, input_files, change)

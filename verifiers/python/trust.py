@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from encoding import MEBIBYTE, check_range, compute_hash, decode_text, parse_decimal
+from encoding import MEBIBYTE, check_range, compute_hash, decode_text, parse_decimal, split_lines
 from errors import UsageError, VerificationError, format_value, prefix_errors, require, require_equal
 
 MAX_TRUST_FILE_BYTES = MEBIBYTE
@@ -96,12 +96,14 @@ class TrustFile:
 def _build_key(attributes: dict[str, str], encoded_key: str) -> TrustedKey:
     signer = attributes.get("signer", "")
     require(
-        re.fullmatch(r"(settler|api)-(0|[1-9][0-9]*)", signer), f"signer is {signer!a}, expected settler-N or api-N"
+        re.fullmatch(r"(settler|api)-(0|[1-9][0-9]{0,3})", signer),
+        f"signer is {signer!a}, expected settler-N or api-N",
     )
     der = decode_base64("public key", encoded_key, len(KEY_PREFIX) + 32)
     require(der.startswith(KEY_PREFIX), "the public key is not an Ed25519 key")
     first_seal = parse_decimal("first-seal", attributes.get("first-seal", "0"))
     last_seal = parse_decimal("last-seal", attributes["last-seal"]) if "last-seal" in attributes else 2**63 - 1
+    check_range("last-seal", last_seal, first_seal, 2**63 - 1)
     return TrustedKey(signer, der.removeprefix(KEY_PREFIX), first_seal, last_seal)
 
 
@@ -111,7 +113,7 @@ def parse_trust_file(content: bytes) -> TrustFile:
     keys: list[TrustedKey] = []
     signers: dict[bytes, str] = {}
     block_lines: list[str] | None = None
-    for line_number, line in enumerate(map(str.strip, decode_text(content).removeprefix("\ufeff").split("\n")), 1):
+    for line_number, line in enumerate(map(str.strip, split_lines(decode_text(content).replace("\ufeff", ""))), 1):
         with prefix_errors(f"line {line_number}"):
             if block_lines is not None and line == "-----END PUBLIC KEY-----":
                 key = _build_key(key_attributes, "".join(block_lines))

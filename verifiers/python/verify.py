@@ -7,6 +7,7 @@ and correctly signed, 1 if anything differs or is missing, and 2 for bad usage.
 
 import argparse
 import gc
+import os
 import re
 import sys
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from audit import Audit, format_ranges
-from bundle import MAX_FILE_BYTES, Bundle
+from bundle import Bundle
 from encoding import JsonObject, encode_json, read_file
 from errors import UsageError, VerificationError, prefix_errors
 from invoice import encode_invoice_csv
@@ -36,7 +37,7 @@ def parse_digest(text: str) -> str:
 
 
 def parse_arguments(arguments: list[str]) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("bundles", metavar="BUNDLE", type=Path, nargs="+", help="a bundle, or a directory of bundles")
     parser.add_argument("--trust", metavar="KEY_FILE", type=Path, required=True, help="trusted-keys.pem")
     parser.add_argument(
@@ -50,7 +51,21 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--sample", action="store_true", help="the bundles are selected periods, not a whole span")
     parser.add_argument("--invoice", metavar="CSV_FILE", type=Path, help="write the totals by day and region")
     parser.add_argument("--json", action="store_true", help="print the result as one JSON object")
+    parser.add_argument("--threads", metavar="N", type=int, default=1, help="a limit; this verifier uses one thread")
     return parser.parse_intermixed_args(arguments)
+
+
+def check_arguments(arguments: argparse.Namespace) -> None:
+    for path in arguments.bundles:
+        if not path.is_dir():
+            raise UsageError(f"BUNDLE {path} is not a directory")
+    for path in (arguments.trust, arguments.checkpoint, *(arguments.receipts or [])):
+        if path and not path.is_file():
+            raise UsageError(f"{path} is not a file")
+    if arguments.invoice and (arguments.invoice.is_dir() or not os.access(arguments.invoice.parent, os.W_OK)):
+        raise UsageError(f"--invoice {arguments.invoice} cannot be written")
+    if arguments.threads < 1:
+        raise UsageError(f"--threads must be at least 1, but was {arguments.threads}")
 
 
 def has_bundle_content(directory: Path) -> bool:
@@ -73,8 +88,6 @@ def find_bundles(directory: Path, depth: int = 0) -> list[Path]:
 
 
 def load_file(path: Path, size_limit: int, parse_content: Callable[[bytes], T]) -> T:
-    if not path.is_file():
-        raise UsageError(f"{path} is not a file")
     with prefix_errors(path):
         return parse_content(read_file(path, size_limit))
 
@@ -87,7 +100,7 @@ def create_report(arguments: argparse.Namespace, directories: list[Path]) -> Jso
     receipts = [
         receipt
         for path in arguments.receipts or []
-        for receipt in load_file(path, MAX_FILE_BYTES, partial(read_signed_receipts, trust=trust))
+        for receipt in load_file(path, sys.maxsize, partial(read_signed_receipts, trust=trust))
     ]
     has_every_receipt = bool(arguments.receipts) and not arguments.partial_receipts
     receipt_audit = ReceiptAudit(receipts) if receipts or has_every_receipt else None
@@ -124,6 +137,7 @@ def print_report(report: JsonObject, bundle_count: int, has_checkpoint: bool) ->
         ("Periods within the span that have no bundle", "periods_without_bundle"),
         ("Later seals exist, were not examined, and may have revised these periods", "unexamined_seals"),
         ("Periods with late inputs that await a revision", "periods_awaiting_revision"),
+        ("Periods whose ruleset changed after an instruction was accepted", "periods_with_changed_ruleset"),
     ):
         if report[name]:
             print(f"{label}: {format_ranges(report[name])}.")
@@ -138,9 +152,7 @@ def print_report(report: JsonObject, bundle_count: int, has_checkpoint: bool) ->
 
 def run_audit(arguments: argparse.Namespace) -> int:
     """Print the results and return the exit status."""
-    for path in arguments.bundles:
-        if not path.is_dir():
-            raise UsageError(f"BUNDLE {path} is not a directory")
+    check_arguments(arguments)
     try:
         directories = [directory for path in arguments.bundles for directory in find_bundles(path)]
         report = create_report(arguments, sorted(directories, key=parse_bundle_name))

@@ -35,7 +35,7 @@ final class MerkleHashes {
 
   static List<Digest> parseHashLines(String text) {
     var hashes = new ArrayList<Digest>();
-    for (String line : text.lines().skip(1).toList()) {
+    for (String line : TextEncodings.splitLines(text).stream().skip(1).toList()) {
       hashes.add(TextEncodings.decodeDigest("line " + (hashes.size() + 2), line));
     }
     return hashes;

@@ -67,7 +67,7 @@ public record SignedCheckpoint(Checkpoint checkpoint, List<NoteSignature> signat
           "expected a checkpoint, an empty line and signature lines, each ending in a line feed");
     }
     var signatures = new ArrayList<NoteSignature>();
-    for (String line : text.substring(separatorIndex + 2).lines().toList()) {
+    for (String line : TextEncodings.splitLines(text.substring(separatorIndex + 2))) {
       Matcher matcher = SIGNATURE_LINE.matcher(line);
       if (!matcher.matches()) {
         throw new AttestationException("malformed signature line " + TextEncodings.quoteText(line));

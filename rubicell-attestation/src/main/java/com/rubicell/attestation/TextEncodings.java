@@ -2,6 +2,7 @@ package com.rubicell.attestation;
 
 import com.rubicell.protocol.Digest;
 import java.util.Base64;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Base64 and decimal conversions whose errors name the field. */
@@ -49,5 +50,13 @@ final class TextEncodings {
             ? text.substring(0, MAX_QUOTED_CHARACTERS) + "..."
             : text;
     return '"' + truncated.replaceAll("\\p{Cntrl}", "?") + '"';
+  }
+
+  static List<String> splitLines(String text) {
+    if ((!text.isEmpty() && !text.endsWith("\n")) || text.contains("\r")) {
+      throw new AttestationException(
+          "each line must end with a line feed, without a carriage return");
+    }
+    return text.lines().toList();
   }
 }

@@ -59,6 +59,7 @@ public final class Registry {
   private final List<BatteryRetirement> retirements = new ArrayList<>();
   private final RatingHistory ratings = new RatingHistory();
   private RulesetTimeline rulesets = new RulesetTimeline();
+  private final NavigableMap<Long, DispatchEntry> rulesetEntryByIndex = new TreeMap<>();
   private @Nullable Genesis genesis;
   private int[] indexesSortedById = new int[0];
 
@@ -86,6 +87,7 @@ public final class Registry {
     copy.retirements.addAll(retirements);
     copy.ratings.addAll(ratings);
     copy.rulesets = rulesets.copy();
+    copy.rulesetEntryByIndex.putAll(rulesetEntryByIndex);
     copy.genesis = genesis;
     copy.indexesSortedById = sortBatteries();
     return copy;
@@ -112,6 +114,7 @@ public final class Registry {
       case RulesetWithdrawal withdrawal -> {
         checkFuturePeriod(header, withdrawal.effectivePeriod());
         rulesets.removeRuleset(withdrawal.effectivePeriod());
+        rulesetEntryByIndex.put(header.index(), withdrawal);
       }
       case RatingChange change when rulesets.hasSpanRule() -> ratings.addChange(header, change);
       case RatingRestatement restatement -> {
@@ -141,6 +144,21 @@ public final class Registry {
         .findRuleset(period)
         .orElseThrow(
             () -> new IllegalArgumentException("no ruleset is in effect in period " + period));
+  }
+
+  /**
+   * Returns the ruleset that {@code period} had after each ruleset entry or withdrawal, by entry
+   * index.
+   */
+  public NavigableMap<Long, Ruleset> listRulesetHistory(long period) {
+    var timeline = new RulesetTimeline();
+    var history = new TreeMap<Long, Ruleset>();
+    rulesetEntryByIndex.forEach(
+        (index, entry) -> {
+          timeline.applyEntry(entry);
+          timeline.findRuleset(period).ifPresent(ruleset -> history.put(index, ruleset));
+        });
+    return history;
   }
 
   public Eligibility createEligibility(PeriodInterval interval, PeriodFleet fleet) {
@@ -237,6 +255,7 @@ public final class Registry {
     Ruleset ruleset = Ruleset.parseCanonical(entry.canonicalJson());
     ruleset.checkPeriodSeconds(getGenesis().periodSeconds());
     rulesets.addRuleset(entry.effectivePeriod(), ruleset);
+    rulesetEntryByIndex.put(header.index(), entry);
   }
 
   private void addRegions(EntryHeader header, List<String> newRegionIds) {

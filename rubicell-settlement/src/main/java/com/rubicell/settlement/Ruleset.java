@@ -19,7 +19,8 @@ public sealed interface Ruleset {
 
   int DEFAULT_ATTRIBUTION_GRACE_SECONDS = 30;
 
-  int LATEST_ALGORITHM_VERSION = 2;
+  /** Only {@code pay-as-instructed} has a version 3. */
+  int LATEST_ALGORITHM_VERSION = 3;
 
   /** Pays instructed energy and charges for shortfalls. Prices are in 0.00001 GBP per MWh. */
   record PayAsInstructed(
@@ -37,7 +38,11 @@ public sealed interface Ruleset {
     public PayAsInstructed {
       requireRange("algorithmVersion", algorithmVersion, 1, LATEST_ALGORITHM_VERSION);
       requireRange("assessment_window_s", assessmentWindowS, 1, 1800);
-      requireRange("tolerance_bp", toleranceBp, 0, FULL_TOLERANCE_BP);
+      requireRange(
+          "tolerance_bp",
+          toleranceBp,
+          0,
+          algorithmVersion < 3 ? FULL_TOLERANCE_BP : FULL_TOLERANCE_BP - 1);
       requireRange("non_delivery_price", nonDeliveryPrice, 0, Money.MAX_PRICE);
       requireRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
     }
@@ -49,7 +54,7 @@ public sealed interface Ruleset {
     public static final String NAME = "gb-balancing";
 
     public GbBalancing {
-      requireRange("algorithmVersion", algorithmVersion, 1, LATEST_ALGORITHM_VERSION);
+      requireRange("algorithmVersion", algorithmVersion, 1, 2);
       requireRange(
           "provisional_system_price", provisionalSystemPrice, -Money.MAX_PRICE, Money.MAX_PRICE);
       requireRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
@@ -181,9 +186,11 @@ public sealed interface Ruleset {
     checkMembers("a ruleset", document, List.of("algorithm", "parameters"));
     JsonNode parameters = document.path("parameters");
     String algorithm = document.path("algorithm").asText();
-    int algorithmVersion = algorithm.endsWith("/1") ? 1 : 2;
+    int algorithmVersion = algorithm.endsWith("/1") ? 1 : algorithm.endsWith("/2") ? 2 : 3;
     return switch (algorithm) {
-      case PayAsInstructed.NAME + "/1", PayAsInstructed.NAME + "/2" -> {
+      case PayAsInstructed.NAME + "/1",
+          PayAsInstructed.NAME + "/2",
+          PayAsInstructed.NAME + "/3" -> {
         checkMembers(
             "parameters",
             parameters,
@@ -211,7 +218,7 @@ public sealed interface Ruleset {
           throw new IllegalArgumentException(
               String.format(
                   Locale.ROOT,
-                  "algorithm must be %s/2, %s/2 or version 1 of either, but was %s",
+                  "algorithm must be %s/3, %s/2 or an earlier version of either, but was %s",
                   PayAsInstructed.NAME,
                   GbBalancing.NAME,
                   document.path("algorithm")));

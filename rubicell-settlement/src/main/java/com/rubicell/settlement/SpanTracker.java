@@ -65,7 +65,8 @@ final class SpanTracker {
     boolean isGbBalancing =
         json.startsWith("{\"algorithm\":\"" + Ruleset.GbBalancing.NAME + "/2\"");
     if (isGbBalancing
-        || json.startsWith("{\"algorithm\":\"" + Ruleset.PayAsInstructed.NAME + "/2\"")) {
+        || json.startsWith("{\"algorithm\":\"" + Ruleset.PayAsInstructed.NAME + "/2\"")
+        || json.startsWith("{\"algorithm\":\"" + Ruleset.PayAsInstructed.NAME + "/3\"")) {
       rulesetByPeriod.put(
           entry.effectivePeriod(), new SpanRuleset(entry.effectivePeriod(), isGbBalancing));
     }

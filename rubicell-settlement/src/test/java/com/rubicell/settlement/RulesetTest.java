@@ -36,7 +36,7 @@ class RulesetTest {
       :200|:200,"tolerance_bp":0|Duplicate field 'tolerance_bp'
       tolerance_bp|tolerance|non_delivery_price, tolerance]
       :30|:121|attribution_grace_s must be from 0 to 120
-      /1|/3|but was "pay-as-instructed/3"
+      /1|/4|but was "pay-as-instructed/4"
       }}|}|malformed JSON
       """)
   void namesTheInvalidMember(String original, String replacement, String expectedMessagePart) {
@@ -59,6 +59,7 @@ class RulesetTest {
         List.of(
             Ruleset.createDefault(1, 60),
             Ruleset.createDefault(2, 60),
+            Ruleset.createDefault(3, 60),
             new Ruleset.GbBalancing(2, 1, 0),
             new Ruleset.GbBalancing(1, -Money.MAX_PRICE, 7))) {
       byte[] json = ruleset.toCanonicalJson();

@@ -84,6 +84,11 @@ public final class RandomJournals {
     new RandomJournals(seed, seed % 2 == 0 ? 1 : 2, 2, consumer).writeRanges();
   }
 
+  /** Like {@link #writeSpanJournals}, but every ruleset has {@code pay-as-instructed/3}. */
+  public static void writeReversalJournals(long seed, Consumer<Entry> consumer) {
+    new RandomJournals(seed, 3, 3, consumer).writeRanges();
+  }
+
   private void writeRanges() {
     enrolBatteries();
     for (int seal = 0; seal < SEAL_COUNT; seal++) {
@@ -123,7 +128,7 @@ public final class RandomJournals {
     int[] batteries = {random.nextInt(shardByBattery.size())};
     switch (random.nextInt(lastAlgorithmVersion == 1 ? 32 : 38)) {
       case 0 -> enrolBatteries();
-      case 1 -> publishRuleset(futurePeriod, rulesets.hasSpanRule() ? 2 : 1);
+      case 1 -> publishRuleset(futurePeriod, rulesets.hasSpanRule() ? lastAlgorithmVersion : 1);
       case 2 ->
           journals.appendEntry(
               random.nextInt(4) == 0
@@ -224,12 +229,12 @@ public final class RandomJournals {
 
   private Ruleset createRuleset(int algorithmVersion) {
     int graceSeconds = selectValue(List.of(0, 1, 30, Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS));
-    return random.nextInt(3) == 0
+    return algorithmVersion < 3 && random.nextInt(3) == 0
         ? new Ruleset.GbBalancing(algorithmVersion, drawPrice(), graceSeconds)
         : new Ruleset.PayAsInstructed(
             algorithmVersion,
             periodSeconds / selectValue(List.of(1, 2, 6)),
-            selectValue(List.of(0, 200, 9000, 10_000)),
+            selectValue(List.of(0, 200, 9000, algorithmVersion < 3 ? 10_000 : 9_999)),
             Math.abs(drawPrice()),
             graceSeconds);
   }
@@ -266,7 +271,9 @@ public final class RandomJournals {
     }
     long startMillis =
         journals.getTimeMillis()
-            + (random.nextInt(4) < lastAlgorithmVersion ? drawMillis(2 * periodSeconds) : 0);
+            + (random.nextInt(4) < Math.min(lastAlgorithmVersion, 2)
+                ? drawMillis(2 * periodSeconds)
+                : 0);
     instructionIndexes.add(
         journals.appendInstruction(
             "i-" + instructionIndexes.size(), drawPrice(), startMillis, offsetsMillis, regions));

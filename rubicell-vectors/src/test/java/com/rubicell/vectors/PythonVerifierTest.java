@@ -19,7 +19,7 @@ class PythonVerifierTest {
   static Stream<String> listVectorNames() {
     return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 4))
         .mapToObj(seed -> Long.toString(100 + seed))
-        .flatMap(name -> Stream.of(name, "spans-" + name));
+        .flatMap(name -> Stream.of(name, "spans-" + name, "reversals-" + name));
   }
 
   @ParameterizedTest(name = "{0}")

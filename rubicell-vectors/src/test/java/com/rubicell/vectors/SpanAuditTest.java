@@ -21,6 +21,7 @@ import com.rubicell.settlement.Ruleset;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -34,6 +35,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Checks what a run over several bundles must notice. Both verifiers must give the same result and
@@ -163,6 +166,75 @@ class SpanAuditTest {
         answer,
         "--receipts",
         writeReceipts("cancel", "inserted"));
+  }
+
+  @Test
+  void readsReceiptsInUtf16() throws IOException {
+    Path receipts = writeReceipts("booking", "unused", "cancel", "inserted");
+    Files.writeString(receipts, "\uFEFF" + Files.readString(receipts), StandardCharsets.UTF_16LE);
+
+    assertResult(0, "Receipts: 4 found", bundles, "--receipts", receipts);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+  0|{"outcome":null}
+  0|{"type":"about:blank","title":"Forbidden","status":403,"reason":"forbidden","detail":""}
+  1|{"outcome":"accepted","outcome":"refused"}
+  1|{"outcome":"refused","value":NaN}
+  1|{"outcomes":{"outcome":"refused"}}
+  1|{"status":200}
+  1|null
+  """)
+  void agreesOnAValueAmongTheReceipts(int expectedStatus, String json) throws IOException {
+    Path receipts =
+        Files.writeString(writeReceipts("booking", "unused"), json, StandardOpenOption.APPEND);
+
+    assertExitStatus(expectedStatus, "--receipts", receipts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0,\\n,\\r",
+    "0,signer: api-0,\uFEFFsigner: api-0",
+    "1,signer: api-0,signer: api-0\\nfirst-seal: 2\\nlast-seal: 1",
+    "1,api-0,api-10000"
+  })
+  void agreesOnAnEditedTrustFile(int expectedStatus, String original, String replacement)
+      throws IOException {
+    Files.writeString(
+        trustFile,
+        Files.readString(trustFile)
+            .replace(original.translateEscapes(), replacement.translateEscapes()));
+
+    assertExitStatus(expectedStatus);
+  }
+
+  @Test
+  void agreesOnAFrontierWithoutItsFinalLineFeed() throws IOException {
+    Path file = getBundle(0, 0).resolve(MerkleFrontier.FILE_NAME);
+    Files.writeString(file, Files.readString(file).strip());
+
+    assertExitStatus(1);
+  }
+
+  @Test
+  void agreesOnTheOptions() {
+    assertExitStatus(0, "--threads", 1);
+    assertExitStatus(2, "--threads", 0);
+    assertExitStatus(2, "--sampl");
+  }
+
+  private void assertExitStatus(int expectedStatus, Object... options) {
+    Object[] arguments =
+        Stream.concat(Stream.of(getBundle(0, 0), "--trust", trustFile), Stream.of(options))
+            .toArray();
+    for (Verifier verifier : Verifier.values()) {
+      verifier.verifyBundles(arguments).assertResult(expectedStatus, "");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.rubicell.vectors;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
@@ -97,6 +98,54 @@ class SpanSettlementTest {
     assertEquals(
         List.of(60_000_000L, expectedBidJoules),
         List.of(result.offerJ().longValueExact(), result.bidJ().longValueExact()));
+  }
+
+  /** The lines are worth 444 and -56 pence, and the meter cannot tell them from no power at all. */
+  @Test
+  void paysAnIdleFleetNothingForReversalsWithinASecond() throws IOException {
+    Consumer<SyntheticJournals> writer =
+        journals -> {
+          for (int i = 0; i < 20; i++) {
+            long watts = i % 2 == 0 ? 20_000_000 : -20_000_000;
+            journals.appendInstruction(
+                "block-" + i,
+                watts > 0 ? 16_000_000 : 2_000_000,
+                START_MILLIS + 500L * i,
+                new int[] {0, 500},
+                List.of(SyntheticJournals.splitLevels(0, watts, watts)));
+          }
+        };
+
+    assertEquals(389, settleJournals(Ruleset.createDefault(2, 60), writer).getFirst().netPence());
+    assertEquals(0, settleJournals(Ruleset.createDefault(60), writer).getFirst().netPence());
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void anIdleFleetNeverProfits(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    var ruleset = new Ruleset.PayAsInstructed(Ruleset.LATEST_ALGORITHM_VERSION, 1, 9_999, 0, 30);
+
+    long netPence =
+        settleJournals(
+                ruleset,
+                journals -> {
+                  for (int offsetMillis = 0;
+                      offsetMillis < 2000;
+                      offsetMillis += random.nextInt(1, 600)) {
+                    long watts = random.nextLong(-1_000_000_000, 1_000_000_000);
+                    journals.appendInstruction(
+                        "block-" + offsetMillis,
+                        Long.signum(watts) * random.nextLong(-2_000_000, 20_000_000),
+                        START_MILLIS + offsetMillis,
+                        new int[] {0, 600},
+                        List.of(SyntheticJournals.splitLevels(0, watts, watts / 2)));
+                  }
+                })
+            .getFirst()
+            .netPence();
+
+    assertTrue(netPence <= 0, "netPence=" + netPence);
   }
 
   @Test

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param unexaminedSeals seals that are known to exist, are in no bundle, and may have revised a
  *     period
  * @param periodsAwaitingRevision periods with sealed inputs whose revision is not yet due
+ * @param periodsWithChangedRuleset periods whose ruleset changed after an instruction for them was
+ *     accepted
  * @param receipts null if none were compared
  */
 public record AuditReport(
@@ -26,6 +28,7 @@ public record AuditReport(
     long lastSeal,
     List<Range> unexaminedSeals,
     List<Range> periodsAwaitingRevision,
+    List<Range> periodsWithChangedRuleset,
     ReceiptAudit.@Nullable Result receipts,
     Invoice invoice) {
 

@@ -16,6 +16,7 @@ import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.RegistryCache;
 import com.rubicell.verifier.replay.ReplayedBundle;
 import com.rubicell.verifier.replay.RevisionCache;
+import com.rubicell.verifier.replay.RulesetChange;
 import com.rubicell.verifier.replay.SealedRanges;
 import com.rubicell.verifier.replay.WorkerPool;
 import com.rubicell.verifier.trust.ReceiptAudit;
@@ -53,6 +54,7 @@ public final class BundleVerifier {
   private final Map<Long, Digest> sealHashByNumber = new HashMap<>();
   private final NavigableMap<Long, VerifiedPeriod> latestByPeriod = new TreeMap<>();
   private final List<StatementDigest> journaledDigests = new ArrayList<>();
+  private final NavigableMap<Long, RulesetChange> rulesetChangeByPeriod = new TreeMap<>();
   private final RegistryCache registryCache = new RegistryCache();
   private final RevisionCache revisionCache = new RevisionCache();
   private int periodSeconds;
@@ -147,6 +149,7 @@ public final class BundleVerifier {
     }
     bundle.seals().forEach(this::recordSeal);
     journaledDigests.addAll(bundle.journaledDigests());
+    bundle.rulesetChange().ifPresent(change -> rulesetChangeByPeriod.put(change.period(), change));
     periodSeconds = statement.periodSeconds();
     if (statement.revision() == 0) {
       periodsWithRevisionZero.add(statement.period());
@@ -186,6 +189,9 @@ public final class BundleVerifier {
       trustVerifier.findCheckpointFailure(chain.first(), chain.last()).ifPresent(failures::add);
     }
 
+    rulesetChangeByPeriod.values().stream()
+        .filter(RulesetChange::isForbidden)
+        .forEach(change -> failures.add(change.describeChange()));
     List<Range> gaps = Range.listGaps(latestByPeriod.navigableKeySet());
     // A correction of a period outside the span does not extend the span.
     List<Range> missingPeriods =
@@ -221,6 +227,7 @@ public final class BundleVerifier {
         sealByNumber.lastKey(),
         listUnexaminedSeals(checkpointSeal),
         periodsAwaitingRevision.stream().map(period -> new Range(period, period)).toList(),
+        rulesetChangeByPeriod.keySet().stream().map(period -> new Range(period, period)).toList(),
         receipts,
         Invoice.sumPeriods(
             latestByPeriod.values().stream()

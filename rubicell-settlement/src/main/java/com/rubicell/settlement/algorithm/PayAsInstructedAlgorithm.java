@@ -10,8 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * {@code pay-as-instructed} for one region, as in docs/spec/algorithms.md. Both versions are
- * frozen: a change of any result needs a new version.
+ * {@code pay-as-instructed} for one region, as in docs/spec/algorithms.md. All versions are frozen:
+ * a change of any result needs a new version.
  */
 public final class PayAsInstructedAlgorithm {
   private static final BigInteger BASIS_POINTS = BigInteger.valueOf(10_000);
@@ -80,6 +80,11 @@ public final class PayAsInstructedAlgorithm {
     for (int start = 0; start < interval.seconds(); start += ruleset.assessmentWindowS()) {
       assessWindow(start, 1, attributedJoulesBySecond);
       assessWindow(start, -1, attributedJoulesBySecond);
+    }
+    if (ruleset.algorithmVersion() >= 3) {
+      for (InstructedSecond second : instructedSeconds) {
+        chargeValue = chargeValue.add(second.computeReversalValue());
+      }
     }
     return new PayAsInstructedResult(
         lines,

@@ -4,8 +4,12 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.algorithm.AcceptedSpan;
 import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.algorithm.PowerProfile;
+import com.rubicell.settlement.algorithm.RegionInstruction;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -59,6 +63,30 @@ public record PeriodInputs(
         schedules,
         new Attribution(interval, ruleset.attributionGraceS(), schedules),
         eligibility.get());
+  }
+
+  /**
+   * Returns each instruction that the period bills in a region once, in journal order. {@code
+   * gb-balancing} also bills those that were cancelled or displaced.
+   */
+  public List<RegionInstruction> listBilledInstructions(int regionIndex) {
+    RegionSchedule schedule = schedules.get(regionIndex);
+    long startMillis = interval.toMillis(0);
+    long endMillis = interval.toMillis(interval.seconds());
+    boolean billsWholeProfiles = ruleset instanceof Ruleset.GbBalancing && !ruleset.hasSpanRule();
+    var instructionByIndex = new TreeMap<Long, RegionInstruction>();
+    for (RegionInstruction instruction : schedule.instructions()) {
+      PowerProfile profile = instruction.profile();
+      if (billsWholeProfiles
+          ? profile.getStartMillis() < endMillis && profile.getEndMillis() > startMillis
+          : instruction.isInForceDuring(startMillis, endMillis)) {
+        instructionByIndex.put(instruction.entryIndex(), instruction);
+      }
+    }
+    for (AcceptedSpan span : schedule.acceptedSpans()) {
+      instructionByIndex.putIfAbsent(span.instruction().entryIndex(), span.instruction());
+    }
+    return List.copyOf(instructionByIndex.values());
   }
 
   /** Returns the number of pairs of an instruction and a region. */

@@ -142,7 +142,7 @@ public final class StatementBuilder {
     Ruleset ruleset = inputs.ruleset();
     var statement =
         new Statement(
-            Statement.FORMATS.get(ruleset.algorithmVersion() - 1),
+            Statement.FORMATS.get(ruleset.hasSpanRule() ? 1 : 0),
             inputs.clusterId(),
             interval.period(),
             Instant.ofEpochSecond(startSecond).toString(),

@@ -28,7 +28,7 @@ public record Statement(
     long netPence,
     @Nullable AppliedSystemPrice systemPrice,
     @Nullable Correction correction) {
-  /** The format of the periods under each algorithm version. */
+  /** The format of the periods under algorithm version 1, and that of all later versions. */
   public static final List<String> FORMATS =
       List.of("rubicell-statement/1", "rubicell-statement/2");
 

@@ -28,6 +28,9 @@ record ReportPrinter(PrintWriter output, AuditReport report) {
         "Later seals exist, were not examined, and may have revised these periods",
         report.unexaminedSeals());
     printRanges("Periods with late inputs that await a revision", report.periodsAwaitingRevision());
+    printRanges(
+        "Periods whose ruleset changed after an instruction was accepted",
+        report.periodsWithChangedRuleset());
   }
 
   void printReceipts() {

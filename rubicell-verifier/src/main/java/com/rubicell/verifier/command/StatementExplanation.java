@@ -7,7 +7,7 @@ import com.rubicell.settlement.algorithm.PowerProfile;
 import com.rubicell.settlement.algorithm.RegionInstruction;
 import com.rubicell.settlement.period.CountedReadings;
 import com.rubicell.settlement.period.PeriodFleet;
-import com.rubicell.settlement.period.RegionSchedule;
+import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
 import com.rubicell.settlement.statement.Statement.Region;
@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that lead from a reproduced statement to its instructions, batteries and readings. */
@@ -60,8 +61,8 @@ final class StatementExplanation {
     this.bundle = bundle;
     fleet = bundle.inputs().fleet();
     long instructionIndex = ANY;
-    for (RegionSchedule schedule : bundle.inputs().schedules()) {
-      for (RegionInstruction instruction : schedule.instructions()) {
+    for (int region = 0; region < fleet.regionIds().size(); region++) {
+      for (RegionInstruction instruction : listInstructions(bundle.inputs(), region)) {
         instructionIdByIndex.put(instruction.entryIndex(), instruction.instructionId());
         if (instruction.instructionId().equals(instructionId)) {
           instructionIndex = instruction.entryIndex();
@@ -166,13 +167,8 @@ final class StatementExplanation {
           result.imbalanceJ(),
           "",
           result.imbalancePence());
-      long startMillis = bundle.inputs().interval().toMillis(0);
-      long endMillis = bundle.inputs().interval().toMillis(bundle.statement().periodSeconds());
-      for (RegionInstruction instruction :
-          bundle.inputs().schedules().get(selectedRegion).instructions()) {
-        if (instruction.isInForceDuring(startMillis, endMillis)) {
-          table.addRow("instruction", instruction.instructionId(), "", "", "", "");
-        }
+      for (RegionInstruction instruction : bundle.inputs().listBilledInstructions(selectedRegion)) {
+        table.addRow("instruction", instruction.instructionId(), "", "", "", "");
       }
     }
     return table;
@@ -182,7 +178,8 @@ final class StatementExplanation {
     var table =
         new Table("region_id", "entry_index", "price_per_mwh", "start", "in_force_ms", "profile");
     for (int region = 0; region < fleet.regionIds().size(); region++) {
-      for (RegionInstruction instruction : bundle.inputs().schedules().get(region).instructions()) {
+      List<RegionInstruction> inForce = bundle.inputs().schedules().get(region).instructions();
+      for (RegionInstruction instruction : listInstructions(bundle.inputs(), region)) {
         if (instruction.entryIndex() == selectedInstruction && isSelected(selectedRegion, region)) {
           long startMillis = instruction.span().startMillis();
           table.addRow(
@@ -190,12 +187,23 @@ final class StatementExplanation {
               instruction.entryIndex(),
               convertPrice(instruction.price()),
               Instant.ofEpochMilli(startMillis),
-              instruction.span().endMillis() - startMillis,
+              inForce.contains(instruction) ? instruction.span().endMillis() - startMillis : 0,
               formatProfile(instruction.profile(), startMillis));
         }
       }
     }
     return table;
+  }
+
+  /**
+   * Returns a region's instructions that readings can name, and then those that are only billed.
+   */
+  private static List<RegionInstruction> listInstructions(PeriodInputs inputs, int regionIndex) {
+    return Stream.concat(
+            inputs.schedules().get(regionIndex).instructions().stream(),
+            inputs.listBilledInstructions(regionIndex).stream())
+        .distinct()
+        .toList();
   }
 
   /** Lists the batteries whose counted readings name the selected instruction. */

@@ -131,7 +131,11 @@ public final class BundleReplay {
         progress.copyRegionTotals(),
         List.copyOf(seals),
         dispatchHeaders,
-        dispatch.statementDigests());
+        dispatch.statementDigests(),
+        RulesetChange.findChange(
+            result.inputs().interval(),
+            registryEntries.get().getRegistry(),
+            dispatch.closingInputs()));
   }
 
   /** Passes the entries without a period of the dispatch range that closed the period, in order. */

@@ -81,6 +81,10 @@ final class RegistryEntries {
     return registry;
   }
 
+  Registry getRegistry() {
+    return registry;
+  }
+
   /** Rejects each entry that is applied from now on and would change {@code period}. */
   void closePeriod(long period) {
     closedPeriod = OptionalLong.of(period);

@@ -6,6 +6,7 @@ import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.statement.Statement;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A bundle whose statement the replay reproduced. Its signatures are a separate check.
@@ -23,4 +24,5 @@ public record ReplayedBundle(
     List<List<Statement.RegionTotals>> regionTotals,
     List<SealedRanges> seals,
     List<EntryHeader> dispatchHeaders,
-    List<StatementDigest> journaledDigests) {}
+    List<StatementDigest> journaledDigests,
+    Optional<RulesetChange> rulesetChange) {}

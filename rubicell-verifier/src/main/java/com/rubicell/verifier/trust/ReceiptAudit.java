@@ -10,7 +10,6 @@ import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.ExactSum;
-import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.RegionInstruction;
 import com.rubicell.settlement.period.PeriodFleet;
 import com.rubicell.settlement.period.PeriodInputs;
@@ -18,6 +17,7 @@ import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.ReplayedBundle;
+import com.rubicell.verifier.replay.RulesetChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ public final class ReceiptAudit {
   private final Map<Long, ExactSum> billedPenceByIndex = new HashMap<>();
   private final Set<Long> examinedSeals = new HashSet<>();
   private final Set<Long> examinedPeriods = new HashSet<>();
+  private final Map<Long, String> algorithmChangeByPeriod = new TreeMap<>();
 
   /**
    * An instruction or cancellation that no receipt was shown to confirm.
@@ -62,7 +64,8 @@ public final class ReceiptAudit {
    * The comparison of all receipts.
    *
    * @param outsideCount the receipts whose entry is in none of the closing ranges
-   * @param mismatches a message for each acknowledged instruction that the journal lacks or altered
+   * @param mismatches a message for each acknowledged instruction that the journal lacks or
+   *     altered, and each period whose algorithm changed under one
    * @param unchecked the billed instructions whose receipt is outside
    */
   public record Result(
@@ -87,6 +90,11 @@ public final class ReceiptAudit {
     // No correction changes what is instructed, so one revision of a period suffices.
     if (examinedPeriods.add(bundle.statement().period())) {
       bundle.statement().regions().forEach(region -> addAmounts(region, bundle.inputs()));
+      bundle
+          .rulesetChange()
+          .filter(RulesetChange::changesAlgorithm)
+          .ifPresent(
+              change -> algorithmChangeByPeriod.put(change.period(), change.describeChange()));
     }
   }
 
@@ -111,9 +119,11 @@ public final class ReceiptAudit {
     return new Result(
         foundReceipts.size(),
         receiptCount - foundReceipts.size() - mismatchByReceipt.size(),
-        mismatchByReceipt.entrySet().stream()
-            .sorted(Map.Entry.comparingByKey(Comparator.comparingLong(Receipt::index)))
-            .map(Map.Entry::getValue)
+        Stream.concat(
+                mismatchByReceipt.entrySet().stream()
+                    .sorted(Map.Entry.comparingByKey(Comparator.comparingLong(Receipt::index)))
+                    .map(Map.Entry::getValue),
+                algorithmChangeByPeriod.values().stream())
             .toList(),
         withoutReceipt,
         unchecked);
@@ -179,12 +189,11 @@ public final class ReceiptAudit {
         balancing == null
             ? 0
             : ExactSum.saturateValue(balancing.offerPence().add(balancing.bidPence()));
-    PeriodInterval interval = inputs.interval();
+
     int regionIndex = inputs.fleet().regionIds().indexOf(region.regionId());
-    for (RegionInstruction instruction : inputs.schedules().get(regionIndex).instructions()) {
+    for (RegionInstruction instruction : inputs.listBilledInstructions(regionIndex)) {
       long index = instruction.entryIndex();
-      if (instruction.isInForceDuring(interval.toMillis(0), interval.toMillis(interval.seconds()))
-          && listReceipts(index).stream().noneMatch(foundReceipts::contains)) {
+      if (listReceipts(index).stream().noneMatch(foundReceipts::contains)) {
         for (Receipt receipt : listReceipts(index)) {
           compareField(
               receipt, "instruction_id", receipt.instructionId(), instruction.instructionId());

@@ -31,19 +31,24 @@ public final class TrustInputs {
 
   /**
    * Reads a sequence of JSON objects and arrays of them. Each object is a receipt, or an outcome or
-   * a batch's answer as the API returns it; outcomes other than {@code accepted} have no receipt
-   * and are skipped.
+   * a batch's answer as the API returns it; errors and outcomes other than {@code accepted} have no
+   * receipt and are skipped.
    */
   public static List<Receipt> readReceipts(Path file) {
     var receipts = new ArrayList<Receipt>();
-    try (JsonParser parser = new ObjectMapper().createParser(file.toFile())) {
+    try (JsonParser parser =
+        new ObjectMapper()
+            .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+            .createParser(file.toFile())) {
       while (parser.nextToken() != null) {
         JsonNode value = parser.readValueAsTree();
         String location = file + ", line " + parser.currentLocation().getLineNr();
         JsonNode container = value.has("outcomes") ? value.path("outcomes") : value;
         Iterable<JsonNode> outcomes = container.isArray() ? container : List.of(value);
         for (JsonNode outcome : outcomes) {
-          if (outcome.path("outcome").asText("accepted").equals("accepted")) {
+          if (outcome.has("outcome")
+              ? outcome.path("outcome").asText().equals("accepted")
+              : !outcome.has("reason")) {
             JsonNode receipt = outcome.has("receipt") ? outcome.path("receipt") : outcome;
             receipts.add(prefixErrors(location, () -> Receipt.fromJson(receipt)));
           }

@@ -1,0 +1,16 @@
+# An idle fleet was paid for reversals within a second
+
+**Found by.** A model that tested settlement on a real cluster.
+
+**Symptom.** Alternating 500 ms bookings of +20 MW at 160 GBP/MWh and -20 MW at 20 earned 389 pence in 10 s, with 0 J metered.
+
+**Cause.** `pay-as-instructed` pays each line in full, and assesses only a second's net energy.
+
+**Fix.** `pay-as-instructed/3`, the default, charges whatever a second's lines are worth above its net energy at their best price.
+Refusing such instructions was rejected: a grid operator must be able to reverse at once.
+
+**Cost.** A fleet that follows such reversals is not paid for them either, because its meter cannot show them. An existing cluster
+keeps `/2` until its administrator publishes `/3`, since auditors pin the ruleset. Earlier verifiers refuse `/3`.
+
+**Test.** `SpanSettlementTest.paysAnIdleFleetNothingForReversalsWithinASecond` and `anIdleFleetNeverProfits`; `PythonVerifierTest`
+compares the verifiers.

@@ -2,15 +2,19 @@ package com.rubicell.audit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.attestation.SigningKey;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.model.statement.StatementPage;
+import com.rubicell.model.statement.StatementSummary;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +28,13 @@ class AuditStatementsCommandTest {
   @Test
   void judgesOverdueStatementsAtTheTimeOfTheListing(@TempDir Path root) throws IOException {
     var time = new AtomicReference<>(Instant.now());
+    long period = time.get().getEpochSecond() / 1800;
+    Path trustFile =
+        Files.writeString(
+            root.resolve("trusted-keys.pem"),
+            "cluster: test\nthreshold: 1\nsigner: settler-0\n"
+                + SigningKey.generate(new SecureRandom()).getVerificationKey().toPem());
+    var summary = new StatementSummary(period, 0, 1, "a", "", "", 1, "0", 0, 0, List.of());
     var verified =
         new AuditHistory.Period(
             1, List.of("a"), "0", new ReceiptCheck(0, 0, 0, "", List.of(), List.of()));
@@ -33,7 +44,7 @@ class AuditStatementsCommandTest {
               new AuditHistory.Snapshot(
                   AuditHistory.FORMAT_VERSION,
                   1800,
-                  Map.of(time.get().getEpochSecond() / 1800, verified),
+                  Map.of(period, verified),
                   Map.of(),
                   List.of())));
     }
@@ -42,7 +53,7 @@ class AuditStatementsCommandTest {
         "/",
         exchange -> {
           time.set(time.get().plusSeconds(86_400));
-          byte[] body = StatementJson.encodeValue(new StatementPage(List.of(), false));
+          byte[] body = StatementJson.encodeValue(new StatementPage(List.of(summary), false));
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
@@ -64,7 +75,7 @@ class AuditStatementsCommandTest {
 
     server.start();
     try {
-      assertEquals(0, new CommandLine(command).execute("--state=" + root, "--trust=unused"));
+      assertEquals(0, new CommandLine(command).execute("--state=" + root, "--trust=" + trustFile));
     } finally {
       server.stop(0);
     }

@@ -80,8 +80,8 @@ public final class JournalReplica implements ReplicatedJournal {
    * logs, and then runs {@code listener}. The node stops if it has another. Call it before {@link
    * #start}.
    */
-  public void verifyChain(Runnable listener) {
-    chainCheck.start(listener);
+  public void verifyChain(LogOrigin origin, Runnable listener) {
+    chainCheck.start(origin, listener);
   }
 
   /** Restores the local snapshot into {@code stateMachine}, then starts the recovery. */
@@ -89,7 +89,11 @@ public final class JournalReplica implements ReplicatedJournal {
     consensus = new Consensus(state, disk, state.clock, stateMachine);
     consensus.start();
     SnapshotServer.startServer(
-        state.environment, disk, () -> isLeader() && state.replicas.size() > 1);
+        state.environment,
+        disk,
+        () ->
+            state.getRole() != ReplicaRole.RECOVERING
+                && (!isLeader() || state.replicas.size() == 1));
   }
 
   /**

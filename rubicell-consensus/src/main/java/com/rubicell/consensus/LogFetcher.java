@@ -3,6 +3,7 @@ package com.rubicell.consensus;
 import com.rubicell.consensus.ReplicaMessage.EntryBatch;
 import com.rubicell.consensus.ReplicaMessage.EntryBatchRequest;
 import com.rubicell.consensus.ReplicaMessage.TransferProbe;
+import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
@@ -212,9 +213,10 @@ final class LogFetcher {
   }
 
   private boolean contradictsCommittedEntry(EntryHeader header) {
-    long commitIndex = state.log.getCommitIndex();
-    return header.index() == commitIndex + 1
-        && !state.log.getBoundary(commitIndex).isFollowedBy(header);
+    EntryBoundary committed = state.log.getCommitBoundary();
+    return header.index() == committed.index() + 1
+        ? !committed.isFollowedBy(header)
+        : committed.contradictsEntry(header.index(), header.term(), header.timeMillis());
   }
 
   /** Returns where to continue if entry {@code index} is absent or differs from the sender's. */

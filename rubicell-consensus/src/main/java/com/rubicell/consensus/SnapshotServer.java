@@ -31,13 +31,16 @@ public final class SnapshotServer {
 
   private SnapshotServer() {}
 
-  /** A leader offers nothing, because acknowledgements wait for its thread and its disk. */
-  public static void startServer(Environment environment, Disk disk, BooleanSupplier isLeader) {
+  /**
+   * Offers a snapshot only while {@code isServing}. A leader offers none, because acknowledgements
+   * wait for its thread and its disk. Nor does a recovering replica, whose disk is not yet trusted.
+   */
+  public static void startServer(Environment environment, Disk disk, BooleanSupplier isServing) {
     environment.registerHandler(
         Request.class,
         Set.of(NodeRole.SETTLER),
         (settler, request) -> {
-          if (isLeader.getAsBoolean() || request.offset() < 0) {
+          if (!isServing.getAsBoolean() || request.offset() < 0) {
             environment.send(settler, new Response(request.offset(), 0, 0, new byte[0]));
           } else {
             disk.submit(

@@ -19,6 +19,7 @@ import com.rubicell.testkit.SimulatedEnvironment;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link SimulatedCluster}, with a state machine that checks its contract. */
@@ -29,7 +30,10 @@ final class SimulatedReplica implements StateMachine {
   private final SimulatedCluster cluster;
   SimulatedDisk disk;
   long wallClockOffsetMillis;
-  boolean isChainVerified = true;
+
+  /** The replica starts without a chain check if this is empty. */
+  Optional<LogOrigin> origin = Optional.of(LogOrigin.MARKED);
+
   private @Nullable SimulatedEnvironment environment;
   private @Nullable JournalReplica journal;
   private long appliedIndex;
@@ -82,8 +86,8 @@ final class SimulatedReplica implements StateMachine {
             cluster.settings,
             ReplicaOptions.createSmall(cluster.settings, JournalIds.DISPATCH),
             disk);
-    if (!isChainVerified) {
-      journal.verifyChain(() -> isChainVerified = true);
+    if (origin.isPresent()) {
+      journal.verifyChain(origin.get(), () -> origin = Optional.of(LogOrigin.MARKED));
     }
     journal.start(this);
   }

@@ -1,6 +1,7 @@
 package com.rubicell.simulation;
 
 import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.LogOrigin;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.ReplicaRole;
 import com.rubicell.consensus.ReplicaStatus;
@@ -52,6 +53,7 @@ final class ReplicaNode extends SimulatedNode {
     ClusterSettings settings = context.settings();
     disk.attach(newEnvironment);
     replica = new JournalReplica(newEnvironment, settings, createOptions(), disk);
+    replica.verifyChain(LogOrigin.MARKED, () -> {});
     stateMachine =
         journalId == JournalIds.DISPATCH
             ? new DispatchReplica(

@@ -99,14 +99,21 @@ class NodeIdentityTest {
     Files.move(rehearsalData, data);
     assertStartFails(node, "holds the data of another cluster");
 
-    try (var markers = Files.newDirectoryStream(data, "cluster-authority-*")) {
-      Files.delete(markers.iterator().next()); // Format version 1 wrote no marker.
-    }
+    deleteMarker(data);
+    assertStartFails(node, "holds the data of another cluster");
+
+    deleteMarker(data.resolve("journal")); // Format version 1 wrote no marker.
     assertStartFails(node, "shares no entry with those of");
 
     cluster.wipeDisk(node);
     cluster.startNode(node);
     cluster.waitUntilReady(TIMEOUT);
+  }
+
+  private static void deleteMarker(Path markedDirectory) throws IOException {
+    try (var markers = Files.newDirectoryStream(markedDirectory, "cluster-authority-*")) {
+      Files.delete(markers.iterator().next());
+    }
   }
 
   @Test

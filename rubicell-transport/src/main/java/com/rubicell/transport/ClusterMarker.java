@@ -11,21 +11,43 @@ import java.util.stream.Stream;
 /**
  * An empty file that ties a data directory to the certificate authority of its cluster. Two
  * clusters may have one id, but never one authority. The authority is in the file's name, so a
- * directory that was copied over another cluster's keeps the markers of both.
+ * directory that was copied over another cluster's keeps the markers of both. A replica's journal
+ * directory has a marker of its own, because it can be mounted or put back separately.
  */
 public final class ClusterMarker {
+  /** The directory of a replica's files within its node's data directory. */
+  public static final String JOURNAL_DIRECTORY = "journal";
+
   private static final String NAME_PREFIX = "cluster-authority-";
 
   private final Path dataDirectory;
   private final String fileName;
 
   public ClusterMarker(Path dataDirectory, X509Certificate authorityCertificate) {
-    this.dataDirectory = dataDirectory;
-    this.fileName = NAME_PREFIX + Digest.compute(authorityCertificate.getPublicKey().getEncoded());
+    this(
+        dataDirectory,
+        NAME_PREFIX + Digest.compute(authorityCertificate.getPublicKey().getEncoded()));
   }
 
-  /** Returns whether a node of another cluster has run in the directory. */
+  private ClusterMarker(Path dataDirectory, String fileName) {
+    this.dataDirectory = dataDirectory;
+    this.fileName = fileName;
+  }
+
+  public ClusterMarker getJournalMarker() {
+    return new ClusterMarker(dataDirectory.resolve(JOURNAL_DIRECTORY), fileName);
+  }
+
+  /**
+   * Returns whether a node of another cluster has run in the directory or its journal directory.
+   */
   public boolean isForeign() throws IOException {
+    ClusterMarker journalMarker = getJournalMarker();
+    return hasForeignFile()
+        || (Files.isDirectory(journalMarker.dataDirectory) && journalMarker.hasForeignFile());
+  }
+
+  private boolean hasForeignFile() throws IOException {
     try (Stream<Path> files = Files.list(dataDirectory)) {
       return files
           .map(file -> String.valueOf(file.getFileName()))

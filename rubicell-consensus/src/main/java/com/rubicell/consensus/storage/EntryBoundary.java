@@ -24,6 +24,15 @@ public record EntryBoundary(
     return header.index() == index + 1 && header.previousHash().equals(hash);
   }
 
+  /**
+   * Returns whether no hash chain can hold both this entry and one with the given values, because
+   * neither the term nor the time decreases along a chain.
+   */
+  public boolean contradictsEntry(long otherIndex, long otherTerm, long otherTimeMillis) {
+    return (otherIndex >= index && (otherTerm < term || otherTimeMillis < timeMillis))
+        || (otherIndex <= index && (otherTerm > term || otherTimeMillis > timeMillis));
+  }
+
   /** Returns the boundary after {@code header}, stored in this segment or first in a new one. */
   EntryBoundary computeNext(EntryHeader header, boolean startsSegment) {
     return new EntryBoundary(

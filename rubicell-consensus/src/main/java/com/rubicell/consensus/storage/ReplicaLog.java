@@ -93,6 +93,10 @@ public final class ReplicaLog {
     return commitIndex;
   }
 
+  public EntryBoundary getCommitBoundary() {
+    return tail.getBoundary(commitIndex);
+  }
+
   public long getDurableIndex() {
     return durableIndex;
   }

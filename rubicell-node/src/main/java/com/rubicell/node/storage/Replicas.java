@@ -1,6 +1,7 @@
 package com.rubicell.node.storage;
 
 import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.LogOrigin;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.ReplicaRole;
 import com.rubicell.consensus.ReplicaStatus;
@@ -9,6 +10,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.transport.ClusterMarker;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
@@ -29,7 +31,7 @@ import java.util.function.ToLongFunction;
 /** Creates and opens journal replicas on real disks. */
 public final class Replicas {
   /** The directory of a replica's files within its node's data directory. */
-  public static final String JOURNAL_DIRECTORY = "journal";
+  public static final String JOURNAL_DIRECTORY = ClusterMarker.JOURNAL_DIRECTORY;
 
   private static final long METRICS_INTERVAL_NANOS = 500_000_000;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 3;
@@ -73,9 +75,13 @@ public final class Replicas {
     FileDisk disk =
         new FileDisk(createJournalDirectory(context.getDataDirectory()), environment::execute);
     JournalReplica replica = new JournalReplica(environment, context.getSettings(), options, disk);
-    if (!context.getClusterMarker().isWritten()) {
-      replica.verifyChain(context.getClusterMarker()::writeFile);
-    }
+    ClusterMarker marker = context.getClusterMarker();
+    replica.verifyChain(
+        findLogOrigin(marker),
+        () -> {
+          marker.writeFile();
+          marker.getJournalMarker().writeFile();
+        });
     context.setStatusSource(() -> describeStatus(replica.getStatus()));
     context.setResumeHandler(
         (caller, reason) -> {
@@ -103,6 +109,13 @@ public final class Replicas {
     details.put("lagging", status.isLagging());
     details.put("disk_exhausted", status.isDiskExhausted());
     return new NodeStatus(status.isReady(), details);
+  }
+
+  private static LogOrigin findLogOrigin(ClusterMarker dataMarker) {
+    if (dataMarker.getJournalMarker().isWritten()) {
+      return LogOrigin.MARKED;
+    }
+    return dataMarker.isWritten() ? LogOrigin.PRESUMED : LogOrigin.UNKNOWN;
   }
 
   private static Path createJournalDirectory(Path dataDirectory) {

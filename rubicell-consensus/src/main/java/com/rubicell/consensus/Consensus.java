@@ -97,7 +97,10 @@ final class Consensus {
   /** The commit index that the leader had announced at {@link #caughtUpNanos}. */
   private long catchUpIndex;
 
-  private long caughtUpNanos;
+  private long caughtUpNanos = -MAX_LAG_NANOS - 1;
+
+  /** Whether the previous {@link #catchUpIndex} was reached late, or there was none. */
+  private boolean wasCatchUpLate = true;
 
   Consensus(ReplicaState state, Disk disk, JournalClock clock, StateMachine stateMachine) {
     this.state = state;
@@ -181,7 +184,7 @@ final class Consensus {
     if (leadership == null || !established || retiring) {
       return Admission.NOT_LEADER;
     }
-    if (exceedsPendingLimit(Math.min(applier.getAppliedIndex(), state.log.getDurableIndex()))) {
+    if (exceedsPendingLimit(getCompletedIndex())) {
       return Admission.OVERLOADED;
     }
     return leadership.hasDiskSpace() ? Admission.OPEN : Admission.DISK_FULL;
@@ -208,7 +211,7 @@ final class Consensus {
         applier.getAppliedIndex(),
         applier.getSnapshotIndex(),
         electionCount,
-        state.getRunningNanos() - caughtUpNanos > MAX_LAG_NANOS,
+        isLagging(),
         log.isDiskExhausted(),
         peerLinks.getHealth());
   }
@@ -387,10 +390,24 @@ final class Consensus {
   }
 
   private void recordLeaderCommitIndex(long commitIndex) {
-    if (Math.min(applier.getAppliedIndex(), state.log.getDurableIndex()) >= catchUpIndex) {
+    if (getCompletedIndex() >= catchUpIndex) {
+      wasCatchUpLate = isCatchUpLate();
       catchUpIndex = commitIndex;
       caughtUpNanos = state.getRunningNanos();
     }
+  }
+
+  private boolean isCatchUpLate() {
+    return state.getRunningNanos() - caughtUpNanos > MAX_LAG_NANOS;
+  }
+
+  private boolean isLagging() {
+    return isCatchUpLate() || (wasCatchUpLate && getCompletedIndex() < catchUpIndex);
+  }
+
+  /** Returns the highest index that is both synced and applied. */
+  private long getCompletedIndex() {
+    return Math.min(applier.getAppliedIndex(), state.log.getDurableIndex());
   }
 
   private void handleTick() {
@@ -427,12 +444,14 @@ final class Consensus {
   }
 
   /**
-   * Hands over if this replica is stopping, or its disk is full or stalled while a peer's is not.
+   * Hands over if this replica is stopping, or its disk is full or stalled while a peer's is not,
+   * or it was elected with a backlog of entries that a peer has applied.
    */
   private void transferLeadershipIfNeeded() {
     if (leadership == null
         || !(retiring
             || state.log.isDiskLow()
+            || (!established && applier.hasBacklog())
             || exceedsPendingLimit(state.log.getDurableIndex()))) {
       return;
     }
@@ -441,7 +460,10 @@ final class Consensus {
         placement.findBestPeer(peer -> current.canSucceed(peer, state.log.getLastIndex()));
     if (successor != ReplicaState.NO_REPLICA) {
       transferLeadership(
-          successor, retiring ? "this replica is stopping" : "its own disk is full or behind");
+          successor,
+          retiring
+              ? "this replica is stopping"
+              : "its own disk is full or behind, or it has not applied its log");
     }
   }
 
@@ -608,7 +630,8 @@ final class Consensus {
             round,
             reportedMatchIndex,
             state.log.isDiskLow(),
-            entryDelay.getDelayMillis(state.getRunningNanos())));
+            entryDelay.getDelayMillis(state.getRunningNanos()),
+            retiring || applier.hasBacklog()));
   }
 
   private void handleCommit() {

@@ -37,6 +37,7 @@ final class Leadership {
   private final long[] responseNanos;
   private final long[] entryDelaysMillis;
   private final boolean[] diskLow;
+  private final boolean[] cannotLead;
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
   private long pushedIndex;
   private long round;
@@ -56,6 +57,7 @@ final class Leadership {
     responseNanos = new long[replicaCount];
     entryDelaysMillis = new long[replicaCount];
     diskLow = new boolean[replicaCount];
+    cannotLead = new boolean[replicaCount];
     Arrays.fill(responseNanos, state.getRunningNanos());
   }
 
@@ -145,10 +147,14 @@ final class Leadership {
     return !state.log.isDiskLow() && hasMajority(replica -> !diskLow[replica]);
   }
 
-  /** Returns whether {@code peer} responds, has disk space and has synced entry {@code index}. */
+  /**
+   * Returns whether {@code peer} responds, can lead, has disk space and has synced entry {@code
+   * index}.
+   */
   boolean canSucceed(int peer, long index) {
     return state.getRunningNanos() - responseNanos[peer] < state.options.electionTimeoutNanos() / 2
         && !diskLow[peer]
+        && !cannotLead[peer]
         && matchIndexes[peer] >= index;
   }
 
@@ -198,6 +204,7 @@ final class Leadership {
   void handleProgress(int peer, FollowerProgress progress) {
     recordResponse(peer);
     diskLow[peer] = progress.diskLow();
+    cannotLead[peer] = progress.cannotLead();
     entryDelaysMillis[peer] = progress.entryDelayMillis();
     recordMatchIndex(peer, progress.matchIndex());
     recordRound(peer, progress.round());

@@ -67,10 +67,16 @@ public sealed interface ReplicaMessage extends Message {
    *
    * @param matchIndex the highest index that is durable and equal to the leader's entry
    * @param entryDelayMillis how long entries arrive after their heartbeat
+   * @param cannotLead whether the follower is stopping, or far from having applied its entries
    */
   @MessageId(107)
   record FollowerProgress(
-      SenderState sender, long round, long matchIndex, boolean diskLow, int entryDelayMillis)
+      SenderState sender,
+      long round,
+      long matchIndex,
+      boolean diskLow,
+      int entryDelayMillis,
+      @Since(3) boolean cannotLead)
       implements ReplicaMessage {}
 
   /** Tells a follower to start an election at once, because the leader has stepped down. */
@@ -128,7 +134,9 @@ public sealed interface ReplicaMessage extends Message {
   record SnapshotChunkRequest(SenderState sender, long nonce, int offset)
       implements ReplicaMessage {}
 
-  /** Reports that the receiver's snapshot failed its checksum, so that it takes a new one. */
+  /**
+   * Reports that the receiver's snapshot is corrupt, absent or too old, so that it takes a new one.
+   */
   @MessageId(114)
   record SnapshotRejection(SenderState sender, long snapshotIndex) implements ReplicaMessage {}
 

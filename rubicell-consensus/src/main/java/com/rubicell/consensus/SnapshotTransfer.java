@@ -94,11 +94,15 @@ final class SnapshotTransfer {
     attemptCount = MAX_ATTEMPTS_PER_CHUNK;
     if (content.position() == 0) {
       snapshotIndex = chunk.snapshotIndex();
+      if (!isRecentEnough() || chunk.fileBytes() == 0) {
+        state.sendMessage(peer, new SnapshotRejection(state.createSenderState(), snapshotIndex));
+        return;
+      }
       content = ByteBuffer.allocate(chunk.fileBytes());
     }
-    // The source may have replaced its snapshot, or have none that is recent enough.
+    // The source may have replaced its snapshot, or this log may have restarted after it.
     if (chunk.snapshotIndex() != snapshotIndex
-        || snapshotIndex + 1 < state.log.getFirstIndex()
+        || !isRecentEnough()
         || chunk.bytes().length == 0
         || chunk.bytes().length > content.remaining()) {
       return;
@@ -109,6 +113,11 @@ final class SnapshotTransfer {
     } else {
       installSnapshot(peer);
     }
+  }
+
+  private boolean isRecentEnough() {
+    return snapshotIndex + 1 >= state.log.getFirstIndex()
+        && snapshotIndex > applier.getAppliedIndex();
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // The buffer was allocated here and is full.

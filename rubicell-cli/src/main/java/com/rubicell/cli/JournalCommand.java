@@ -4,6 +4,7 @@ import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.LogAnchor;
 import com.rubicell.consensus.storage.ReplicaDirectory;
 import com.rubicell.consensus.storage.ReplicaMetadata;
+import com.rubicell.consensus.storage.SnapshotFiles;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.journal.disk.Disk;
@@ -133,13 +134,14 @@ public final class JournalCommand {
   @Command(
       name = "check",
       description =
-          "Check the checksums, payload hashes and hash chain. Exits with 1 at the first damaged entry.")
+          "Check the checksums, payload hashes and hash chain. Exits with 1 at the first damaged entry or snapshot.")
   int checkEntries(
       @Parameters(paramLabel = DIRECTORY_LABEL, description = DIRECTORY_DESCRIPTION)
           Path directory) {
     try (FileDisk disk = openDisk(directory)) {
-      LogAnchor anchor = readMetadata(disk, directory).anchor();
-      ReplicaDirectory.checkEntries(disk, anchor);
+      LogAnchor anchor =
+          ReplicaDirectory.checkEntries(disk, readMetadata(disk, directory).anchor());
+      SnapshotFiles.checkSnapshot(disk);
       specification
           .commandLine()
           .getOut()

@@ -91,8 +91,10 @@ final class Consensus {
 
   private boolean retiring;
   private long reportedMatchIndex;
-  private long archivedIndex;
   private long electionCount;
+
+  /** The archived index for which a low disk last caused a snapshot. */
+  private long reclaimedIndex;
 
   /** The commit index that the leader had announced at {@link #caughtUpNanos}. */
   private long catchUpIndex;
@@ -125,7 +127,7 @@ final class Consensus {
     election = new Election(state, applier, announcer, this::becomeLeader);
     snapshotTransfer =
         new SnapshotTransfer(state, disk, applier, new TransferRequest(state, peerLinks));
-    repair = new LogRepair(state, applier);
+    repair = new LogRepair(state, disk, applier);
     subscriptionServer = new SubscriptionServer(state);
   }
 
@@ -195,7 +197,7 @@ final class Consensus {
   }
 
   void setArchivedIndex(long index) {
-    archivedIndex = Math.max(archivedIndex, index);
+    state.archivedIndex = Math.max(state.archivedIndex, index);
   }
 
   ReplicaStatus getStatus() {
@@ -427,7 +429,9 @@ final class Consensus {
       LOGGER.warn(
           "Stepping down in term {}: {}",
           state.getTerm(),
-          state.log.isDiskExhausted() ? "the disk is full" : "no majority responds");
+          state.log.isDiskExhausted()
+              ? "the disk is full"
+              : "no majority responds and takes entries");
       stepDown();
     }
     state.renewKeepalive();
@@ -437,7 +441,14 @@ final class Consensus {
 
   private void runMaintenance() {
     state.log.runMaintenance();
-    state.log.deletePrefix(Math.min(archivedIndex, applier.getSnapshotIndex()));
+    if (state.log.isDiskLow()
+        && Math.min(state.archivedIndex, applier.getAppliedIndex()) > applier.getSnapshotIndex()
+        && state.archivedIndex > reclaimedIndex) {
+      // A snapshot that does not fit is tried again only once more entries are archived.
+      reclaimedIndex = state.archivedIndex;
+      applier.takeSnapshot();
+    }
+    state.log.deletePrefix(Math.min(state.archivedIndex, applier.getSnapshotIndex()));
     repair.runMaintenance();
     applier.retryApplying();
     state.broadcastMessage(new ReplicaClockSample(state.createSenderState()), peer -> true);
@@ -571,6 +582,9 @@ final class Consensus {
       assertions.handleHeartbeat(peer);
       reportProgress(peer, heartbeat.round());
     }
+    if (state.log.isDiskExhausted()) {
+      setArchivedIndex(heartbeat.archivedIndex());
+    }
     recordLeaderCommitIndex(heartbeat.commitIndex());
     entryDelay.recordHeartbeat(
         heartbeat.lastIndex(), state.log.getLastIndex(), state.getRunningNanos());
@@ -631,7 +645,8 @@ final class Consensus {
             reportedMatchIndex,
             state.log.isDiskLow(),
             entryDelay.getDelayMillis(state.getRunningNanos()),
-            retiring || applier.hasBacklog()));
+            retiring || applier.hasBacklog(),
+            state.log.isDiskExhausted()));
   }
 
   private void handleCommit() {

@@ -222,7 +222,8 @@ final class Election {
   }
 
   private void handlePreVoteRequest(int peer, VoteRequest request) {
-    if (hasLiveLeader()) {
+    // A leader that needs the vote of a replica with an exhausted disk could commit nothing.
+    if (hasLiveLeader() || state.log.isDiskExhausted()) {
       return;
     }
     // Yield to the candidate to avoid a split vote, but once only: it may be unable to win.

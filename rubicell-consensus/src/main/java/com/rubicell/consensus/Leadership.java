@@ -37,6 +37,7 @@ final class Leadership {
   private final long[] responseNanos;
   private final long[] entryDelaysMillis;
   private final boolean[] diskLow;
+  private final boolean[] diskExhausted;
   private final boolean[] cannotLead;
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
   private long pushedIndex;
@@ -57,6 +58,7 @@ final class Leadership {
     responseNanos = new long[replicaCount];
     entryDelaysMillis = new long[replicaCount];
     diskLow = new boolean[replicaCount];
+    diskExhausted = new boolean[replicaCount];
     cannotLead = new boolean[replicaCount];
     Arrays.fill(responseNanos, state.getRunningNanos());
   }
@@ -138,13 +140,18 @@ final class Leadership {
     return replicaCount >= state.getMajority();
   }
 
+  /** Returns whether a majority responds and takes entries. */
   boolean hasResponsiveMajority() {
-    return hasMajority(this::isResponsive);
+    return hasMajority(replica -> isResponsive(replica) && !diskExhausted[replica]);
   }
 
-  /** Returns whether this replica and enough followers for a majority have free disk space. */
+  /**
+   * Returns whether this replica and enough responsive followers for a majority have free disk
+   * space.
+   */
   boolean hasDiskSpace() {
-    return !state.log.isDiskLow() && hasMajority(replica -> !diskLow[replica]);
+    return !state.log.isDiskLow()
+        && hasMajority(replica -> isResponsive(replica) && !diskLow[replica]);
   }
 
   /**
@@ -193,7 +200,11 @@ final class Leadership {
 
   private LeaderHeartbeat createHeartbeat(long heartbeatRound) {
     return new LeaderHeartbeat(
-        state.createSenderState(), heartbeatRound, pushedIndex, state.log.getCommitIndex());
+        state.createSenderState(),
+        heartbeatRound,
+        pushedIndex,
+        state.log.getCommitIndex(),
+        state.archivedIndex);
   }
 
   /** Counts {@code peer} toward check-quorum, but toward no commit or confirmation. */
@@ -204,6 +215,7 @@ final class Leadership {
   void handleProgress(int peer, FollowerProgress progress) {
     recordResponse(peer);
     diskLow[peer] = progress.diskLow();
+    diskExhausted[peer] = progress.diskExhausted();
     cannotLead[peer] = progress.cannotLead();
     entryDelaysMillis[peer] = progress.entryDelayMillis();
     recordMatchIndex(peer, progress.matchIndex());

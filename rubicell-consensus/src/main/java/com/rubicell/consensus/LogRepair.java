@@ -3,46 +3,83 @@ package com.rubicell.consensus;
 import com.rubicell.consensus.ReplicaMessage.EntryRepairRequest;
 import com.rubicell.consensus.ReplicaMessage.EntryRepairResponse;
 import com.rubicell.consensus.storage.ReplicaLog;
+import com.rubicell.consensus.storage.SnapshotScan;
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.disk.Disk;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds corrupt committed entries by reading the log in a loop, and rewrites them from peers. */
+/**
+ * Reads the log and the snapshot in a loop. It rewrites corrupt committed entries from peers, and
+ * replaces a corrupt snapshot with a new one.
+ */
 final class LogRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRepair.class);
   private static final int MAX_CONCURRENT_REPAIRS = 4;
 
   private final ReplicaState state;
+  private final Disk disk;
   private final Applier applier;
   private int source;
   private long scrubIndex;
+
+  /** The end of the current pass. It is fixed, so that a growing log does not prolong the pass. */
+  private long scrubLastIndex;
+
+  private SnapshotScan snapshotScan = new SnapshotScan(0);
   private boolean scrubbing;
 
-  LogRepair(ReplicaState state, Applier applier) {
+  LogRepair(ReplicaState state, Disk disk, Applier applier) {
     this.state = state;
+    this.disk = disk;
     this.applier = applier;
   }
 
   /** Reads the next batch from the disk, and asks the next peer for what is known to be corrupt. */
   void runMaintenance() {
-    ReplicaLog log = state.log;
-    if (scrubIndex < log.getFirstIndex() || log.isCachedAfter(scrubIndex - 1)) {
-      scrubIndex = log.getFirstIndex();
-    }
-    if (!scrubbing && !log.isCachedAfter(scrubIndex - 1)) {
+    if (!scrubbing) {
       scrubbing = true;
-      log.readEntries(
+      scrubSnapshot();
+    }
+    source = state.getNextPeer(source);
+    requestRepairs();
+  }
+
+  private void scrubSnapshot() {
+    if (snapshotScan.isFinished() || snapshotScan.getIndex() != applier.getSnapshotIndex()) {
+      snapshotScan = new SnapshotScan(applier.getSnapshotIndex());
+    }
+    SnapshotScan scan = snapshotScan;
+    disk.execute(
+        Disk.Queue.BACKGROUND,
+        () -> scan.readChunk(disk, state.options.batchBytes()),
+        () -> {
+          if (scan.isCorrupt() && scan.getIndex() == applier.getSnapshotIndex()) {
+            LOGGER.warn("Snapshot {} is corrupt; taking a new one", scan.getIndex());
+            applier.takeSnapshot();
+          }
+          scrubEntries();
+        });
+  }
+
+  private void scrubEntries() {
+    ReplicaLog log = state.log;
+    if (scrubIndex < log.getFirstIndex() || scrubIndex > scrubLastIndex) {
+      scrubIndex = log.getFirstIndex();
+      scrubLastIndex = log.getStoredIndex();
+    }
+    scrubbing = scrubIndex <= scrubLastIndex;
+    if (scrubbing) {
+      log.readStoredEntries(
           scrubIndex,
-          Long.MAX_VALUE,
+          scrubLastIndex,
           state.options.batchBytes(),
           entries -> {
             scrubbing = false;
             scrubIndex += Math.max(1, entries.size());
           });
     }
-    source = state.getNextPeer(source);
-    requestRepairs();
   }
 
   private void requestRepairs() {

@@ -57,9 +57,18 @@ public sealed interface ReplicaMessage extends Message {
   @MessageId(105)
   record VoteGrant(SenderState sender, long nonce) implements ReplicaMessage {}
 
-  /** Asserts leadership. A {@code round} of 0 only announces a commit and needs no response. */
+  /**
+   * Asserts leadership. A {@code round} of 0 only announces a commit and needs no response.
+   *
+   * @param archivedIndex for a follower whose disk is too full for the entry that states it
+   */
   @MessageId(106)
-  record LeaderHeartbeat(SenderState sender, long round, long lastIndex, long commitIndex)
+  record LeaderHeartbeat(
+      SenderState sender,
+      long round,
+      long lastIndex,
+      long commitIndex,
+      @Since(3) long archivedIndex)
       implements ReplicaMessage {}
 
   /**
@@ -76,7 +85,8 @@ public sealed interface ReplicaMessage extends Message {
       long matchIndex,
       boolean diskLow,
       int entryDelayMillis,
-      @Since(3) boolean cannotLead)
+      @Since(3) boolean cannotLead,
+      @Since(3) boolean diskExhausted)
       implements ReplicaMessage {}
 
   /** Tells a follower to start an election at once, because the leader has stepped down. */

@@ -32,6 +32,9 @@ final class ReplicaState {
   /** While {@link ChainCheck} runs, no {@link ReplicaMessage} is sent or handled. */
   boolean isChainVerified = true;
 
+  /** The highest index that is known to be verified in the archive. */
+  long archivedIndex;
+
   private final List<NodeId> peers;
   private ReplicaRole role = ReplicaRole.RECOVERING;
   private int leader = NO_REPLICA;

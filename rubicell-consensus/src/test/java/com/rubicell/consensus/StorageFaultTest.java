@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.consensus.storage.LogAnchor;
+import com.rubicell.consensus.storage.ReplicaDirectory;
+import com.rubicell.consensus.storage.SnapshotFiles;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.testkit.SimulatedDisk;
@@ -68,6 +71,61 @@ class StorageFaultTest {
   }
 
   @Test
+  void scrubRepairsAnEntryThatIsStillInMemory() {
+    cluster.commitEntries(1);
+    cluster.runForMillis(1_500);
+    SimulatedReplica follower = cluster.getPeer(cluster.waitForLeader(), 1);
+    follower.disk.corruptByte(listFiles(follower, "segment").getFirst(), 20);
+    assertFalse(follower.isLogIntact());
+    cluster.runForMillis(3_000);
+    follower.losePower();
+    assertTrue(follower.isLogIntact());
+  }
+
+  @Test
+  void scrubReturnsToTheFirstEntryWhileTheLogGrows() {
+    cluster.commitEntries(20);
+    SimulatedReplica follower = cluster.getPeer(cluster.waitForLeader(), 1);
+    for (int step = 0; step < 100; step++) {
+      if (step == 10) {
+        follower.disk.corruptByte(listFiles(follower, "segment").getFirst(), 20);
+      }
+      cluster.commitEntries(4);
+      cluster.runForMillis(400);
+    }
+    assertTrue(follower.isLogIntact());
+  }
+
+  @Test
+  void scrubReplacesTheCorruptSnapshotOfARunningReplica() {
+    cluster.commitEntries(60);
+    cluster.runForMillis(1_000);
+    SimulatedReplica follower = cluster.getPeer(cluster.waitForLeader(), 1);
+    SnapshotFiles.checkSnapshot(follower.disk);
+    assertTrue(follower.disk.corruptRandomBit("snapshot"));
+    assertThrows(FormatException.class, () -> SnapshotFiles.checkSnapshot(follower.disk));
+    cluster.runForMillis(10_000);
+    assertTrue(SnapshotFiles.readSnapshot(follower.disk).isPresent());
+  }
+
+  @Test
+  void checkDoesNotReportEntriesThatWereDeletedAfterItReadTheAnchor() {
+    cluster.commitEntries(300);
+    cluster.runForMillis(1_000);
+    SimulatedReplica replica = cluster.replicas.getFirst();
+    LogAnchor anchor = ReplicaDirectory.readMetadata(replica.disk).orElseThrow().anchor();
+    replica.getJournal().setArchivedIndex(200);
+    cluster.runForMillis(1_000);
+
+    assertEquals(
+        replica.getStatus().firstIndex(),
+        ReplicaDirectory.checkEntries(replica.disk, anchor).firstIndex());
+    assertThrows(
+        ReplicaDirectory.DeletedEntryException.class,
+        () -> ReplicaDirectory.scanEntries(replica.disk, 1, 300, _ -> {}));
+  }
+
+  @Test
   void deletesOnlyArchivedSegments() {
     cluster.commitEntries(500);
     cluster.runForMillis(1_000);
@@ -96,6 +154,56 @@ class StorageFaultTest {
     cluster.replicas.forEach(replica -> replica.disk.setFreeBytes(1L << 40));
     cluster.runForMillis(1_000);
     assertEquals(Admission.OPEN, cluster.waitForLeader().getJournal().getAdmission());
+  }
+
+  @Test
+  void stoppedReplicaDoesNotCountAsHavingDiskSpace() {
+    SimulatedReplica leader = cluster.waitForLeader();
+    cluster.getPeer(leader, 1).losePower();
+    cluster.getPeer(leader, 2).disk.setFreeBytes(500_000);
+    cluster.runForMillis(1_000);
+    assertEquals(Admission.DISK_FULL, leader.getJournal().getAdmission());
+    cluster.commitEntries(1);
+  }
+
+  @Test
+  void hasNoLeaderAndNoElectionsWhileNoMajorityCanStoreAnEntry() {
+    SimulatedReplica leader = cluster.waitForLeader();
+    SimulatedReplica exhausted = cluster.getPeer(leader, 2);
+    cluster.getPeer(leader, 1).losePower();
+    exhausted.disk.setFreeBytes(100_000);
+    long term = leader.getStatus().term();
+    cluster.runForMillis(10_000);
+    assertFalse(leader.getStatus().isReady());
+    assertEquals(term, leader.getStatus().term());
+
+    exhausted.disk.setFreeBytes(1L << 40);
+    cluster.commitEntries(1);
+  }
+
+  @Test
+  void exhaustedFollowerDeletesTheEntriesThatAreArchivedLater() {
+    cluster.commitEntries(300);
+    SimulatedReplica leader = cluster.waitForLeader();
+    SimulatedReplica follower = cluster.getPeer(leader, 1);
+    follower.disk.setFreeBytes(100_000);
+    cluster.runForMillis(1_000);
+    // The follower takes no entry, and so not the one that reports the archive's progress.
+    leader.getJournal().setArchivedIndex(300);
+    cluster.runForMillis(1_000);
+    assertTrue(follower.getStatus().firstIndex() > 200);
+  }
+
+  @Test
+  void lowDiskDeletesArchivedEntriesBeforeTheSnapshotIntervalEnds() {
+    cluster.commitEntries(25);
+    cluster.replicas.forEach(replica -> replica.disk.setFreeBytes(500_000));
+    cluster.runForMillis(1_000);
+    SimulatedReplica leader = cluster.waitForLeader();
+    assertEquals(0, leader.getStatus().snapshotIndex());
+    leader.getJournal().setArchivedIndex(25);
+    cluster.runForMillis(1_500);
+    assertTrue(leader.getStatus().firstIndex() > 1);
   }
 
   @Test

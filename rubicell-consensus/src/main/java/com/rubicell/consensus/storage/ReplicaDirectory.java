@@ -17,6 +17,19 @@ public final class ReplicaDirectory {
   /** What a start finds on the disk. All of it is durable. */
   record LoadedLog(ReplicaMetadata metadata, NavigableSet<Long> segments, LogTail tail) {}
 
+  /** A running replica has deleted archived entries before a scan reached them. */
+  public static final class DeletedEntryException extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    private DeletedEntryException(long index, long firstIndex) {
+      super(
+          "entry "
+              + index
+              + " has been archived and deleted; the journal now starts at index "
+              + firstIndex);
+    }
+  }
+
   private ReplicaDirectory() {}
 
   /** Returns the metadata with the most recent anchor, or nothing if the disk has no replica. */
@@ -36,6 +49,7 @@ public final class ReplicaDirectory {
    * inside the anchor, to {@code consumer}. Modifies nothing, so the replica may be running.
    *
    * @throws FormatException at the first corrupt entry
+   * @throws DeletedEntryException at an entry that the replica has deleted meanwhile
    */
   public static void scanEntries(
       Disk disk, long firstIndex, long lastIndex, Consumer<Entry> consumer) {
@@ -51,6 +65,11 @@ public final class ReplicaDirectory {
       index += result.entries().size();
       if (result.corruptFrame().isPresent()) {
         SegmentReader.FrameLocation frame = result.corruptFrame().get();
+        // A replica moves its anchor before it deletes a segment.
+        long retainedIndex = MetadataFiles.readAnchor(disk).firstIndex();
+        if (index < retainedIndex) {
+          throw new DeletedEntryException(index, retainedIndex);
+        }
         throw new FormatException(
             "entry "
                 + frame.index()
@@ -64,10 +83,21 @@ public final class ReplicaDirectory {
 
   /**
    * Checks the checksums, the payload hash and the chain link of each entry inside {@code anchor}.
+   * If the replica deletes some of them meanwhile, the check starts again with its new anchor.
    *
+   * @return the anchor whose entries are intact
    * @throws FormatException at the first entry that fails
    */
-  public static void checkEntries(Disk disk, LogAnchor anchor) {
+  public static LogAnchor checkEntries(Disk disk, LogAnchor anchor) {
+    try {
+      checkRange(disk, anchor);
+      return anchor;
+    } catch (DeletedEntryException _) {
+      return checkEntries(disk, MetadataFiles.readAnchor(disk));
+    }
+  }
+
+  private static void checkRange(Disk disk, LogAnchor anchor) {
     AtomicReference<Digest> lastHash = new AtomicReference<>(Digest.ZERO);
     scanEntries(
         disk,

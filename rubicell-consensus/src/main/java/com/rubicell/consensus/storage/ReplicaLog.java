@@ -235,7 +235,7 @@ public final class ReplicaLog {
   }
 
   private void evictEntries() {
-    tail.evictEntries(Math.min(commitIndex, durableIndex), options.cacheBytes());
+    tail.evictEntries(getStoredIndex(), options.cacheBytes());
   }
 
   /** Deletes the segments that hold only entries up to {@code index}, except the anchor's. */
@@ -278,22 +278,34 @@ public final class ReplicaLog {
     } else if (firstIndex > tail.getBaseIndex()) {
       callback.accept(getCachedEntries(firstIndex, endIndex, maxBytes));
     } else {
-      long segmentIndex = Objects.requireNonNull(segments.floor(firstIndex));
-      long segmentEndIndex =
-          ReplicaDirectory.limitToSegment(
-              segments, firstIndex, Math.min(endIndex, tail.getBaseIndex()));
-      disk.submit(
-          Disk.Queue.READ,
-          () -> reader.readEntries(segmentIndex, firstIndex, segmentEndIndex, maxBytes),
-          result -> {
-            // A segment that was deleted during the read is not corrupt.
-            result
-                .corruptFrame()
-                .filter(frame -> segments.contains(frame.segmentIndex()))
-                .ifPresent(frame -> corruptFrames.put(frame.index(), frame));
-            callback.accept(result.entries());
-          });
+      readStoredEntries(firstIndex, Math.min(endIndex, tail.getBaseIndex()), maxBytes, callback);
     }
+  }
+
+  /** Returns the highest index that is committed and durable, so that its bytes never change. */
+  public long getStoredIndex() {
+    return Math.min(commitIndex, durableIndex);
+  }
+
+  /**
+   * As {@link #readEntries}, but always from the disk. Both indexes must lie between {@link
+   * #getFirstIndex} and {@link #getStoredIndex}.
+   */
+  public void readStoredEntries(
+      long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    long segmentIndex = Objects.requireNonNull(segments.floor(firstIndex));
+    long segmentEndIndex = ReplicaDirectory.limitToSegment(segments, firstIndex, lastIndex);
+    disk.submit(
+        Disk.Queue.READ,
+        () -> reader.readEntries(segmentIndex, firstIndex, segmentEndIndex, maxBytes),
+        result -> {
+          // A segment that was deleted during the read is not corrupt.
+          result
+              .corruptFrame()
+              .filter(frame -> segments.contains(frame.segmentIndex()))
+              .ifPresent(frame -> corruptFrames.put(frame.index(), frame));
+          callback.accept(result.entries());
+        });
   }
 
   /** Returns entries that are in memory, with the limits of {@link #readEntries}. */
@@ -328,9 +340,10 @@ public final class ReplicaLog {
     if (frame == null) {
       return false;
     }
-    long endIndex = ReplicaDirectory.limitToSegment(segments, frame.index(), tail.getBaseIndex());
+    long endIndex = ReplicaDirectory.limitToSegment(segments, frame.index(), getStoredIndex());
     writeQueue.addOperation(
         writer -> {
+          writer.createSegment(frame.segmentIndex(), /* fromSpare= */ false);
           long offset = frame.offset();
           for (Entry entry : entries) {
             if (entry.header().index() <= endIndex) {
@@ -372,7 +385,7 @@ public final class ReplicaLog {
   }
 
   private boolean advanceAnchor() {
-    long index = Math.min(commitIndex, durableIndex);
+    long index = getStoredIndex();
     if (index <= anchor.committed().index()) {
       return false;
     }

@@ -2,6 +2,7 @@ package com.rubicell.consensus.storage;
 
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
+import com.rubicell.protocol.FormatException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,22 @@ public final class SnapshotFiles {
       }
     }
     return true;
+  }
+
+  /**
+   * Checks the newest snapshot's checksum. Modifies nothing, so the replica may be running.
+   *
+   * @throws FormatException if it is corrupt
+   */
+  public static void checkSnapshot(Disk disk) {
+    var scan = new SnapshotScan(findNewestIndex(disk));
+    while (!scan.isFinished()) {
+      scan.readChunk(disk, WRITE_CHUNK_BYTES);
+    }
+    // A snapshot that was replaced during the scan is not corrupt.
+    if (scan.isCorrupt() && scan.getIndex() == findNewestIndex(disk)) {
+      throw new FormatException(FILE_NAME.formatName(scan.getIndex()) + " is corrupt");
+    }
   }
 
   /** Returns the index of the newest snapshot file, or 0. */

@@ -116,6 +116,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       }
       return bytes;
     } catch (NoSuchFileException e) {
+      invalidateOpenName(name); // A repair must create the file, and not write to a deleted one.
       return new byte[0];
     } catch (IOException e) {
       throw createFailure("read", name, e);

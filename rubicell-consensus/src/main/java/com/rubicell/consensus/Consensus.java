@@ -135,7 +135,7 @@ final class Consensus {
     registerHandler(ReplicaClockSample.class, (_, _) -> {});
     registerHandler(ReplicaKeepalive.class, this::handleKeepalive);
     registerHandler(RecoveryRequest.class, recovery::handleRequest);
-    registerHandler(RecoveryResponse.class, recovery::handleResponse);
+    registerHandler(RecoveryResponse.class, this::handleRecoveryResponse);
     registerHandler(AssertionNotice.class, this::handleAssertionNotice);
     registerHandler(AssertionCommitted.class, (_, message) -> assertions.handleCommitted(message));
     registerHandler(VoteRequest.class, this::handleVoteRequest);
@@ -219,10 +219,10 @@ final class Consensus {
   }
 
   ResumeResult resumeFromDisk(String caller, String reason) {
-    if (assertions.hasOwnAssertion() && !recovery.isWaitingForPeers()) {
-      return new ResumeResult(Optional.empty(), assertions.getOwnEntryIndex());
+    if (assertions.hasOwnAssertion(caller, reason) && !recovery.isWaitingForPeers()) {
+      return new ResumeResult(Optional.empty(), assertions.pollOwnEntryIndex());
     }
-    Optional<String> refusal = recovery.findTrustRefusal();
+    Optional<String> refusal = recovery.findTrustRefusal(peerLinks::isReachable);
     if (refusal.isEmpty()) {
       LOGGER.warn("{} asserts that this disk is intact at {}", caller, state.getLastPosition());
       assertions.setOwnAssertion(
@@ -291,6 +291,13 @@ final class Consensus {
       stepDown();
       recovery.start();
     }
+  }
+
+  private void handleRecoveryResponse(int peer, RecoveryResponse response) {
+    if (!peerLinks.isReachable(peer)) {
+      placement.probePeers(); // An assertion counts only reachable peers.
+    }
+    recovery.handleResponse(peer, response);
   }
 
   private void finishRecovery() {

@@ -27,12 +27,20 @@ final class DiskAssertions {
     ownEntryIndex = 0;
   }
 
-  boolean hasOwnAssertion() {
-    return ownAssertion != null;
+  boolean hasOwnAssertion(String caller, String reason) {
+    return ownAssertion != null
+        && ownAssertion.caller().equals(caller)
+        && ownAssertion.reason().equals(reason);
   }
 
-  /** Returns the index of the committed entry with this replica's assertion, or 0. */
-  long getOwnEntryIndex() {
+  /**
+   * Returns the index of the committed entry with this replica's assertion, or 0. The assertion is
+   * forgotten once its index is returned, so that the index does not answer a later command.
+   */
+  long pollOwnEntryIndex() {
+    if (ownEntryIndex != 0) {
+      ownAssertion = null;
+    }
     return ownEntryIndex;
   }
 

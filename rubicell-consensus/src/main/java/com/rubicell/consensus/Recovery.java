@@ -5,7 +5,10 @@ import com.rubicell.consensus.ReplicaMessage.RecoveryResponse;
 import com.rubicell.consensus.storage.VoterState;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * Makes a started replica safe to vote and acknowledge again. Its disk may be empty or an old copy,
@@ -35,6 +38,10 @@ final class Recovery {
   private final LogFetcher fetcher;
   private final Runnable completionListener;
   private final Map<Integer, LogPosition> responses = new TreeMap<>();
+
+  /** The peers that have answered this recovery, even if their response is discarded. */
+  private final Set<Integer> answeredPeers = new TreeSet<>();
+
   private Phase phase = Phase.READING_INCARNATION;
   private long nonce;
   private LogPosition targetPosition = new LogPosition(0, 0);
@@ -51,6 +58,7 @@ final class Recovery {
 
   void start() {
     isDiskTrusted = false;
+    answeredPeers.clear();
     state.setRole(ReplicaRole.RECOVERING);
     startRound(Phase.READING_INCARNATION);
   }
@@ -73,7 +81,7 @@ final class Recovery {
   }
 
   /** Explains why {@link #trustDisk} must not be called now, or returns empty. */
-  Optional<String> findTrustRefusal() {
+  Optional<String> findTrustRefusal(IntPredicate isReachable) {
     if (!isWaitingForPeers()) {
       return Optional.of("it is not waiting for its peers");
     }
@@ -81,9 +89,9 @@ final class Recovery {
       return Optional.of("it started on an empty disk");
     }
     int requiredCount = state.getMajority() - 1;
-    return responses.size() < requiredCount
-        ? Optional.of(
-            responses.size() + " of the " + requiredCount + " required peers have answered it")
+    long peerCount = answeredPeers.stream().filter(isReachable::test).count();
+    return peerCount < requiredCount
+        ? Optional.of(peerCount + " of the " + requiredCount + " required peers have answered it")
         : Optional.empty();
   }
 
@@ -116,6 +124,7 @@ final class Recovery {
   void handleResponse(int peer, RecoveryResponse response) {
     if (isCollectingResponses() && response.nonce() == nonce) {
       responses.put(peer, response.lastPosition());
+      answeredPeers.add(peer);
       checkQuorum();
     }
   }

@@ -210,6 +210,71 @@ class RecoveryTest {
         Optional.of("0 of the 1 required peers have answered it"), resumeReplica(intact).refusal());
   }
 
+  @ParameterizedTest(name = "intervalMillis={0}")
+  @ValueSource(ints = {1, 2, 3, 5, 8})
+  void acceptsAnAssertionWhileAResumedPeerAnnouncesItsIncarnation(int intervalMillis) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    cluster.commitEntries(5);
+    cluster.replicas.forEach(SimulatedReplica::losePower);
+    List<SimulatedReplica> survivors = cluster.replicas.subList(2, 5);
+    survivors.forEach(SimulatedReplica::restart);
+    cluster.runForMillis(5_000);
+    for (SimulatedReplica survivor : survivors) {
+      assertEquals(Optional.empty(), resumeReplica(survivor).refusal());
+      cluster.runForMillis(intervalMillis);
+    }
+    cluster.commitEntries(1);
+  }
+
+  @Test
+  void refusesAnAssertionOnceTheAnsweringPeerHasStopped() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    SimulatedReplica replica = restartWithOnePeerDown(cluster);
+    cluster.replicas.get(1).losePower();
+    cluster.runForMillis(2_000);
+    assertEquals(
+        Optional.of("0 of the 1 required peers have answered it"),
+        resumeReplica(replica).refusal());
+  }
+
+  @Test
+  void reportsAnAssertionsEntryOnlyOnceAndOnlyForItsCallerAndReason() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    SimulatedReplica replica = restartWithOnePeerDown(cluster);
+    assertEquals(Optional.empty(), resumeReplica(replica).refusal());
+    cluster.runForMillis(5_000);
+
+    Optional<String> refusal = Optional.of("it is not waiting for its peers");
+    assertEquals(refusal, replica.getJournal().resumeFromDisk("admin", "other").refusal());
+    assertEquals(refusal, replica.getJournal().resumeFromDisk("other", "power cut").refusal());
+    assertTrue(resumeReplica(replica).entryIndex() > 0);
+    assertEquals(refusal, resumeReplica(replica).refusal());
+  }
+
+  @Test
+  void recoveringReplicaOffersSettlersNoSnapshot() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    cluster.commitEntries(100);
+    SimulatedReplica replica = restartWithOnePeerDown(cluster);
+    var settler = cluster.simulation.startNode(NodeId.parse("settler-0"));
+    List<Long> snapshotIndexes = new ArrayList<>();
+    settler.registerHandler(
+        SnapshotServer.Response.class,
+        ClientMessages.REPLICA_ROLES,
+        (_, response) -> snapshotIndexes.add(response.snapshotIndex()));
+    settler.send(replica.nodeId, new SnapshotServer.Request(0));
+    cluster.runForMillis(100);
+    assertEquals(List.of(0L), snapshotIndexes);
+  }
+
+  private static SimulatedReplica restartWithOnePeerDown(SimulatedCluster cluster) {
+    cluster.commitEntries(5);
+    cluster.replicas.getLast().losePower();
+    cluster.replicas.getFirst().restart();
+    cluster.runForMillis(5_000);
+    return cluster.replicas.getFirst();
+  }
+
   private static ResumeResult resumeReplica(SimulatedReplica replica) {
     return replica.getJournal().resumeFromDisk("admin", "power cut");
   }

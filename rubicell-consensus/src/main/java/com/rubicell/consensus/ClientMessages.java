@@ -5,6 +5,7 @@ import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.Since;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -25,10 +26,15 @@ public final class ClientMessages {
    * @param probeNanos the sender's monotonic time
    * @param roundTripsMillis by replica; empty unless they are to influence the choice of the leader
    * @param serviceMillis a lower bound of the leader's service time that probes may not show, or 0
+   * @param wallClockMillis the sender's wall clock, for {@link HostClocks}
    */
   @MessageId(150)
   public record LeaderWatch(
-      int journalId, long probeNanos, int[] roundTripsMillis, int serviceMillis)
+      int journalId,
+      long probeNanos,
+      int[] roundTripsMillis,
+      int serviceMillis,
+      @Since(3) long wallClockMillis)
       implements Message {}
 
   /**

@@ -257,6 +257,7 @@ final class Consensus {
           mergeSenderState(sender);
           if (message.getLane() == Lane.CONTROL) {
             clock.recordSample(peer, sender.wallClockMillis(), sender.isClockConfirmed());
+            clock.recordWallClock(source, sender.wallClockMillis(), sender.hostClockLeadMillis());
           }
           // Only round one of a recovery may come from a superseded incarnation.
           if (sender.incarnations()[peer] == state.getIncarnation(peer)
@@ -511,6 +512,7 @@ final class Consensus {
 
   private void handleWatch(NodeId watcher, LeaderWatch watch) {
     recordActivity();
+    clock.recordWallClock(watcher, watch.wallClockMillis(), 0);
     announcer.handleWatch(watcher, watch);
     placement.handleReport(watcher, watch.roundTripsMillis(), watch.serviceMillis());
   }

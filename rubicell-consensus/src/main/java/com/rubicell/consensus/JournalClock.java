@@ -1,13 +1,18 @@
 package com.rubicell.consensus;
 
+import static com.rubicell.consensus.RemoteClock.JITTER_MILLIS;
+
 import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,13 +23,16 @@ import org.slf4j.LoggerFactory;
  * clock. It steps only toward journal time. So a step of any number of wall clocks neither seals
  * periods early nor makes batteries mislabel their readings.
  *
- * <p>Each peer's last sample is extrapolated with the local monotonic clock and kept while the peer
- * is down. A recovery hears from enough peers for at least three samples, so one wrong clock is
- * never the median. Network delay only makes a sample early.
+ * <p>Each peer's last sample is extrapolated with the local monotonic clock. Those of silent peers
+ * count only while fewer than two peers are heard. Network delay only makes a sample early.
  *
- * <p>A local time is <em>confirmed</em> once it has agreed with journal time. A replica that starts
+ * <p>A local time is <em>confirmed</em> while it agrees with journal time. A replica that starts
  * ahead of every confirmed peer takes their time, so a majority that restarts cannot impose a step
  * either.
+ *
+ * <p>The {@link HostClocks} decide where the replicas alone cannot. Without a confirmed peer, a
+ * starting replica takes their median if most hosts contradict the replicas. And a local time does
+ * not slew toward a wall clock that most hosts contradict.
  */
 final class JournalClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalClock.class);
@@ -38,23 +46,27 @@ final class JournalClock {
   /** An offset of a whole reading is counted and logged. */
   private static final long MIN_REPORTED_STEP_MILLIS = 1000;
 
-  /** The variation between samples that ordinary network delay explains. */
-  private static final long JITTER_MILLIS = 100;
-
-  private static final long STEP_CONFIRMATION_MILLIS = 1000;
-
   /** How far a replica may start ahead of its peers. It exceeds the delay of a usable link. */
   private static final long MAX_START_LEAD_MILLIS = 5000;
 
-  /** A sample that is either delayed or the first after a backward step of the peer's clock. */
-  private record EarlySample(long offsetMillis, long receiveMillis) {}
+  /** The time for which other nodes may reconnect before their clocks are counted. */
+  private static final long HOST_WAIT_MILLIS = 2000;
 
+  /** An older sample shows the rate of this replica's monotonic clock, and not the peer's time. */
+  private static final long MAX_SAMPLE_AGE_MILLIS = 2000;
+
+  /** The fewest samples of which one wrong clock is never the median. */
+  private static final int MIN_SAMPLE_COUNT = 3;
+
+  final HostClocks hosts = new HostClocks();
   private final Environment environment;
-  private final Map<Integer, EarlySample> earlySampleByPeer = new TreeMap<>();
-  private final Map<Integer, Long> offsetMillisByPeer = new TreeMap<>();
+  private final Map<Integer, RemoteClock> clocksByPeer = new TreeMap<>();
   private final Set<Integer> confirmedPeers = new TreeSet<>();
   private boolean hasRecovered;
-  private boolean isConfirmed;
+
+  /** When the first peer was heard, and so this node's port was open. */
+  private long connectedMillis;
+
   private long localOffsetMillis;
   private long slewedUntilMillis;
   private long lastTimeMillis;
@@ -64,6 +76,7 @@ final class JournalClock {
   JournalClock(Environment environment) {
     this.environment = environment;
     slewedUntilMillis = getMonotonicMillis();
+    connectedMillis = slewedUntilMillis;
     localOffsetMillis = environment.getWallClockMillis() - slewedUntilMillis;
   }
 
@@ -80,7 +93,7 @@ final class JournalClock {
       // The two clocks are rounded separately.
       return wallClockMillis;
     }
-    long limitMillis = Math.abs(errorMillis) > MAX_FOLLOWED_OFFSET_MILLIS ? 0 : slewMillis;
+    long limitMillis = slewMillis > 0 && canFollowWallClock(errorMillis) ? slewMillis : 0;
     long medianLeadMillis = computeMedianMillis(monotonicMillis, localMillis) - localMillis;
     if (Math.abs(medianLeadMillis) <= JITTER_MILLIS) {
       // Samples are early by their delay, so replicas that followed them would pull each other
@@ -105,38 +118,41 @@ final class JournalClock {
     return environment.getWallClockMillis() - computeTimeMillis(minimumMillis);
   }
 
-  /**
-   * Takes a much earlier sample only once another confirms it a second later. Messages that waited
-   * during a pause would otherwise hold journal time back by the length of the pause.
-   */
+  /** Records a peer's local time. It counts only if it is confirmed or near this replica's. */
   void recordSample(int peer, long peerTimeMillis, boolean isPeerConfirmed) {
     long nowMillis = getMonotonicMillis();
     long offsetMillis = peerTimeMillis - nowMillis;
-    confirmIfAtMedian();
-    if (isConfirmed && !isPeerConfirmed && isStepAhead(offsetMillis, localOffsetMillis)) {
-      return;
+    if (clocksByPeer.isEmpty()) {
+      connectedMillis = nowMillis;
     }
-    if (offsetMillis < offsetMillisByPeer.getOrDefault(peer, offsetMillis) - JITTER_MILLIS) {
-      EarlySample first = earlySampleByPeer.get(peer);
-      if (first == null || Math.abs(offsetMillis - first.offsetMillis()) > JITTER_MILLIS) {
-        earlySampleByPeer.put(peer, new EarlySample(offsetMillis, nowMillis));
-        return;
-      }
-      if (nowMillis - first.receiveMillis() < STEP_CONFIRMATION_MILLIS) {
-        return;
-      }
-    }
-    earlySampleByPeer.remove(peer);
-    offsetMillisByPeer.put(peer, offsetMillis);
-    if (isPeerConfirmed) {
-      confirmedPeers.add(peer);
-    } else {
+    if (!isPeerConfirmed) {
       confirmedPeers.remove(peer);
+      if (Math.abs(offsetMillis - localOffsetMillis) > MAX_START_LEAD_MILLIS && isConfirmed()) {
+        return;
+      }
+    }
+    if (clocksByPeer
+            .computeIfAbsent(peer, _ -> new RemoteClock(offsetMillis, nowMillis))
+            .recordSample(offsetMillis, nowMillis)
+        && isPeerConfirmed) {
+      confirmedPeers.add(peer);
     }
   }
 
+  /**
+   * Records that the wall clock of {@code node} was {@code leadMillis} after {@code timeMillis}.
+   */
+  void recordWallClock(NodeId node, long timeMillis, long leadMillis) {
+    long nowMillis = getMonotonicMillis();
+    hosts.recordSample(node, timeMillis - nowMillis, leadMillis, nowMillis);
+  }
+
   boolean isConfirmed() {
-    return isConfirmed;
+    long nowMillis = getMonotonicMillis();
+    long localMillis = nowMillis + localOffsetMillis;
+    return hasRecovered
+        && Math.abs(computeMedianMillis(nowMillis, localMillis) - localMillis)
+            < MIN_REPORTED_STEP_MILLIS;
   }
 
   /** Returns the median, but at least {@code minimumMillis} and every earlier result. */
@@ -146,34 +162,92 @@ final class JournalClock {
   }
 
   /**
-   * Forgets the results so far, which came from too few samples, and takes the confirmed peers'
-   * time if this replica started ahead of it. A peer that is behind {@code lastEntryMillis} is
+   * Returns false while the replicas' time is a step away from {@code lastEntryMillis}, no peer
+   * confirms it, and other nodes may not have reconnected yet.
+   */
+  boolean canFinishRecovery(long lastEntryMillis) {
+    long nowMillis = getMonotonicMillis();
+    return hasRecovered
+        || lastEntryMillis == 0
+        || findConfirmedOffsetMillis(lastEntryMillis - nowMillis).isPresent()
+        || Math.abs(computeMedianMillis(nowMillis, getLocalTimeMillis()) - lastEntryMillis)
+            <= MAX_START_LEAD_MILLIS
+        || nowMillis - connectedMillis >= HOST_WAIT_MILLIS;
+  }
+
+  /**
+   * Forgets the results so far, which came from too few samples, and corrects the times of the
+   * replicas that started with a wrong clock. A clock that is behind {@code lastEntryMillis} is
    * known to be wrong.
    */
   void finishRecovery(long lastEntryMillis) {
     lastTimeMillis = 0;
+    if (isConfirmed()) {
+      return;
+    }
     hasRecovered = true;
     long entryOffsetMillis = lastEntryMillis - getMonotonicMillis();
-    OptionalLong confirmedOffsetMillis =
-        confirmedPeers.stream()
-            .mapToLong(peer -> Objects.requireNonNull(offsetMillisByPeer.get(peer)))
-            .filter(offsetMillis -> !isStepAhead(entryOffsetMillis, offsetMillis))
-            .max();
-    if (!isConfirmed
-        && confirmedOffsetMillis.isPresent()
-        && isStepAhead(localOffsetMillis, confirmedOffsetMillis.getAsLong())) {
-      localOffsetMillis = confirmedOffsetMillis.getAsLong();
-      offsetMillisByPeer.replaceAll((_, offsetMillis) -> Math.min(offsetMillis, localOffsetMillis));
-    }
-    confirmIfAtMedian();
+    long agreedMillis = computeAgreedOffsetMillis(entryOffsetMillis);
+    long latestMillis = findConfirmedOffsetMillis(entryOffsetMillis).orElse(agreedMillis);
+    long earliestMillis = Math.min(latestMillis, agreedMillis);
+    LongUnaryOperator correction =
+        offsetMillis -> {
+          if (isStepAhead(offsetMillis, latestMillis)) {
+            return latestMillis;
+          }
+          return earliestMillis - offsetMillis >= MIN_REPORTED_STEP_MILLIS
+              ? earliestMillis
+              : offsetMillis;
+        };
+    localOffsetMillis = correction.applyAsLong(localOffsetMillis);
+    clocksByPeer.replaceAll(
+        (_, clock) ->
+            new RemoteClock(
+                correction.applyAsLong(clock.getOffsetMillis()), clock.getReceiveMillis()));
   }
 
-  private void confirmIfAtMedian() {
-    if (hasRecovered && !isConfirmed) {
-      isConfirmed =
-          Math.abs(computeMedianMillis(0, localOffsetMillis) - localOffsetMillis)
-              < MIN_REPORTED_STEP_MILLIS;
+  private OptionalLong findConfirmedOffsetMillis(long entryOffsetMillis) {
+    return confirmedPeers.stream()
+        .mapToLong(peer -> Objects.requireNonNull(clocksByPeer.get(peer)).getOffsetMillis())
+        .filter(offsetMillis -> !isStepAhead(entryOffsetMillis, offsetMillis))
+        .max();
+  }
+
+  /** Returns the replicas' median, or the hosts' if most hosts are on one side of that. */
+  private long computeAgreedOffsetMillis(long entryOffsetMillis) {
+    long[] offsetsMillis = listOffsetsMillis(localOffsetMillis, Long.MIN_VALUE);
+    MedianRange replicas = MedianRange.compute(offsetsMillis);
+    // A step forward cannot be undone. It needs half of the replicas, or one and most of all hosts.
+    long limitMillis =
+        Math.clamp(
+            computeHostMedian(Long.MIN_VALUE).orElseThrow().lowerMillis(),
+            replicas.upperMillis(),
+            Arrays.stream(offsetsMillis).max().orElseThrow());
+    return Math.min(
+        limitMillis,
+        computeHostMedian(entryOffsetMillis - MAX_START_LEAD_MILLIS)
+            .orElse(replicas)
+            .clampOffset(replicas.lowerMillis()));
+  }
+
+  /**
+   * Returns whether the local time may slew toward a wall clock that is {@code errorMillis} ahead.
+   */
+  private boolean canFollowWallClock(long errorMillis) {
+    if (Math.abs(errorMillis) < MIN_REPORTED_STEP_MILLIS) {
+      return true;
     }
+    long hostLeadMillis =
+        computeHostMedian(Long.MIN_VALUE).orElseThrow().clampOffset(localOffsetMillis)
+            - localOffsetMillis;
+    return Math.abs(errorMillis) <= MAX_FOLLOWED_OFFSET_MILLIS
+        && hostLeadMillis * Long.signum(errorMillis) > JITTER_MILLIS;
+  }
+
+  private Optional<MedianRange> computeHostMedian(long minimumOffsetMillis) {
+    hosts.setOffset(
+        environment.getNodeId(), environment.getWallClockMillis() - getMonotonicMillis());
+    return hosts.computeMedian(minimumOffsetMillis);
   }
 
   private static boolean isStepAhead(long offsetMillis, long referenceOffsetMillis) {
@@ -186,14 +260,27 @@ final class JournalClock {
   }
 
   private long computeMedianMillis(long monotonicMillis, long localMillis) {
-    long[] samples = new long[offsetMillisByPeer.size() + 1];
-    int sampleCount = 0;
-    samples[sampleCount++] = localMillis;
-    for (long offsetMillis : offsetMillisByPeer.values()) {
-      samples[sampleCount++] = monotonicMillis + offsetMillis;
+    long offsetMillis = localMillis - monotonicMillis;
+    long[] offsetsMillis = listOffsetsMillis(offsetMillis, monotonicMillis - MAX_SAMPLE_AGE_MILLIS);
+    if (offsetsMillis.length < MIN_SAMPLE_COUNT) {
+      offsetsMillis = listOffsetsMillis(offsetMillis, Long.MIN_VALUE);
     }
-    Arrays.sort(samples);
-    return samples[(sampleCount - 1) / 2];
+    return monotonicMillis + MedianRange.compute(offsetsMillis).lowerMillis();
+  }
+
+  /**
+   * Returns {@code ownOffsetMillis} and those of the peers heard since {@code minReceiveMillis}.
+   */
+  private long[] listOffsetsMillis(long ownOffsetMillis, long minReceiveMillis) {
+    long[] offsetsMillis = new long[clocksByPeer.size() + 1];
+    int sampleCount = 0;
+    offsetsMillis[sampleCount++] = ownOffsetMillis;
+    for (RemoteClock clock : clocksByPeer.values()) {
+      if (clock.getReceiveMillis() >= minReceiveMillis) {
+        offsetsMillis[sampleCount++] = clock.getOffsetMillis();
+      }
+    }
+    return Arrays.copyOf(offsetsMillis, sampleCount);
   }
 
   private void reportStep(long errorMillis) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,11 @@ public final class JournalReplica implements ReplicatedJournal {
    */
   public void verifyChain(LogOrigin origin, Runnable listener) {
     chainCheck.start(origin, listener);
+  }
+
+  /** Names each node's host, whose nodes share one clock. By default each node has its own. */
+  public void setHostResolver(Function<NodeId, String> resolver) {
+    state.clock.hosts.setHostResolver(resolver);
   }
 
   /** Restores the local snapshot into {@code stateMachine}, then starts the recovery. */

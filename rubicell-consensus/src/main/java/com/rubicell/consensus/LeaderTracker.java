@@ -131,7 +131,8 @@ public final class LeaderTracker {
             reportsRoundTrips && journal.connectedNanos >= CONNECTION_TIME_NANOS
                 ? journal.links.copyRoundTripsMillis()
                 : new int[0],
-            journal.serviceMillis);
+            journal.serviceMillis,
+            environment.getWallClockMillis());
     journal.replicas.forEach(replica -> environment.send(replica, watch));
   }
 

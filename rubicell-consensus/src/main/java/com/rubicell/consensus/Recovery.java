@@ -129,9 +129,11 @@ final class Recovery {
     }
   }
 
-  /** Finishes if the copy has reached its target. */
+  /** Finishes if the copy has reached its target, and journal time is known. */
   void checkProgress() {
-    if (phase != Phase.COPYING_LOG || targetPosition.isAfter(state.getLastPosition())) {
+    if (phase != Phase.COPYING_LOG
+        || targetPosition.isAfter(state.getLastPosition())
+        || !state.clock.canFinishRecovery(state.log.getLastBoundary().timeMillis())) {
       return;
     }
     phase = Phase.SAVING_STATE;
@@ -198,7 +200,7 @@ final class Recovery {
 
   private void continueCopying() {
     checkProgress();
-    if (phase != Phase.COPYING_LOG) {
+    if (phase != Phase.COPYING_LOG || !targetPosition.isAfter(state.getLastPosition())) {
       return;
     }
     long nowNanos = state.getRunningNanos();

@@ -16,11 +16,16 @@ public sealed interface ReplicaMessage extends Message {
    * The sender's state when it sent the message.
    *
    * @param incarnations its crash vector, which the receiver merges before it handles the message
-   * @param isClockConfirmed whether {@code wallClockMillis} has agreed with journal time since the
-   *     sender started
+   * @param isClockConfirmed whether {@code wallClockMillis}, which is slewed, agrees with journal
+   *     time
+   * @param hostClockLeadMillis how far its host's wall clock is ahead of {@code wallClockMillis}
    */
   record SenderState(
-      long term, long[] incarnations, long wallClockMillis, @Since(2) boolean isClockConfirmed) {}
+      long term,
+      long[] incarnations,
+      long wallClockMillis,
+      @Since(2) boolean isClockConfirmed,
+      @Since(3) long hostClockLeadMillis) {}
 
   /** Keeps the wall clocks of all replicas known to each other. */
   @MessageId(100)

@@ -152,11 +152,13 @@ final class ReplicaState {
   }
 
   SenderState createSenderState() {
+    long localMillis = clock.getLocalTimeMillis();
     return new SenderState(
         getTerm(),
         log.getVoterState().incarnations(),
-        clock.getLocalTimeMillis(),
-        clock.isConfirmed());
+        localMillis,
+        clock.isConfirmed(),
+        environment.getWallClockMillis() - localMillis);
   }
 
   /** Replacing a busy leader would not help, because its successor has the same work to do. */

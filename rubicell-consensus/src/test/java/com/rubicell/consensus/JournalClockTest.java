@@ -89,6 +89,38 @@ class JournalClockTest {
     assertEquals(0, measureLeadMillis(), 3);
   }
 
+  @Test
+  void replicaWhoseClockSteppedBackImposesNoTimeOnThoseThatRestart() {
+    setOffset(cluster.replicas.subList(0, 1), -600_000);
+    cluster.runForMillis(140_000);
+    measureLeadMillis();
+    cluster.replicas.subList(1, 5).forEach(SimulatedReplica::losePower);
+    cluster.runForMillis(10_000);
+    restartReplicas(cluster.replicas.subList(1, 5), 0);
+    assertEquals(0, measureLeadMillis(), 3);
+  }
+
+  @Test
+  void replicaWithASlowMonotonicClockImposesNoTimeOnThoseThatRestart() {
+    cluster.runForMillis(1_000);
+    cluster.replicas.getLast().getEnvironment().setClockDriftPpm(-80_000);
+    cluster.runForMillis(300_000);
+    cluster.replicas.subList(0, 4).forEach(SimulatedReplica::losePower);
+    cluster.runForMillis(10_000);
+    restartReplicas(cluster.replicas.subList(0, 4), 0);
+    assertEquals(0, measureLeadMillis(), 3);
+  }
+
+  @Test
+  void leaderWithAFastMonotonicClockIsNotTheMedianOfABareMajority() {
+    cluster.runForMillis(1_000);
+    cluster.getPeer(leader, 1).losePower();
+    cluster.getPeer(leader, 2).losePower();
+    leader.getEnvironment().setClockDriftPpm(80_000);
+    cluster.runForMillis(60_000);
+    assertEquals(0, measureLeadMillis(), 100);
+  }
+
   private void restartReplicas(List<SimulatedReplica> replicas, long offsetMillis) {
     cluster.runForMillis(1000);
     for (SimulatedReplica replica : replicas) {

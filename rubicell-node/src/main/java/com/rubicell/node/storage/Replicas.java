@@ -75,6 +75,11 @@ public final class Replicas {
     FileDisk disk =
         new FileDisk(createJournalDirectory(context.getDataDirectory()), environment::execute);
     JournalReplica replica = new JournalReplica(environment, context.getSettings(), options, disk);
+    replica.setHostResolver(
+        node -> {
+          var topology = context.getConfiguration().getTopology();
+          return topology.contains(node) ? topology.getHost(node) : "";
+        });
     ClusterMarker marker = context.getClusterMarker();
     replica.verifyChain(
         findLogOrigin(marker),

@@ -1,6 +1,7 @@
 package com.rubicell.consensus;
 
 import com.rubicell.consensus.ClientMessages.LeaderWatch;
+import com.rubicell.consensus.ReplicaMessage.ArchivedIndexNotice;
 import com.rubicell.consensus.ReplicaMessage.AssertionCommitted;
 import com.rubicell.consensus.ReplicaMessage.AssertionNotice;
 import com.rubicell.consensus.ReplicaMessage.EntryBatch;
@@ -91,6 +92,7 @@ final class Consensus {
 
   private boolean retiring;
   private long reportedMatchIndex;
+  private long archivedIndex;
   private long electionCount;
 
   /** The archived index for which a low disk last caused a snapshot. */
@@ -152,7 +154,9 @@ final class Consensus {
     registerHandler(
         SnapshotRejection.class, (_, rejection) -> snapshotTransfer.handleRejection(rejection));
     registerHandler(FinalCommitIndex.class, (_, proof) -> uncommittedEntries.handleProof(proof));
-    registerHandler(RoundTripProbe.class, placement::handleProbe);
+    registerHandler(RoundTripProbe.class, this::handleProbe);
+    registerHandler(
+        ArchivedIndexNotice.class, (_, notice) -> setArchivedIndex(notice.archivedIndex()));
     registerHandler(
         RoundTripEcho.class, (peer, echo) -> peerLinks.recordAnswer(peer, echo.probeNanos()));
     registerHandler(
@@ -197,7 +201,7 @@ final class Consensus {
   }
 
   void setArchivedIndex(long index) {
-    state.archivedIndex = Math.max(state.archivedIndex, index);
+    archivedIndex = Math.max(archivedIndex, index);
   }
 
   ReplicaStatus getStatus() {
@@ -257,7 +261,6 @@ final class Consensus {
           mergeSenderState(sender);
           if (message.getLane() == Lane.CONTROL) {
             clock.recordSample(peer, sender.wallClockMillis(), sender.isClockConfirmed());
-            clock.recordWallClock(source, sender.wallClockMillis(), sender.hostClockLeadMillis());
           }
           // Only round one of a recovery may come from a superseded incarnation.
           if (sender.incarnations()[peer] == state.getIncarnation(peer)
@@ -294,7 +297,15 @@ final class Consensus {
     }
   }
 
+  private void handleProbe(int peer, RoundTripProbe probe) {
+    clock.recordWallClock(
+        state.replicas.get(peer), probe.sender().wallClockMillis(), probe.hostClockMillis());
+    placement.handleProbe(peer, probe);
+  }
+
   private void handleRecoveryResponse(int peer, RecoveryResponse response) {
+    clock.recordWallClock(
+        state.replicas.get(peer), response.sender().wallClockMillis(), response.hostClockMillis());
     if (!peerLinks.isReachable(peer)) {
       placement.probePeers(); // An assertion counts only reachable peers.
     }
@@ -450,13 +461,13 @@ final class Consensus {
   private void runMaintenance() {
     state.log.runMaintenance();
     if (state.log.isDiskLow()
-        && Math.min(state.archivedIndex, applier.getAppliedIndex()) > applier.getSnapshotIndex()
-        && state.archivedIndex > reclaimedIndex) {
+        && Math.min(archivedIndex, applier.getAppliedIndex()) > applier.getSnapshotIndex()
+        && archivedIndex > reclaimedIndex) {
       // A snapshot that does not fit is tried again only once more entries are archived.
-      reclaimedIndex = state.archivedIndex;
+      reclaimedIndex = archivedIndex;
       applier.takeSnapshot();
     }
-    state.log.deletePrefix(Math.min(state.archivedIndex, applier.getSnapshotIndex()));
+    state.log.deletePrefix(Math.min(archivedIndex, applier.getSnapshotIndex()));
     repair.runMaintenance();
     applier.retryApplying();
     state.broadcastMessage(new ReplicaClockSample(state.createSenderState()), peer -> true);
@@ -470,7 +481,7 @@ final class Consensus {
     if (leadership == null
         || !(retiring
             || state.log.isDiskLow()
-            || (!established && applier.hasBacklog())
+            || (!established && applier.hasBacklog() && leadership.isStartOverdue())
             || exceedsPendingLimit(state.log.getDurableIndex()))) {
       return;
     }
@@ -512,7 +523,7 @@ final class Consensus {
 
   private void handleWatch(NodeId watcher, LeaderWatch watch) {
     recordActivity();
-    clock.recordWallClock(watcher, watch.wallClockMillis(), 0);
+    clock.recordWallClock(watcher, watch.wallClockMillis(), watch.wallClockMillis());
     announcer.handleWatch(watcher, watch);
     placement.handleReport(watcher, watch.roundTripsMillis(), watch.serviceMillis());
   }
@@ -552,6 +563,9 @@ final class Consensus {
 
   private void handleProgress(int peer, FollowerProgress progress) {
     if (leadership != null && isCurrentTerm(progress)) {
+      if (progress.diskExhausted()) {
+        state.sendMessage(peer, new ArchivedIndexNotice(state.createSenderState(), archivedIndex));
+      }
       leadership.handleProgress(peer, progress);
       transferLeadershipIfNeeded();
     }
@@ -590,9 +604,6 @@ final class Consensus {
     if (heartbeat.round() != 0) {
       assertions.handleHeartbeat(peer);
       reportProgress(peer, heartbeat.round());
-    }
-    if (state.log.isDiskExhausted()) {
-      setArchivedIndex(heartbeat.archivedIndex());
     }
     recordLeaderCommitIndex(heartbeat.commitIndex());
     entryDelay.recordHeartbeat(

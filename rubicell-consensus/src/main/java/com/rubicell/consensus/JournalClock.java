@@ -140,11 +140,12 @@ final class JournalClock {
   }
 
   /**
-   * Records that the wall clock of {@code node} was {@code leadMillis} after {@code timeMillis}.
+   * Records the wall clock of {@code node}. {@code timeMillis} is a replica's local time at the
+   * same instant, and the wall clock of any other node.
    */
-  void recordWallClock(NodeId node, long timeMillis, long leadMillis) {
+  void recordWallClock(NodeId node, long timeMillis, long wallClockMillis) {
     long nowMillis = getMonotonicMillis();
-    hosts.recordSample(node, timeMillis - nowMillis, leadMillis, nowMillis);
+    hosts.recordSample(node, timeMillis - nowMillis, wallClockMillis - timeMillis, nowMillis);
   }
 
   boolean isConfirmed() {
@@ -217,12 +218,16 @@ final class JournalClock {
   private long computeAgreedOffsetMillis(long entryOffsetMillis) {
     long[] offsetsMillis = listOffsetsMillis(localOffsetMillis, Long.MIN_VALUE);
     MedianRange replicas = MedianRange.compute(offsetsMillis);
-    // A step forward cannot be undone. It needs half of the replicas, or one and most of all hosts.
-    long limitMillis =
-        Math.clamp(
-            computeHostMedian(Long.MIN_VALUE).orElseThrow().lowerMillis(),
-            replicas.upperMillis(),
-            Arrays.stream(offsetsMillis).max().orElseThrow());
+    // A step forward cannot be undone, so it needs half of the replicas. Only if most of them are
+    // known to be wrong do one replica and most hosts suffice.
+    long limitMillis = replicas.upperMillis();
+    if (isStepAhead(entryOffsetMillis, limitMillis)) {
+      limitMillis =
+          Math.clamp(
+              computeHostMedian(Long.MIN_VALUE).orElseThrow().lowerMillis(),
+              limitMillis,
+              Arrays.stream(offsetsMillis).max().orElseThrow());
+    }
     return Math.min(
         limitMillis,
         computeHostMedian(entryOffsetMillis - MAX_START_LEAD_MILLIS)

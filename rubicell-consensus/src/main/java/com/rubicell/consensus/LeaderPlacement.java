@@ -78,7 +78,8 @@ final class LeaderPlacement {
             probeNanos,
             Math.max(
                 majorityMillisByReplica[state.self],
-                nowNanos < penaltyEndNanos ? penaltyMillis : 0)),
+                nowNanos < penaltyEndNanos ? penaltyMillis : 0),
+            state.environment.getWallClockMillis()),
         peer -> true);
   }
 

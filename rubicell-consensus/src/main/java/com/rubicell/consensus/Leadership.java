@@ -32,6 +32,7 @@ final class Leadership {
   private final Runnable commitListener;
   private final long term;
   private final long termStartIndex;
+  private final long startNanos;
   private final long[] matchIndexes;
   private final long[] respondedRounds;
   private final long[] responseNanos;
@@ -60,11 +61,18 @@ final class Leadership {
     diskLow = new boolean[replicaCount];
     diskExhausted = new boolean[replicaCount];
     cannotLead = new boolean[replicaCount];
-    Arrays.fill(responseNanos, state.getRunningNanos());
+    startNanos = state.getRunningNanos();
+    Arrays.fill(responseNanos, startNanos);
   }
 
   long getTermStartIndex() {
     return termStartIndex;
+  }
+
+  /** Returns whether the term has lasted for longer than its first entry should take to apply. */
+  boolean isStartOverdue() {
+    return state.getRunningNanos() - startNanos
+        > QUORUM_TIMEOUT_FACTOR * state.options.electionTimeoutNanos();
   }
 
   /** Returns the position after which this leadership has committed none of its own entries. */
@@ -200,11 +208,7 @@ final class Leadership {
 
   private LeaderHeartbeat createHeartbeat(long heartbeatRound) {
     return new LeaderHeartbeat(
-        state.createSenderState(),
-        heartbeatRound,
-        pushedIndex,
-        state.log.getCommitIndex(),
-        state.archivedIndex);
+        state.createSenderState(), heartbeatRound, pushedIndex, state.log.getCommitIndex());
   }
 
   /** Counts {@code peer} toward check-quorum, but toward no commit or confirmation. */

@@ -117,7 +117,10 @@ final class Recovery {
               state.sendMessage(
                   peer,
                   new RecoveryResponse(
-                      state.createSenderState(), request.nonce(), state.getLastPosition())));
+                      state.createSenderState(),
+                      request.nonce(),
+                      state.getLastPosition(),
+                      state.environment.getWallClockMillis())));
     }
   }
 

@@ -18,14 +18,9 @@ public sealed interface ReplicaMessage extends Message {
    * @param incarnations its crash vector, which the receiver merges before it handles the message
    * @param isClockConfirmed whether {@code wallClockMillis}, which is slewed, agrees with journal
    *     time
-   * @param hostClockLeadMillis how far its host's wall clock is ahead of {@code wallClockMillis}
    */
   record SenderState(
-      long term,
-      long[] incarnations,
-      long wallClockMillis,
-      @Since(2) boolean isClockConfirmed,
-      @Since(3) long hostClockLeadMillis) {}
+      long term, long[] incarnations, long wallClockMillis, @Since(2) boolean isClockConfirmed) {}
 
   /** Keeps the wall clocks of all replicas known to each other. */
   @MessageId(100)
@@ -48,9 +43,14 @@ public sealed interface ReplicaMessage extends Message {
   @MessageId(102)
   record RecoveryRequest(SenderState sender, long nonce) implements ReplicaMessage {}
 
-  /** Sent once the crash vector of the request is durable. */
+  /**
+   * Sent once the crash vector of the request is durable.
+   *
+   * @param hostClockMillis the unslewed wall clock
+   */
   @MessageId(103)
-  record RecoveryResponse(SenderState sender, long nonce, LogPosition lastPosition)
+  record RecoveryResponse(
+      SenderState sender, long nonce, LogPosition lastPosition, @Since(3) long hostClockMillis)
       implements ReplicaMessage {}
 
   /** Asks for a vote in the sender's term or, with {@code preVote}, for support for the next. */
@@ -62,18 +62,9 @@ public sealed interface ReplicaMessage extends Message {
   @MessageId(105)
   record VoteGrant(SenderState sender, long nonce) implements ReplicaMessage {}
 
-  /**
-   * Asserts leadership. A {@code round} of 0 only announces a commit and needs no response.
-   *
-   * @param archivedIndex for a follower whose disk is too full for the entry that states it
-   */
+  /** Asserts leadership. A {@code round} of 0 only announces a commit and needs no response. */
   @MessageId(106)
-  record LeaderHeartbeat(
-      SenderState sender,
-      long round,
-      long lastIndex,
-      long commitIndex,
-      @Since(3) long archivedIndex)
+  record LeaderHeartbeat(SenderState sender, long round, long lastIndex, long commitIndex)
       implements ReplicaMessage {}
 
   /**
@@ -173,9 +164,14 @@ public sealed interface ReplicaMessage extends Message {
   @MessageId(120)
   record FinalCommitIndex(SenderState sender, LogPosition position) implements ReplicaMessage {}
 
-  /** Asks for a {@link RoundTripEcho}, and reports the sender's round trip to a majority. */
+  /**
+   * Asks for a {@link RoundTripEcho}, and reports the sender's round trip to a majority.
+   *
+   * @param hostClockMillis the unslewed wall clock
+   */
   @MessageId(121)
-  record RoundTripProbe(SenderState sender, long probeNanos, int majorityMillis)
+  record RoundTripProbe(
+      SenderState sender, long probeNanos, int majorityMillis, @Since(3) long hostClockMillis)
       implements ReplicaMessage {}
 
   /** Answers a {@link RoundTripProbe}. */
@@ -186,6 +182,11 @@ public sealed interface ReplicaMessage extends Message {
   @MessageId(123)
   record ForwardedRoundTrips(SenderState sender, NodeId client, int[] roundTripsMillis)
       implements ReplicaMessage {}
+
+  /** For a follower whose disk is too full for the entry that states {@code archivedIndex}. */
+  @Since(3)
+  @MessageId(126)
+  record ArchivedIndexNotice(SenderState sender, long archivedIndex) implements ReplicaMessage {}
 
   /** Asks a candidate or leader to journal the assertion under which the sender recovered. */
   @MessageId(140)

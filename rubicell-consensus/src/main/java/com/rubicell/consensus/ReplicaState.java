@@ -32,9 +32,6 @@ final class ReplicaState {
   /** While {@link ChainCheck} runs, no {@link ReplicaMessage} is sent or handled. */
   boolean isChainVerified = true;
 
-  /** The highest index that is known to be verified in the archive. */
-  long archivedIndex;
-
   private final List<NodeId> peers;
   private ReplicaRole role = ReplicaRole.RECOVERING;
   private int leader = NO_REPLICA;
@@ -152,13 +149,11 @@ final class ReplicaState {
   }
 
   SenderState createSenderState() {
-    long localMillis = clock.getLocalTimeMillis();
     return new SenderState(
         getTerm(),
         log.getVoterState().incarnations(),
-        localMillis,
-        clock.isConfirmed(),
-        environment.getWallClockMillis() - localMillis);
+        clock.getLocalTimeMillis(),
+        clock.isConfirmed());
   }
 
   /** Replacing a busy leader would not help, because its successor has the same work to do. */

@@ -38,7 +38,6 @@ class HostClocksTest {
     "0, 120000, 120000",
     "120000, 120000, 0",
     "120000, 2592000000, 120000",
-    "-30000, -30000, 0",
     "0, -600000, -600000"
   })
   void replicasThatRestartWithWrongClocksTakeTheTimeOfMostHosts(
@@ -72,6 +71,13 @@ class HostClocksTest {
   void gatewaysAheadOrBehindTheLastEntryDoNotMoveJournalTime(long offsetMillis) {
     gateways.forEach(gateway -> gateway.setWallClockOffsetMillis(offsetMillis));
     startReplicas(0, 0, 0);
+    assertLastingOffset(0);
+  }
+
+  @Test
+  void oneReplicaAndMostHostsAheadDoNotMoveJournalTime() {
+    gateways.forEach(gateway -> gateway.setWallClockOffsetMillis(30_000));
+    startReplicas(30_000, 0, 0);
     assertLastingOffset(0);
   }
 

@@ -141,7 +141,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
       if (status.lacksRecoveryQuorum(node)) {
         System.out.println(
             name
-                + " cannot recover, because too few of its peers are running; start them, or see 'rubicell cluster resume --help'");
+                + " cannot recover, because too few of its peers are running with their data; start them, or see 'rubicell cluster resume --help' and 'rubicell restore --help'");
       }
       if (status.isIsolated(node)) {
         System.out.println(name + " is cut off from a majority of the dispatch replicas");

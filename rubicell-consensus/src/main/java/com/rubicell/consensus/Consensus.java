@@ -219,6 +219,7 @@ final class Consensus {
         electionCount,
         isLagging(),
         log.isDiskExhausted(),
+        log.getVoterState().blank(),
         peerLinks.getHealth());
   }
 
@@ -481,7 +482,7 @@ final class Consensus {
     if (leadership == null
         || !(retiring
             || state.log.isDiskLow()
-            || (!established && applier.hasBacklog() && leadership.isStartOverdue())
+            || (leadership.isStartOverdue() && (established ? isLagging() : applier.hasBacklog()))
             || exceedsPendingLimit(state.log.getDurableIndex()))) {
       return;
     }
@@ -665,7 +666,7 @@ final class Consensus {
             reportedMatchIndex,
             state.log.isDiskLow(),
             entryDelay.getDelayMillis(state.getRunningNanos()),
-            retiring || applier.hasBacklog(),
+            retiring || applier.hasBacklog() || isLagging(),
             state.log.isDiskExhausted()));
   }
 

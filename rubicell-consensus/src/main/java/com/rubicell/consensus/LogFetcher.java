@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class LogFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFetcher.class);
 
+  /** After this many requests without a response, the source may be unable to read the entry. */
+  private static final int MAX_LOST_REQUEST_COUNT = 3;
+
   private final ReplicaState state;
   private final TransferRequest request;
 
@@ -31,14 +34,24 @@ final class LogFetcher {
 
   private long probeNanos;
   private int probedLeader;
+  private int lostRequestCount;
+  private int fallbackPeer;
 
   LogFetcher(ReplicaState state, TransferRequest request) {
     this.state = state;
     this.request = request;
   }
 
-  /** Starts pulling from {@code peer}, unless a response from it may be on its way. */
-  void requestEntries(int peer) {
+  /**
+   * Starts pulling from {@code preferredPeer}, unless a response may be on its way. While requests
+   * are lost, it tries each peer in turn.
+   */
+  void requestEntries(int preferredPeer) {
+    boolean usesFallback = lostRequestCount == MAX_LOST_REQUEST_COUNT;
+    if (usesFallback && request.isOutstanding() && request.isOverdue() && !request.isInProgress()) {
+      recordLostRequest();
+    }
+    int peer = usesFallback ? fallbackPeer : preferredPeer;
     if (request.isOutstanding() && peer == request.getSource()) {
       request.probeIfOverdue();
     } else {
@@ -56,9 +69,19 @@ final class LogFetcher {
   }
 
   void handleTransferEnd(long nonce) {
-    request.handleProbeAnswer(nonce);
+    if (request.hasNonce(nonce)) {
+      recordLostRequest();
+    }
     if (probeNonce != 0 && nonce == probeNonce) {
       requestEntries(probedLeader);
+    }
+  }
+
+  private void recordLostRequest() {
+    request.finish();
+    lostRequestCount = Math.min(lostRequestCount + 1, MAX_LOST_REQUEST_COUNT);
+    if (lostRequestCount == MAX_LOST_REQUEST_COUNT) {
+      fallbackPeer = state.getNextPeer(fallbackPeer);
     }
   }
 
@@ -74,6 +97,7 @@ final class LogFetcher {
   private void finishRequest() {
     request.finish();
     retryIndex = 0;
+    lostRequestCount = 0;
   }
 
   private boolean canAppend() {

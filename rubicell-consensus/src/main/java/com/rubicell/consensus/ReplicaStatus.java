@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param electionCount the elections that this process has won
  * @param isLagging whether entries that committed seconds ago are not yet synced and applied
  * @param isDiskExhausted whether the disk is too full for any further entry
+ * @param isBlank whether it started on an empty disk and has not recovered since
  * @param peerLinks how this replica reaches the others
  */
 public record ReplicaStatus(
@@ -26,6 +27,7 @@ public record ReplicaStatus(
     long electionCount,
     boolean isLagging,
     boolean isDiskExhausted,
+    boolean isBlank,
     LinkHealth peerLinks) {
   /**
    * Returns whether the replica has recovered, exchanges messages with a leader in both directions,

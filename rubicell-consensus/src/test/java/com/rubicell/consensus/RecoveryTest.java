@@ -15,6 +15,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -265,6 +266,42 @@ class RecoveryTest {
     settler.send(replica.nodeId, new SnapshotServer.Request(0));
     cluster.runForMillis(100);
     assertEquals(List.of(0L), snapshotIndexes);
+  }
+
+  @Test
+  void bareMajorityResumesAfterARestartWithoutAnAdministrator() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    restartWithOnePeerDown(cluster);
+    KnownIssue.expectFailure(
+        "a restart in a bare majority stops the journal until cluster resume",
+        () -> assertEquals(1, cluster.getLeaders().size()));
+  }
+
+  /** The second execution of journal/bug-restart-in-bare-majority.md. */
+  @Test
+  void leaderThatKeptRunningCannotVouchForADiskThatMatchesItsOwn() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    cluster.commitEntries(5);
+    cluster.runUntil(cluster::isConverged);
+    cluster.runForMillis(100);
+    SimulatedReplica leader = cluster.waitForLeader();
+    SimulatedReplica restarted = cluster.getPeer(leader, 1);
+    SimulatedReplica stopped = cluster.getPeer(leader, 2);
+    SimulatedDisk oldDisk = restarted.disk.copyImage();
+    cluster.network.isolateNodes(List.of(leader.nodeId));
+    cluster.runForMillis(1_000);
+    cluster.commitEntries(1);
+    stopped.losePower();
+    restarted.restartWith(oldDisk);
+    cluster.network.unblockAllLinks();
+    cluster.runForMillis(30_000);
+
+    assertEquals(leader.getStatus().term(), restarted.getStatus().term());
+    assertEquals(leader.getStatus().lastIndex(), restarted.getStatus().lastIndex());
+    assertTrue(leader.getStatus().lastIndex() < cluster.history.getLastIndex());
+    assertEquals(List.of(), cluster.getLeaders());
+    stopped.restart();
+    cluster.runUntil(cluster::isConverged);
   }
 
   private static SimulatedReplica restartWithOnePeerDown(SimulatedCluster cluster) {

@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageFaultTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
@@ -123,6 +125,34 @@ class StorageFaultTest {
     assertThrows(
         ReplicaDirectory.DeletedEntryException.class,
         () -> ReplicaDirectory.scanEntries(replica.disk, 1, 300, _ -> {}));
+  }
+
+  @ParameterizedTest(name = "emptyDisk={0}")
+  @ValueSource(booleans = {false, true})
+  void copiesFromAnotherPeerIfTheLeaderCannotReadAnArchivedEntry(boolean emptyDisk) {
+    SimulatedReplica leader = cluster.waitForLeader();
+    SimulatedReplica lagging = cluster.getPeer(leader, 2);
+    cluster.runUntil(cluster::isConverged);
+    cluster.network.isolateNodes(List.of(lagging.nodeId));
+    cluster.commitEntries(300);
+    cluster.getPeer(leader, 1).getJournal().setArchivedIndex(200);
+    cluster.runForMillis(1_500);
+    leader.disk.corruptByte(listFiles(leader, "segment").get(3), 20);
+
+    cluster.network.unblockAllLinks();
+    if (emptyDisk) {
+      lagging.restartWith(new SimulatedDisk(cluster.simulation));
+    }
+    cluster.runUntil(cluster::isConverged);
+  }
+
+  @Test
+  void leaderWhoseDiskHangsHandsOverAlthoughFewBytesArePending() {
+    SimulatedReplica leader = cluster.waitForLeader();
+    leader.disk.setLatency(Duration.ofHours(1), Duration.ofHours(1));
+    cluster.commitEntries(1);
+    cluster.runForMillis(3_000);
+    assertNotEquals(leader, cluster.waitForLeader());
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.List;
 
 /**
  * A step of the wall clocks of a dispatch majority, or of all nodes, that is undone within seconds.
+ * Then all dispatch replicas restart, a majority of them with clocks ahead.
  */
 final class ClockStep {
   /** Journal time follows the wall clocks by at most 1 ms in this many. */
@@ -34,5 +35,20 @@ final class ClockStep {
             duration.toNanos(), () -> nodes.forEach(node -> node.setWallClockOffsetMillis(0)));
     liveness.runUncheckedLoad(Duration.ofSeconds(3));
     liveness.checkService(description, duration.plusSeconds(15), _ -> true);
+    restartWithMajorityAhead(context, replicas, liveness);
+  }
+
+  private static void restartWithMajorityAhead(
+      RunContext context, List<ReplicaNode> replicas, LivenessChecker liveness) {
+    long offsetMillis = 10_000L << context.getRandom().nextInt(19);
+    String description = "restart with a dispatch majority " + offsetMillis + " ms ahead";
+    context.traceEvent(() -> "fault " + description);
+    replicas
+        .subList(replicas.size() / 2, replicas.size())
+        .forEach(replica -> replica.setWallClockOffsetMillis(offsetMillis));
+    replicas.forEach(ReplicaNode::restartProcess);
+    liveness.runUncheckedLoad(Duration.ofSeconds(5));
+    liveness.checkService(description, Duration.ofSeconds(15), _ -> true);
+    replicas.forEach(replica -> replica.setWallClockOffsetMillis(0));
   }
 }

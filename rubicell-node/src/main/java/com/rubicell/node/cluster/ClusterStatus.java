@@ -127,13 +127,14 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
 
   /**
    * Returns whether {@code node} is recovering, and too few of its peers are running for that to
-   * end.
+   * end. A peer on an empty disk does not count.
    */
   public boolean lacksRecoveryQuorum(NodeId node) {
     List<NodeId> group = listGroup(node);
     return getReport(node).path("role").asText().equals("recovering")
         && group.stream()
                 .filter(peer -> !peer.equals(node) && !getReport(peer).isMissingNode())
+                .filter(peer -> !getReport(peer).path("empty_disk").asBoolean())
                 .count()
             <= group.size() / 2;
   }

@@ -113,6 +113,7 @@ public final class Replicas {
     STATUS_FIELDS.forEach((name, field) -> details.put(name, field.applyAsLong(status)));
     details.put("lagging", status.isLagging());
     details.put("disk_exhausted", status.isDiskExhausted());
+    details.put("empty_disk", status.isBlank());
     return new NodeStatus(status.isReady(), details);
   }
 

@@ -27,6 +27,23 @@ class ClusterStatusTest {
     return new ClusterStatus(reports);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aPeerOnAnEmptyDiskDoesNotCountTowardARecoveryQuorum(boolean hasEmptyDisk) {
+    var recovering = JsonNodeFactory.instance.objectNode().put("role", "recovering");
+    NodeId node = NodeId.parse("dispatch-0");
+    var status =
+        new ClusterStatus(
+            Map.of(
+                node,
+                recovering,
+                NodeId.parse("dispatch-1"),
+                recovering,
+                NodeId.parse("dispatch-2"),
+                recovering.deepCopy().put("empty_disk", hasEmptyDisk)));
+    assertEquals(hasEmptyDisk, status.lacksRecoveryQuorum(node));
+  }
+
   @Test
   void aReplicaIsSafeToStopOnlyIfItsOwnShardKeepsAMajority() {
     var status =

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.journal.disk.Disk;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -31,6 +33,18 @@ class FileDiskTest {
       assertArrayEquals(new byte[] {0, 1, 2}, disk.read("target", 4, 100));
       assertEquals(0, disk.read("target", 50, 100).length);
       assertEquals(0, disk.read("source", 0, 100).length);
+    }
+  }
+
+  @Test
+  void createsAnOpenFileAgainOnceAReadHasFoundItMissing(@TempDir Path directory)
+      throws IOException {
+    try (FileDisk disk = new FileDisk(directory, Runnable::run)) {
+      disk.writeDurably("log", 0, List.of(new byte[] {1}));
+      Files.delete(directory.resolve("log"));
+      assertEquals(0, disk.read("log", 0, 10).length);
+      disk.writeDurably("log", 0, List.of(new byte[] {1}));
+      assertArrayEquals(new byte[] {1}, disk.read("log", 0, 10));
     }
   }
 

@@ -20,4 +20,4 @@ None measured. The median is computed for each message that a replica sends.
 
 ## Tests
 
-`JournalClockTest.replicaWhoseClockSteppedBackImposesNoTimeOnThoseThatRestart` and `replicaWithASlowMonotonicClockImposesNoTimeOnThoseThatRestart`.
+`JournalClockTest.replicaWhoseClockSteppedBackImposesNoTimeOnThoseThatRestart` and `replicaWithASlowWallClockImposesNoTimeOnThoseThatRestart`.

@@ -101,10 +101,12 @@ class JournalClockTest {
   }
 
   @Test
-  void replicaWithASlowMonotonicClockImposesNoTimeOnThoseThatRestart() {
+  void replicaWithASlowWallClockImposesNoTimeOnThoseThatRestart() {
     cluster.runForMillis(1_000);
-    cluster.replicas.getLast().getEnvironment().setClockDriftPpm(-80_000);
-    cluster.runForMillis(300_000);
+    for (int second = 1; second <= 300; second++) {
+      setOffset(List.of(cluster.replicas.getLast()), -40L * second);
+      cluster.runForMillis(1_000);
+    }
     cluster.replicas.subList(0, 4).forEach(SimulatedReplica::losePower);
     cluster.runForMillis(10_000);
     restartReplicas(cluster.replicas.subList(0, 4), 0);

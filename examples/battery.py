@@ -22,7 +22,8 @@ from paho.mqtt.properties import Properties
 Record = dict[str, Any]
 Address = tuple[str, int]
 
-SILENCE_TIMEOUT_MS = 6_000
+MIN_RESPONSE_TIMEOUT_S = 6
+MAX_RESPONSE_TIMEOUT_S = 24
 PING_AFTER_SILENCE_MS = 3_250
 PING_TIMEOUT_MS = 1_000
 STABLE_AGE_MS = 30_000
@@ -223,6 +224,8 @@ class Session:
         self.has_requested_credit = False
         self.was_refused = False
         self.started_ms = self.last_input_ms = self.last_ping_ms = get_uptime_ms()
+        # A gateway that is cut off still sends time records and probes, which are no response.
+        self.last_response_ms = self.started_ms
         self.readings_by_message_id: dict[int, list[Record]] = {}
         self.client = ReasonCodeClient(protocol=mqtt.MQTTv5)
         self.client.on_connect = lambda client, *_: client.subscribe("v1/json/#")
@@ -239,17 +242,21 @@ class Session:
                 keyfile=str(credentials_directory / "key.pem"),
             )
 
-    def run_until_closed(self, host: str, port: int, battery_id: str) -> None:
+    def run_until_closed(
+        self, host: str, port: int, battery_id: str, timeout_s: int
+    ) -> None:
         self.client.username_pw_set(f"battery:{battery_id}")
         properties = Properties(PacketTypes.CONNECT)
         properties.RequestProblemInformation = 1
         try:
-            self.client.connect(host, port, properties=properties)
+            # Paho also takes the keep-alive as the timeout of its TLS handshake.
+            self.client.connect(host, port, timeout_s, properties=properties)
+            self.last_response_ms = get_uptime_ms()
             connection = cast(socket.socket, self.client.socket())
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while (
                 self.client.loop(timeout=0.02) == mqtt.MQTT_ERR_SUCCESS
-                and get_uptime_ms() - self.last_input_ms < SILENCE_TIMEOUT_MS
+                and get_uptime_ms() - self.last_response_ms < timeout_s * 1000
                 and self.check_liveness()
             ):
                 self.send_reports()
@@ -303,7 +310,7 @@ class Session:
     def handle_puback(self, message_id: int) -> None:
         readings = self.readings_by_message_id.pop(message_id, [])
         if readings:
-            self.last_input_ms = get_uptime_ms()
+            self.last_input_ms = self.last_response_ms = get_uptime_ms()
             if self.client.puback_reason_code not in COMMITTED_REASON_CODES:
                 self.battery.backlog += readings
 
@@ -324,6 +331,7 @@ class Session:
             self.is_ready = True
             return battery.create_status()
         if record_type == "setpoint":
+            self.last_response_ms = get_uptime_ms()
             result = battery.apply_setpoint(record)
             print(
                 f"setpoint {record['setpoint_index']} {result}: {record['profile']}",
@@ -333,6 +341,7 @@ class Session:
         if record_type == "renewal":
             if not battery.renew_lease(record):
                 return create_confirmation(record, "hold_until_ms", "expired")
+            self.last_response_ms = get_uptime_ms()
         elif record_type == "failover":
             if any(map(is_listening, self.alternatives)):
                 self.client.disconnect()
@@ -368,6 +377,7 @@ def main() -> None:
 
     battery = Battery(arguments.charge_wh)
     backoff_limit_s = 1.0
+    timeout_s = MIN_RESPONSE_TIMEOUT_S
     for index, (host, port_number) in itertools.cycle(enumerate(gateways)):
         connect_at_ms = get_uptime_ms() + random.uniform(0, backoff_limit_s) * 1000
         while get_uptime_ms() < connect_at_ms:
@@ -376,7 +386,13 @@ def main() -> None:
                 battery.backlog.append(reading)
         next_gateways = (gateways[index + 1 :] + gateways[:index])[:2]
         session = Session(battery, arguments.credentials, next_gateways)
-        session.run_until_closed(host, port_number, arguments.battery_id)
+        session.run_until_closed(host, port_number, arguments.battery_id, timeout_s)
+        was_stable = session.last_response_ms - session.started_ms > STABLE_AGE_MS
+        timeout_s = (
+            MIN_RESPONSE_TIMEOUT_S
+            if was_stable
+            else min(2 * timeout_s, MAX_RESPONSE_TIMEOUT_S)
+        )
         max_backoff_s = MAX_REFUSAL_BACKOFF_S if session.was_refused else MAX_BACKOFF_S
         backoff_limit_s = (
             1.0 if session.is_ready else min(2 * backoff_limit_s, max_backoff_s)

@@ -3,9 +3,11 @@ package com.rubicell.gateway;
 import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.metering.ReadingUploader;
 import com.rubicell.model.battery.ProtocolLimits;
+import com.rubicell.security.Identity;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 
@@ -23,6 +25,12 @@ final class CreditScheduler {
   /** Unused credit returns to the pool after this time. */
   private static final int CREDIT_TIMEOUT_MILLIS = 3000;
 
+  /** About a second of a 16 kbit/s link. */
+  private static final int MIN_CREDIT = 25;
+
+  /** A timeout does not show how narrow the link is, and each one may cost a connection. */
+  private static final int TIMEOUT_REDUCTION_FACTOR = 16;
+
   /** The queue of hubs, whose readings may be for any shard. */
   private static final int ALL_SHARDS = -1;
 
@@ -31,19 +39,29 @@ final class CreditScheduler {
     int outstandingCount;
   }
 
-  private record Credit(CreditQueue queue, int readingCount, long grantMillis) {}
+  private record Credit(CreditQueue queue, int grantedCount, int readingCount, long grantMillis) {}
 
   private final Map<Integer, CreditQueue> queueByShard = new TreeMap<>();
   private final SequencedMap<DeviceConnection, Credit> credits = new LinkedHashMap<>();
   private final Map<DeviceConnection, CreditWindow> windowsByHub = new HashMap<>();
   private final Map<DeviceConnection, Long> resumeMillisByHub = new HashMap<>();
 
+  /**
+   * The credit of clients that could not use a whole message's in time. Their statuses queue behind
+   * it until they reconnect, so the limit outlasts a connection.
+   */
+  private final Map<Identity, Integer> limitByIdentity = new HashMap<>();
+
   /** Negative after a credit that exceeded the rest of its tick's limit. */
   private int tickAllowance;
 
   /** A connection has at most one request or credit, so this replaces an earlier one. */
-  void requestCredit(DeviceConnection connection, int readingCount) {
+  void requestCredit(DeviceConnection connection, int requestedCount) {
     withdrawRequest(connection);
+    int readingCount =
+        Math.min(
+            requestedCount,
+            limitByIdentity.getOrDefault(connection.getDevice().identity, Integer.MAX_VALUE));
     if (readingCount == 0) {
       return;
     }
@@ -77,7 +95,11 @@ final class CreditScheduler {
     if (credit != null && readingCount < credit.readingCount()) {
       credits.put(
           connection,
-          new Credit(credit.queue(), credit.readingCount() - readingCount, credit.grantMillis()));
+          new Credit(
+              credit.queue(),
+              credit.grantedCount(),
+              credit.readingCount() - readingCount,
+              credit.grantMillis()));
       credit.queue().outstandingCount -= readingCount;
     } else if (credit != null) {
       finishCredit(connection, nowMillis - credit.grantMillis());
@@ -113,7 +135,7 @@ final class CreditScheduler {
       }
       if (!resumeMillisByHub.containsKey(connection)) {
         queue.requests.remove(connection);
-        credits.put(connection, new Credit(queue, readingCount, nowMillis));
+        credits.put(connection, new Credit(queue, readingCount, readingCount, nowMillis));
         tickAllowance -= readingCount;
         queue.outstandingCount += readingCount;
         connection.sendCredit(readingCount);
@@ -136,10 +158,26 @@ final class CreditScheduler {
   }
 
   private void finishCredit(DeviceConnection connection, long durationMillis) {
+    updateLimit(
+        connection.getDevice().identity,
+        Objects.requireNonNull(credits.get(connection)).grantedCount(),
+        durationMillis);
     releaseCredit(connection);
     CreditWindow window = windowsByHub.get(connection);
     if (window != null) {
       window.recordDuration(durationMillis, connection.getDevice().getSessionCount());
+    }
+  }
+
+  private void updateLimit(Identity identity, int grantedCount, long durationMillis) {
+    // A hub's larger credits are left to its CreditWindow.
+    if (durationMillis >= CREDIT_TIMEOUT_MILLIS
+        && grantedCount < 2 * ProtocolLimits.MESSAGE_READING_COUNT) {
+      limitByIdentity.put(identity, Math.max(MIN_CREDIT, grantedCount / TIMEOUT_REDUCTION_FACTOR));
+    } else if (durationMillis < CREDIT_TIMEOUT_MILLIS / 2) {
+      limitByIdentity.computeIfPresent(
+          identity,
+          (_, limit) -> 2 * limit < ProtocolLimits.MESSAGE_READING_COUNT ? 2 * limit : null);
     }
   }
 

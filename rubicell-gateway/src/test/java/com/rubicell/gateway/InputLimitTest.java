@@ -70,6 +70,28 @@ class InputLimitTest {
         fixture.gateway.getUploader().getStatistics().committedCount());
   }
 
+  @ParameterizedTest
+  @CsvSource({"battery:b1", "hub:h1"})
+  void reducesTheCreditOfAClientWhoseLinkIsTooNarrowForIt(String identity) {
+    JsonClient client = JsonClient.connectSubscriber(fixture, identity);
+    assertEquals(2000, requestCredit(client));
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+    client.disconnect();
+
+    client = JsonClient.connectSubscriber(fixture, identity);
+
+    for (int expectedCount : new int[] {125, 250, 500, 1000, 2000}) {
+      assertEquals(expectedCount, requestCredit(client));
+      client.sendBytes(
+          client.encodePublish("v1/json/backlog", formatReadings(0, endSecond, expectedCount)));
+    }
+  }
+
+  private static int requestCredit(JsonClient client) {
+    client.sendReport("{'type':'credit_request','reading_count':2000}");
+    return client.awaitEvent("credit").get("reading_count").asInt();
+  }
+
   @Test
   void chargesAttachmentsAlthoughEachIsAnswered() {
     JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.SimulatedNetwork.MessageFilter;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,30 @@ class ReadingRetentionTest {
     assertEquals(second + 5, battery.awaitEvent("reading_refused").get("second").asLong());
     assertEquals(second + 15, battery.awaitEvent("reading_refused").get("second").asLong());
     assertEquals(3, countCommittedReadings());
+  }
+
+  @Test
+  void stopsASetpointThatExceedsALoweredRating() {
+    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+    battery.sendReport("{'type':'status','boot_id':7,'uptime_ms':1000,'soc_wh':7000}");
+    battery.runSeconds(2);
+    fixture.dispatchPower(4000);
+    battery.awaitEvent("setpoint");
+    while (battery.findEvent("renewal").isPresent()) {
+      battery.awaitEvent("renewal");
+    }
+
+    setRating(3000);
+
+    battery.runSeconds(1);
+    KnownIssue.expectFailure(
+        "a battery keeps a setpoint above its lowered rating, and those readings are refused",
+        () ->
+            assertEquals(
+                Optional.of(0L),
+                battery
+                    .findEvent("renewal")
+                    .map(renewal -> renewal.get("hold_until_ms").asLong())));
   }
 
   @Test

@@ -101,7 +101,8 @@ public final class BatteryClient {
    * Creates a client that is not yet connected.
    *
    * @param devices the batteries, whose positions in the list are their slots
-   * @param failureListener receives a description of each failed connection or rejected message
+   * @param failureListener receives a description of each failed connection, rejected message,
+   *     invalid status and exception of a device
    */
   public BatteryClient(
       EventLoop eventLoop,
@@ -185,6 +186,8 @@ public final class BatteryClient {
    * Queues a reading for the next report.
    *
    * @return false if the slot's backlog is full, so that the caller must keep the reading
+   * @throws IllegalArgumentException if the protocol cannot carry {@code second} or {@code
+   *     instructionIndex}
    */
   public boolean addReading(int slot, long second, int energyJoules, long instructionIndex) {
     boolean hasRoom = store.countBacklog(slot) < MAX_BACKLOG_READING_COUNT;
@@ -265,6 +268,10 @@ public final class BatteryClient {
         options.identity() + " at " + selector.getCurrent() + ": " + description);
   }
 
+  void reportDeviceFailure(int slot, RuntimeException cause) {
+    reportFailure("the device of slot " + slot + " failed: " + cause);
+  }
+
   /** Returns whether {@code source} is the connection that sends readings. */
   boolean isPrimary(GatewayConnection source) {
     return source.equals(connection);
@@ -284,7 +291,11 @@ public final class BatteryClient {
 
   void handleSlotDetached(GatewayConnection source, int slot) {
     if (!isAttachedElsewhere(source, slot)) {
-      devices.get(slot).handleDetached();
+      try {
+        devices.get(slot).handleDetached();
+      } catch (RuntimeException e) {
+        reportDeviceFailure(slot, e);
+      }
     }
   }
 
@@ -501,7 +512,11 @@ public final class BatteryClient {
     }
     reportedSecond = second;
     for (int slot = 0; slot < devices.size(); slot++) {
-      devices.get(slot).collectReadings();
+      try {
+        devices.get(slot).collectReadings();
+      } catch (RuntimeException e) {
+        reportDeviceFailure(slot, e);
+      }
     }
     if (connection != null && connection.isEstablished()) {
       connection.sendReport();

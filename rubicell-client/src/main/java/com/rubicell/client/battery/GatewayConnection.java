@@ -1,5 +1,7 @@
 package com.rubicell.client.battery;
 
+import static com.rubicell.model.dispatch.Fields.requireRange;
+
 import com.rubicell.model.battery.CommandHandler;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.Continuation;
@@ -10,6 +12,7 @@ import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.battery.ReportWriter;
 import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.battery.Topic;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.mqtt.MqttConnection;
@@ -432,15 +435,23 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     }
   }
 
+  /** The gateway drops the records after an invalid one, so such a status is omitted. */
   private void writeStatus(int slot) {
     BatteryDevice device = devices.get(slot);
-    prepareRecord()
-        .writeStatus(
-            slot,
-            device.getBootId(),
-            device.getUptimeMillis(),
-            device.getStateOfChargeWattHours(),
-            device.getStatusExtension());
+    try {
+      long uptimeMillis = device.getUptimeMillis();
+      int chargeWattHours = device.getStateOfChargeWattHours();
+      StatusExtension extension = device.getStatusExtension();
+      requireRange("uptime_ms", uptimeMillis, 0, ProtocolLimits.MAX_SAFE_INTEGER);
+      requireRange("soc_wh", chargeWattHours, 0, Integer.MAX_VALUE);
+      requireRange("max_charge_w", extension.maxChargeWatts(), 0, Integer.MAX_VALUE);
+      requireRange("max_discharge_w", extension.maxDischargeWatts(), 0, Integer.MAX_VALUE);
+      requireRange("features", extension.features(), 0, Integer.MAX_VALUE);
+      prepareRecord()
+          .writeStatus(slot, device.getBootId(), uptimeMillis, chargeWattHours, extension);
+    } catch (RuntimeException e) {
+      client.reportDeviceFailure(slot, e);
+    }
   }
 
   private void requestAttachment(int slot) {

@@ -43,6 +43,7 @@ class BatteryClientTest {
 
   private final EmbeddedChannel loop = new EmbeddedChannel();
   private final List<String> events = new ArrayList<>();
+  private final List<String> failures = new ArrayList<>();
   private final List<Boolean> attachmentChanges = new ArrayList<>();
   private final List<InetSocketAddress> attempts = new ArrayList<>();
   private final BatteryClient client =
@@ -55,8 +56,11 @@ class BatteryClientTest {
               PayloadFormat.JSON,
               this::openStream),
           List.of(new RecordingDevice()),
-          _ -> {});
+          failures::add);
   private RecordingStream stream;
+  private int chargeWattHours = 5000;
+  private Runnable collector = () -> {};
+  private Runnable detachmentListener = () -> {};
   private boolean closesNewStreams;
   private boolean refusesConnections;
 
@@ -120,6 +124,42 @@ class BatteryClientTest {
     sendAcknowledgement(1, 0x83);
 
     assertEquals(List.of("acknowledged 11", "in_future 12", "in_future 12"), events);
+  }
+
+  @Test
+  void omitsAStatusThatWouldInvalidateItsMessage() {
+    chargeWattHours = -1;
+    client.addReading(0, 11, 100, 0);
+
+    runSeconds(2);
+
+    assertTrue(stream.hasSent("'second':11"));
+    assertFalse(stream.hasSent("'soc_wh':-1"));
+    assertTrue(failures.getFirst().contains("soc_wh"), failures::toString);
+  }
+
+  @Test
+  void keepsReportingAfterADeviceThrows() {
+    collector = () -> client.addReading(0, 11, 100, -1);
+    runSeconds(2);
+
+    collector = () -> client.addReading(0, 12, 100, 0);
+    runSeconds(2);
+
+    assertTrue(stream.hasSent("'second':12"));
+    assertTrue(failures.getFirst().contains("-1"), failures::toString);
+  }
+
+  @Test
+  void reconnectsAfterADeviceThrowsOnDetachment() {
+    detachmentListener =
+        () -> {
+          throw new IllegalStateException("device failure");
+        };
+
+    stream.close();
+
+    runUntilAttemptCount(2);
   }
 
   @Test
@@ -507,7 +547,7 @@ class BatteryClientTest {
 
     @Override
     public int getStateOfChargeWattHours() {
-      return 5000;
+      return chargeWattHours;
     }
 
     @Override
@@ -521,7 +561,9 @@ class BatteryClientTest {
     }
 
     @Override
-    public void collectReadings() {}
+    public void collectReadings() {
+      collector.run();
+    }
 
     @Override
     public void handleAttached() {
@@ -531,6 +573,7 @@ class BatteryClientTest {
     @Override
     public void handleDetached() {
       attachmentChanges.add(false);
+      detachmentListener.run();
     }
 
     @Override

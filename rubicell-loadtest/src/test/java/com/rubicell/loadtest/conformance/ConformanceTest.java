@@ -134,7 +134,7 @@ final class ConformanceTest {
       value = {
         "round(self.energy_j) | -round(self.energy_j) | reports export as positive joules",
         "uptime_ms > setpoint[\"apply_by_ms\"] | False | discards a setpoint past apply_by_ms",
-        "SILENCE_TIMEOUT_MS = 6_000 | SILENCE_TIMEOUT_MS = 3_000 | stays on a gateway",
+        "timeout_s * 1000 | 3_000 | stays on a gateway",
         "qos=1 if readings else 0 | qos=0 | sent readings at QoS 0"
       })
   void failsADefectiveBattery(

@@ -64,6 +64,19 @@ class HubResendTest {
   }
 
   @Test
+  void keepsAHubWhoseLibraryIsBlockedByResendsForABatteryThatHasMoved() {
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    JsonClient hub = reconnectHub("b2", "b3");
+
+    hub.runSeconds(40);
+
+    assertEquals(List.of(), hub.takeReasonCodes());
+    KnownIssue.expectFailure(
+        "a hub whose window is full of resends that cannot be taken is disconnected every 30 s",
+        () -> assertTrue(hub.isOpen()));
+  }
+
+  @Test
   void staysConnectedWithAResendForABatteryThatHasMoved() {
     fixture.importRows(GatewayFixture.createRow("b2", "h2"));
     JsonClient hub = reconnectHub("b2", "b3");

@@ -1,5 +1,6 @@
 package com.rubicell.gateway;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Identity;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -92,6 +94,15 @@ class TlsHandshakeTest {
     assertTrue(
         failure.contains(":" + transport.getLocalPort()) && failure.contains("NO_SHARED_CIPHER"),
         failure);
+  }
+
+  @Test
+  void acceptsADeviceThatOffersOnlyRsaCipherSuites() {
+    socket.setEnabledCipherSuites(new String[] {"TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"});
+
+    KnownIssue.expectFailure(
+        "a device that offers only RSA cipher suites cannot connect",
+        () -> assertDoesNotThrow(socket::startHandshake));
   }
 
   private static final class CountingSocket extends Socket {

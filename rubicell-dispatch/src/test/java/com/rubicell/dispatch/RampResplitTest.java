@@ -11,8 +11,11 @@ import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RefusalReason;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RampResplitTest {
   private final BookingFixture fixture = new BookingFixture();
@@ -77,6 +80,26 @@ class RampResplitTest {
         RefusalReason.INSUFFICIENT_CAPACITY, createImmediateRamp("exceeds", 8 * 3_600_000, 40_000));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void followsARandomProfileWithFewResplits(long seed) {
+    var random = new SplittableRandom(seed);
+    int[] offsetsMillis =
+        IntStream.concat(
+                IntStream.of(0, 60_500),
+                random.ints(random.nextInt(7), 0, 12).map(i -> 500 + 5_000 * i))
+            .sorted()
+            .toArray();
+    Profile level =
+        bookProfile(offsetsMillis, random.longs(offsetsMillis.length, -40_000, 50_000).toArray());
+    int second = random.nextInt(5, 50);
+    fixture.runUntil(second);
+    excludeHalfOfNorth();
+    assertPowerFollows(level, Math.max(11, second + 1), 72, -20_000, 25_000);
+    DeliveryCounts counts = fixture.fetchStatus("ramp").delivery();
+    assertTrue(counts.applied() + counts.superseded() <= 50, counts::toString);
+  }
+
   @Test
   void keepsEveryBatteryInTheDirectionOfARampThroughZero() {
     IntStream.range(0, 10).forEach(i -> cluster.connectBattery("north-" + i, i < 5 ? 16_000 : 0));
@@ -120,8 +143,17 @@ class RampResplitTest {
       fixture.runUntil(second);
       long expectedWatts =
           Math.clamp(level.computeWatts(fixture.getNowMillis()), minWatts, maxWatts);
+      // A battery's time is known only to within a round trip.
+      long toleranceWatts =
+          20
+              + Math.abs(
+                  level.computeWatts(fixture.getNowMillis() + 20)
+                      - level.computeWatts(fixture.getNowMillis()));
       assertEquals(
-          (double) expectedWatts, (double) cluster.sumPowerWatts("north"), 50, "second " + second);
+          (double) expectedWatts,
+          (double) cluster.sumPowerWatts("north"),
+          (double) toleranceWatts,
+          "second " + second);
     }
   }
 }

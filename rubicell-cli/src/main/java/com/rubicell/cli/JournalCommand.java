@@ -175,7 +175,7 @@ public final class JournalCommand {
     while (entries.hasNext() && !output.checkError()) {
       Entry entry = entries.next();
       if (types == null
-          || types.stream().anyMatch(type -> type.getNumber() == entry.header().type())) {
+          || types.stream().anyMatch(type -> type.matchesHeaderType(entry.header().type()))) {
         output.println(EntryFormatter.formatJson(entry));
       }
     }

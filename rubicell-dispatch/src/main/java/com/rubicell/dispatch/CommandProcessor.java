@@ -20,7 +20,7 @@ import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.dispatch.ExclusionExpiry;
+import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.RatingRestatement;
@@ -307,7 +307,8 @@ final class CommandProcessor {
     }
     DispatchEntry entry =
         switch (change.action()) {
-          case EXCLUDE -> new BatteryExclusion(change.caller(), true, indexes);
+          case EXCLUDE ->
+              new ExclusionById(change.caller(), change.batteryIds(), change.untilMillis());
           case INCLUDE -> new BatteryExclusion(change.caller(), false, indexes);
           case RETIRE ->
               new BatteryRetirement(
@@ -319,10 +320,6 @@ final class CommandProcessor {
                               fleet.getBattery(index).plannedRegionIndex() != Battery.NO_REGION)
                       .toArray());
         };
-    if (change.untilMillis().isPresent()) {
-      log.appendEntry(entry, timeMillis);
-      entry = new ExclusionExpiry(change.untilMillis().get(), indexes);
-    }
     commitEntry(item, entry, timeMillis);
   }
 

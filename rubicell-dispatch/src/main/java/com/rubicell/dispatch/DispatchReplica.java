@@ -31,6 +31,7 @@ import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.EpochChange;
+import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.FleetChangeBatching;
 import com.rubicell.model.dispatch.FleetImportEnd;
@@ -350,6 +351,7 @@ public final class DispatchReplica implements StateMachine {
       }
       case FleetChangeBatching _ -> fleet.enableBatching();
       case BatteryExclusion exclusion -> fleet.applyExclusion(exclusion);
+      case ExclusionById exclusion -> fleet.applyExclusion(exclusion);
       case RevocationEntry revocation -> revocationListener.accept(revocation.getKey());
       case ArchiveProgress _ ->
           journal.setArchivedIndex(state.getArchivedIndex(JournalIds.DISPATCH));

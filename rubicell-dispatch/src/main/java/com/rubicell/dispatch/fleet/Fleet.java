@@ -4,6 +4,7 @@ import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetChangeBatching;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -25,6 +27,9 @@ import java.util.stream.IntStream;
 public final class Fleet {
   private final BatteryTable batteries;
   private final ExclusionTimers exclusionTimers;
+
+  /** The exclusion of each id whose enrolment a restore has lost. */
+  private final Map<String, ExclusionById> pendingExclusionById = new TreeMap<>();
 
   /** By battery index. It ends after the last battery that has had a reserve, or later. */
   private int[] reserveWattHours = {};
@@ -49,6 +54,7 @@ public final class Fleet {
       @Since(2) List<RegionAvailability> powerLimits,
       @Since(2) int[] reserveWattHours,
       @Since(2) List<ExclusionExpiry> exclusionExpiries,
+      @Since(3) List<ExclusionById> pendingExclusions,
       @Since(3) boolean isBatching) {
     public static final Snapshot EMPTY =
         new Snapshot(
@@ -58,6 +64,7 @@ public final class Fleet {
             List.of(),
             List.of(),
             new int[0],
+            List.of(),
             List.of(),
             false);
   }
@@ -81,6 +88,7 @@ public final class Fleet {
       }
     }
     plannedChanges.addAll(snapshot.plannedChanges());
+    snapshot.pendingExclusions().forEach(this::applyExclusion);
     applyPowerLimits(snapshot.powerLimits());
   }
 
@@ -97,6 +105,7 @@ public final class Fleet {
             .toList(),
         reserveWattHours.clone(),
         exclusionTimers.captureSnapshot(),
+        List.copyOf(pendingExclusionById.values()),
         isBatching);
   }
 
@@ -156,6 +165,8 @@ public final class Fleet {
               enrolment.enrolledFromSecond(),
               false,
               Battery.NOT_RETIRED));
+      Optional.ofNullable(pendingExclusionById.remove(battery.batteryId()))
+          .ifPresent(this::applyExclusion);
     }
   }
 
@@ -186,6 +197,27 @@ public final class Fleet {
       exclusionTimers.removeTimer(index);
       putBattery(index, battery.withExclusion(exclusion.excluded()));
     }
+  }
+
+  public void applyExclusion(ExclusionById exclusion) {
+    var indexes = new IntArrayList();
+    for (String batteryId : exclusion.batteryIds()) {
+      int index = findBatteryIndex(batteryId);
+      if (index >= 0) {
+        indexes.add(index);
+      } else {
+        pendingExclusionById.put(
+            batteryId,
+            new ExclusionById(exclusion.caller(), List.of(batteryId), exclusion.untilMillis()));
+      }
+    }
+    applyExclusion(new BatteryExclusion(exclusion.caller(), true, indexes.toIntArray()));
+    exclusion
+        .untilMillis()
+        .ifPresent(
+            untilMillis ->
+                exclusionTimers.applyExpiry(
+                    new ExclusionExpiry(untilMillis, indexes.toIntArray())));
   }
 
   public void planMove(BatteryMove move) {

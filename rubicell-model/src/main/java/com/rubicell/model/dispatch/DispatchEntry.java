@@ -56,7 +56,8 @@ public sealed interface DispatchEntry
         RatingRestatement,
         SystemPriceVersion,
         IdentityRevocation,
-        FleetChangeBatching {
+        FleetChangeBatching,
+        ExclusionById {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -50,7 +50,8 @@ public enum DispatchEntryType {
   EXCLUSION_EXPIRY(62, ExclusionExpiry.class),
   SEAL_DELAY(71, SealDelay.class),
   IDENTITY_REVOCATION(80, IdentityRevocation.class),
-  FLEET_CHANGE_BATCHING(46, FleetChangeBatching.class);
+  FLEET_CHANGE_BATCHING(46, FleetChangeBatching.class),
+  EXCLUSION_BY_ID(63, ExclusionById.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())
@@ -77,6 +78,12 @@ public enum DispatchEntryType {
 
   public int getNumber() {
     return number;
+  }
+
+  /** Returns whether a search for this type selects an entry with {@code headerType}. */
+  public boolean matchesHeaderType(int headerType) {
+    return headerType == number
+        || (this == BATTERY_EXCLUSION && headerType == EXCLUSION_BY_ID.number);
   }
 
   public boolean hasPayloadType(Class<?> type) {

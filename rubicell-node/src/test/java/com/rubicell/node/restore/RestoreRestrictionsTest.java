@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.Revocation;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,17 @@ class RestoreRestrictionsTest extends RestoreFixture {
         restoreEntries(ExclusionExpiry.class, false).stream()
             .map(ExclusionExpiry::untilMillis)
             .toList());
+  }
+
+  @Test
+  void repeatsTheExclusionOfABatteryWhoseEnrolmentIsLost() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    enrolBattery(1, List.of());
+    var exclusion = new ExclusionById("test", List.of("battery-1"), Optional.of(123L));
+    appendEntry(dispatchLog, 1, exclusion);
+    archiveRestrictions();
+
+    assertEquals(List.of(exclusion), restoreEntries(ExclusionById.class, false));
   }
 
   @Test

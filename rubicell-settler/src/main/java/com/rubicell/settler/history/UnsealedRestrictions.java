@@ -56,7 +56,7 @@ public final class UnsealedRestrictions {
                 switch (type) {
                   case BATTERY_EXCLUSION ->
                       RecordCodec.of(BatteryExclusion.class).decode(entry.payload()).excluded();
-                  case EXCLUSION_EXPIRY -> true;
+                  case EXCLUSION_BY_ID, EXCLUSION_EXPIRY -> true;
                   default -> type.hasPayloadType(RevocationEntry.class);
                 })
         .isPresent();

@@ -91,12 +91,7 @@ final class DispatchLeader {
     queries = new QueryProcessor(log, state, delivery, seals, transfers);
     resplits =
         new ResplitPlanner(
-            log,
-            state,
-            instructions.getAppendedSchedule(),
-            fleetChanges,
-            splitter,
-            delivery::getRegionOutput);
+            log, state, instructions.getAppendedSchedule(), fleetChanges, splitter, delivery);
     appendSetupEntries(settings, firstAlgorithmVersion);
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
   }

@@ -254,7 +254,7 @@ public final class DispatchFixture implements BatterySink {
                 StatusExtension.NONE));
   }
 
-  /** Connects a half-charged battery that reports its output each second. */
+  /** Connects a battery that reports its output each second. */
   void connectInverter(String batteryId, TestInverter inverter) {
     connectBattery(
         batteryId,
@@ -262,7 +262,11 @@ public final class DispatchFixture implements BatterySink {
         1000,
         (session, state) -> {
           gateway.recordStatus(
-              session, state.getBootId(), getUptimeMillis(), 8_000, inverter.extension);
+              session,
+              state.getBootId(),
+              getUptimeMillis(),
+              inverter.chargeWattHours,
+              inverter.extension);
           int joules = inverter.advanceSecond(getUptimeMillis());
           if (inverter.sendsReadings) {
             gateway.recordReading(

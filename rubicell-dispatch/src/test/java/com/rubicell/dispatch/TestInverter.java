@@ -13,6 +13,7 @@ final class TestInverter {
   IntUnaryOperator response = watts -> watts;
   StatusExtension extension = StatusExtension.NONE;
   boolean sendsReadings = true;
+  int chargeWattHours = 8_000;
   int outputWatts;
 
   private final ArrayDeque<Integer> delayedWatts = new ArrayDeque<>();

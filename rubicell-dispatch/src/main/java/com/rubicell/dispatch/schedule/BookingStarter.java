@@ -1,6 +1,8 @@
 package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.dispatch.split.ResplitPlanner;
@@ -21,11 +23,17 @@ public final class BookingStarter {
   private final DispatchState state;
   private final Schedule appendedSchedule;
   private final ResplitPlanner resplits;
+  private final DeliveryCoordinator delivery;
 
-  public BookingStarter(DispatchState state, Schedule appendedSchedule, ResplitPlanner resplits) {
+  public BookingStarter(
+      DispatchState state,
+      Schedule appendedSchedule,
+      ResplitPlanner resplits,
+      DeliveryCoordinator delivery) {
     this.state = state;
     this.appendedSchedule = appendedSchedule;
     this.resplits = resplits;
+    this.delivery = delivery;
   }
 
   /**
@@ -61,10 +69,13 @@ public final class BookingStarter {
   }
 
   /**
-   * Stops setpoints that outlast their span, because the booking that cut it has been displaced.
+   * Stops setpoints that outlast their span, because the booking that cut it has been displaced, or
+   * because a battery has missed the entry that ended them.
    */
   private boolean stopAssignment(Assignment assignment, long timeMillis) {
-    if (!assignment.profile().hasPowerAfter(timeMillis)) {
+    if (!assignment.profile().hasPowerAfter(timeMillis)
+        && !delivery.isStopRequested(
+            new DeliveryKey(assignment.split().regionIndex(), assignment.setpointIndex()))) {
       return false;
     }
     Profile stop = Profile.createStop(timeMillis);

@@ -3,7 +3,7 @@ package com.rubicell.dispatch.split;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.FleetChangeStarter;
 import com.rubicell.dispatch.LeaderLog;
-import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.schedule.BookingStarter;
 import com.rubicell.dispatch.schedule.Profile;
@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 
 /**
  * Journals a re-split when a region's setpoints no longer fit its batteries or its metered power,
@@ -40,7 +39,7 @@ public final class ResplitPlanner {
   private final FleetChangeStarter fleetChanges;
   private final BookingStarter starter;
   private final Splitter splitter;
-  private final IntFunction<RegionOutput> outputByRegion;
+  private final DeliveryCoordinator delivery;
   private final TrimController trims;
   private final Map<Integer, SteadyRun> runByRegion = new TreeMap<>();
   private final Map<Integer, Check> lastCheckByRegion = new TreeMap<>();
@@ -70,14 +69,14 @@ public final class ResplitPlanner {
       Schedule appendedSchedule,
       FleetChangeStarter fleetChanges,
       Splitter splitter,
-      IntFunction<RegionOutput> outputByRegion) {
+      DeliveryCoordinator delivery) {
     this.log = log;
     this.splitter = splitter;
-    this.outputByRegion = outputByRegion;
+    this.delivery = delivery;
     this.state = state;
     this.appendedSchedule = appendedSchedule;
     this.fleetChanges = fleetChanges;
-    starter = new BookingStarter(state, appendedSchedule, this);
+    starter = new BookingStarter(state, appendedSchedule, this, delivery);
     startMillis = log.getTimeMillis();
     trims = new TrimController(startMillis);
   }
@@ -124,7 +123,7 @@ public final class ResplitPlanner {
     Region region = state.getFleet().getRegion(regionIndex);
     long levelWatts = level.profile().computeWatts(timeMillis);
     int trimThousandths =
-        trims.updateTrim(assignment, levelWatts, outputByRegion.apply(regionIndex), timeMillis);
+        trims.updateTrim(assignment, levelWatts, delivery.getRegionOutput(regionIndex), timeMillis);
     if (startRotationIfDue(regionIndex, Long.signum(levelWatts), timeMillis)
         && rotateBatteries(level, assignment, trimThousandths, timeMillis)) {
       return true;

@@ -4,6 +4,9 @@ import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /** One battery's attachment to a gateway. */
@@ -46,12 +49,13 @@ public final class BatterySession {
   boolean isQueued;
 
   public long statusMillis = NO_TIME;
+  long firstStatusMillis = NO_TIME;
   int stateOfChargeWattHours;
   int meteredWatts;
   boolean acceptsContinuations;
 
-  /** Whether the latest reading names an instruction. */
-  boolean isReadingInstructed;
+  /** The instruction that the latest reading names, or 0. */
+  long readingInstructionIndex;
 
   /** The battery's row in an earlier batch. It changes only with the gateway's roster. */
   int lastRow;
@@ -66,6 +70,9 @@ public final class BatterySession {
 
   /** The setpoint from which continuations have led to {@link #appliedIndex}. */
   private long confirmedIndex;
+
+  /** The setpoints after {@link #appliedIndex} that the battery may follow without an answer. */
+  private @Nullable LongSet unconfirmedIndexes;
 
   /** The grant time on which the battery's lease is based. */
   long leaseMillis;
@@ -87,7 +94,7 @@ public final class BatterySession {
   private boolean hasRebooted;
   private byte declaredLimits;
   private long expectedStatusMillis;
-  private long firstStatusMillis = NO_TIME;
+
   private long readingMillis = NO_TIME;
 
   BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region) {
@@ -175,7 +182,8 @@ public final class BatterySession {
    * its readings show whether it is idle.
    */
   void recordReading(long second, int joules, long instructionIndex) {
-    isReadingInstructed = instructionIndex != 0;
+    readingInstructionIndex = instructionIndex;
+    boolean isReadingInstructed = instructionIndex != 0;
     if (readingMillis == NO_TIME && isReadingInstructed && ResponseMonitor.isStandby(joules)) {
       monitor.recordEarlierFailure();
     }
@@ -225,11 +233,45 @@ public final class BatterySession {
   void recordApplied(long setpointIndex) {
     appliedIndex = Math.max(appliedIndex, setpointIndex);
     confirmedIndex = Math.max(confirmedIndex, setpointIndex);
+    drainUnconfirmedIndexes(setpointIndex + 1);
     // A battery that has confirmed 0 W needs no lease.
     if (hasAppliedLastSent() && !sent.hasPower()) {
       appliedIndex = 0;
       setIdle(true);
     }
+  }
+
+  void recordUnconfirmed(long setpointIndex) {
+    if (unconfirmedIndexes == null) {
+      unconfirmedIndexes = new LongArraySet();
+    }
+    unconfirmedIndexes.add(setpointIndex);
+  }
+
+  /** Counts the setpoints in flight among those that the battery may follow. */
+  void recordAttemptsAsUnconfirmed() {
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      if (attempt.setpointIndex != 0) {
+        recordUnconfirmed(attempt.setpointIndex);
+      }
+    }
+  }
+
+  boolean mayHoldLease() {
+    return appliedIndex != 0 || unconfirmedIndexes != null;
+  }
+
+  /** Removes and returns the unconfirmed setpoints below {@code endIndex}. */
+  long[] drainUnconfirmedIndexes(long endIndex) {
+    if (unconfirmedIndexes == null) {
+      return LongArrays.EMPTY_ARRAY;
+    }
+    long[] indexes = unconfirmedIndexes.longStream().filter(index -> index < endIndex).toArray();
+    unconfirmedIndexes.removeIf((long index) -> index < endIndex);
+    if (unconfirmedIndexes.isEmpty()) {
+      unconfirmedIndexes = null;
+    }
+    return indexes;
   }
 
   /** Returns whether a refusal of {@code setpointIndex} disproves {@link #appliedIndex}. */
@@ -317,6 +359,7 @@ public final class BatterySession {
         attempt = attempt.next) {
       if (attempt.setpointIndex != 0 && attempt.sentMillis < timeMillis) {
         region.getBatch(attempt.setpointIndex).recordAbandoned(offset);
+        recordUnconfirmed(attempt.setpointIndex);
         if (servedIndex == attempt.setpointIndex) {
           servedIndex = 0;
         }

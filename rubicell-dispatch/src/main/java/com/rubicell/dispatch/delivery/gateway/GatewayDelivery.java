@@ -335,7 +335,10 @@ public final class GatewayDelivery implements EnrolmentView {
   private void endLease(int batteryIndex) {
     BatterySession session = findSession(batteryIndex);
     if (session != null) {
-      LongStream.of(session.appliedIndex, session.sent.getTimes().setpointIndex())
+      session.recordAttemptsAsUnconfirmed();
+      LongStream.concat(
+              LongStream.of(session.appliedIndex, session.sent.getTimes().setpointIndex()),
+              LongStream.of(session.drainUnconfirmedIndexes(Long.MAX_VALUE)))
           .filter(index -> index != 0)
           .distinct()
           .forEach(

@@ -24,6 +24,9 @@ final class GatewayRegion {
   boolean hasRosterChanged;
   boolean hasNewBattery;
 
+  /** The last entry that ended while a battery that had missed it might be running, or 0. */
+  long missedIndex;
+
   /** Each session's availability when it was last examined; offline before that. */
   byte[] stateByOffset = {};
 
@@ -41,6 +44,8 @@ final class GatewayRegion {
   private final BitSet attachedOffsets = new BitSet();
   private @Nullable SetpointBatch current;
   private long latestIndex;
+  private @Nullable SetpointBatch latest;
+  private long supersessionMillis;
   private int statusToleranceMillis;
 
   GatewayRegion(int regionIndex) {
@@ -145,6 +150,18 @@ final class GatewayRegion {
     return latestIndex;
   }
 
+  /** Returns a time after which no gateway got a grant to renew a superseded lease. */
+  long getSupersessionMillis() {
+    return supersessionMillis;
+  }
+
+  /** Returns whether a setpoint of {@code instructionIndex} may end after the latest ones. */
+  boolean mayOutlastLatestSetpoints(long instructionIndex) {
+    return latest != null
+        && instructionIndex != 0
+        && (latest.isStop || instructionIndex != latest.times.instructionIndex());
+  }
+
   List<SetpointBatch> getBatches() {
     return batches;
   }
@@ -169,7 +186,14 @@ final class GatewayRegion {
         current.releaseColumns();
       }
       latestIndex = feed.key().setpointIndex();
+      boolean isRepeatedStop =
+          latest != null
+              && feed.isStop()
+              && feed.instructionIndex() == latest.times.instructionIndex()
+              && feed.startMillis() >= latest.times.getEndMillis();
+      supersessionMillis = isRepeatedStop ? supersessionMillis : nowMillis;
       current = new SetpointBatch(feed, windowMillis);
+      latest = current;
       batches.add(current);
     }
     if (current != null) {

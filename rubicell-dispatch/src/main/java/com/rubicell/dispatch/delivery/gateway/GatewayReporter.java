@@ -187,7 +187,8 @@ final class GatewayReporter {
               finalBelowIndex,
               scan.totals.meteredWatts,
               scan.totals.reportingBatteryCount,
-              scan.totals.getOutput()));
+              scan.totals.getOutput(),
+              region.missedIndex));
     }
     sentMillis = clock.getNowMillis();
     environment.send(

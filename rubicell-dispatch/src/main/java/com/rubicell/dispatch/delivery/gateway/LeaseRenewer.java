@@ -81,15 +81,45 @@ final class LeaseRenewer {
    * @return whether a command was queued for the next flush
    */
   boolean revokeSupersededLease(BatterySession session) {
-    long latestIndex = session.region.getLatestIndex();
-    if (session.appliedIndex == 0
-        || session.isFollowing(latestIndex)
+    if (!session.mayHoldLease()
+        || session.isFollowing(session.region.getLatestIndex())
         || mayAwaitSetpoint(session)) {
       return false;
     }
-    sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);
-    session.appliedIndex = 0;
+    revokeLeases(session);
     return true;
+  }
+
+  /** Stops the confirmed setpoint, and every superseded one that the battery has not answered. */
+  void revokeLeases(BatterySession session) {
+    if (session.appliedIndex != 0) {
+      sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);
+      session.appliedIndex = 0;
+    }
+    for (long index : session.drainUnconfirmedIndexes(session.region.getLatestIndex())) {
+      sink.sendRenewal(session, createRenewal(session, index, 0), true);
+    }
+  }
+
+  /**
+   * Asks the leader for a stop if the battery may hold a lease from an earlier session, although
+   * its region's setpoints have ended. A revocation would need that lease's setpoint index.
+   */
+  void requestStopIfNeeded(BatterySession session, long nowMillis) {
+    GatewayRegion region = session.region;
+    if (session.isIdle()
+        || session.servedIndex == region.getLatestIndex()
+        || session.link.isSlow()) {
+      return;
+    }
+    long oldestLeaseMillis = nowMillis - holdTimeoutMillis;
+    boolean isRecent = region.getSupersessionMillis() > oldestLeaseMillis;
+    if (session.hasRecentReading()
+        ? (isRecent || session.firstStatusMillis > oldestLeaseMillis)
+            && region.mayOutlastLatestSetpoints(session.readingInstructionIndex)
+        : isRecent && !session.isAwaitingFirstReading(nowMillis)) {
+      region.missedIndex = region.getLatestIndex();
+    }
   }
 
   /**

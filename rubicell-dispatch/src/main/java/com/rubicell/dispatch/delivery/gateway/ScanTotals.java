@@ -32,7 +32,7 @@ final class ScanTotals {
         session.appliedIndex == 0 ? 0 : session.sent.computeWatts(journalTimeMillis);
     if (!session.hasRecentReading()) {
       deliveredWatts += session.hasAppliedLastSent() ? setpointWatts : 0;
-    } else if (session.isReadingInstructed) {
+    } else if (session.readingInstructionIndex != 0) {
       deliveredWatts += session.meteredWatts;
     }
     commandedWatts += Math.abs((long) setpointWatts);

@@ -143,7 +143,11 @@ final class SetpointSender {
       scheduleSlice();
     }
     SetpointBatch batch = session.region.findCurrentBatch();
-    if (batch == null || session.servedIndex == batch.key.setpointIndex() || session.isQueued) {
+    if (batch == null) {
+      leases.requestStopIfNeeded(session, nowMillis);
+      return;
+    }
+    if (session.servedIndex == batch.key.setpointIndex() || session.isQueued) {
       return;
     }
     int row = batch.findRow(session);
@@ -305,8 +309,19 @@ final class SetpointSender {
     remainingSessionCount--;
     if (session.servedIndex == batch.key.setpointIndex()
         || markIfIdle(session, batch, row)
-        || !session.isReporting(nowMillis - clock.getInputLagMillis())
         || (!batch.hasPower(row) && !batch.isStop && session.isAwaitingFirstReading(nowMillis))) {
+      return false;
+    }
+    boolean isReporting = session.isReporting(nowMillis - clock.getInputLagMillis());
+    // The downlink may work although no answer arrives, and a revocation cannot expire.
+    if (!batch.hasPower(row)
+        && (!isReporting
+            || session.link.isSlow()
+            || (batch.isStop && !InFlightSetpoints.hasRoom(session)))) {
+      session.recordAttemptsAsUnconfirmed();
+      leases.revokeLeases(session);
+    }
+    if (!isReporting) {
       return false;
     }
     boolean isRepeated = session.sent.isRepeatedBy(batch, row);
@@ -343,7 +358,7 @@ final class SetpointSender {
       BatterySession session, SetpointBatch batch, int row, long nowMillis) {
     if (session.link.isSlow()
         || session.link.getLeastWindowMillis(windowMillis) > clock.getRecentWindowMillis()
-        || !InFlightSetpoints.hasRoom(session)) {
+        || !(batch.isStop || InFlightSetpoints.hasRoom(session))) {
       return false;
     }
     if (holdRow(session.region, batch, row, nowMillis)) {

@@ -4,6 +4,7 @@ import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.dispatch.delivery.message.BarrierReport;
 import com.rubicell.dispatch.delivery.message.BatteryLookupRequest;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
@@ -162,6 +163,11 @@ public final class DeliveryCoordinator {
   /** Returns what the gateways report of a region, on the leader. */
   public RegionOutput getRegionOutput(int regionIndex) {
     return leader == null ? RegionOutput.ZERO : leader.getRegionOutput(regionIndex);
+  }
+
+  /** Returns whether a battery may follow older setpoints, although {@code latest} have ended. */
+  public boolean isStopRequested(DeliveryKey latest) {
+    return leader != null && leader.isStopRequested(latest);
   }
 
   public DeliverySnapshot captureSnapshot() {

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
@@ -215,6 +216,12 @@ final class DeliveryLeader {
       output = output.add(feed.getSummary(regionIndex).output());
     }
     return output;
+  }
+
+  boolean isStopRequested(DeliveryKey latest) {
+    return feeds.values().stream()
+        .anyMatch(
+            feed -> feed.getSummary(latest.regionIndex()).missedIndex() == latest.setpointIndex());
   }
 
   private GatewayFeed getFeed(GatewayKey key) {

@@ -181,7 +181,7 @@ final class GatewayFeed {
   GatewayReport.RegionSummary getSummary(int regionIndex) {
     return regionIndex < summaries.size()
         ? summaries.get(regionIndex)
-        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0, RegionOutput.ZERO);
+        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0, RegionOutput.ZERO, 0);
   }
 
   boolean hasFinalResult(DeliveryKey delivery) {

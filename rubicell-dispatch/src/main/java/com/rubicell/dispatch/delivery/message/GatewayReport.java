@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery.message;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.Since;
 import java.util.List;
 
 /**
@@ -24,9 +25,15 @@ public record GatewayReport(
     implements Message {
   /**
    * The gateway's results for the region's entries below {@code finalBelowIndex} will not change.
+   *
+   * @param missedIndex an entry that has ended, although a battery may still follow an older one
    */
   public record RegionSummary(
-      long finalBelowIndex, long meteredWatts, int reportingBatteryCount, RegionOutput output) {}
+      long finalBelowIndex,
+      long meteredWatts,
+      int reportingBatteryCount,
+      RegionOutput output,
+      @Since(3) long missedIndex) {}
 
   /**
    * The batteries of one region that are attached to the gateway.

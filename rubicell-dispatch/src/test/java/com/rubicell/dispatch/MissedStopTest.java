@@ -1,0 +1,72 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One battery misses the setpoint that ends its instruction. */
+class MissedStopTest {
+  private final DispatchFixture fixture = new DispatchFixture(1);
+  private final TestInverter inverter = new TestInverter();
+
+  MissedStopTest() {
+    fixture.importRows(DispatchFixture.createRows("north", 1), false);
+    fixture.connectInverter("north-0", inverter);
+    fixture.runForMillis(5_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "1000, true"})
+  void stopsBatteryThatReconnectsAfterTheNewerInstructionHasEnded(
+      int watts, boolean sendsReadings) {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.runForMillis(1_000);
+    fixture.disconnectBattery("north-0");
+    instructForOneSecond(watts);
+    fixture.runForMillis(2_000);
+    inverter.sendsReadings = sendsReadings;
+    fixture.connectInverter("north-0", inverter);
+    fixture.runForMillis(500);
+    assertEquals(3_000, fixture.sumPowerWatts("north"));
+
+    fixture.runForMillis(sendsReadings ? 1_000 : 3_000);
+    assertEquals(0, fixture.sumPowerWatts("north"));
+    long stopIndex = inverter.state.getSetpointIndex();
+    fixture.runForMillis(8_000);
+    assertTrue(fixture.awaitLeader().journal().getNextIndex() - stopIndex < 6, "the stop recurs");
+  }
+
+  @Test
+  void ceaseDoesNotWaitForThePreviousConfirmation() {
+    startWithLateConfirmation();
+    instructForOneSecond(0);
+    fixture.runForMillis(50);
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void revokesUnconfirmedSetpointWhoseSuccessorEndedUnsent() {
+    startWithLateConfirmation();
+    instructForOneSecond(1_000);
+    fixture.runForMillis(3_500);
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  private void startWithLateConfirmation() {
+    fixture.confirmationDelayMillis = 4_000;
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.runForMillis(500);
+    assertEquals(3_000, fixture.sumPowerWatts("north"));
+  }
+
+  private void instructForOneSecond(int watts) {
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "newer", fixture.simulation.getTimeMillis(), List.of("north"), 0, watts, 1));
+  }
+}

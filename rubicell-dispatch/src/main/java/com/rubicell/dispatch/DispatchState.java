@@ -169,29 +169,30 @@ public final class DispatchState implements DeliveryHost, SealContext {
   @Override
   public Optional<BatteryEnrolment> findBattery(String batteryId) {
     int index = fleet.findBatteryIndex(batteryId);
-    if (index < 0) {
-      return Optional.empty();
-    }
+    return index < 0 ? Optional.empty() : Optional.of(getEnrolment(index));
+  }
+
+  @Override
+  public BatteryEnrolment getEnrolment(int index) {
     Battery battery = fleet.getBattery(index);
     BatteryRating rating = battery.rating().deductReserve(fleet.getReserveWattHours(index));
     boolean hasRetirement = battery.retired() || battery.plannedRegionIndex() == Battery.NO_REGION;
-    return Optional.of(
-        new BatteryEnrolment(
-            index,
-            battery.regionIndex(),
-            battery.regionOffset(),
-            battery.shard(),
-            rating.maxChargeWatts(),
-            rating.maxDischargeWatts(),
-            rating.capacityWattHours(),
-            fleet.getReserveWattHours(index),
-            battery.enrolledFromSecond(),
-            hasRetirement
-                ? fleet.findRetirementPeriod(index) * periodMillis / 1000
-                : BatteryEnrolment.NOT_RETIRED,
-            hasRetirement && !battery.retired(),
-            rating.hubId(),
-            ratingHistory.listFormerRatings(index)));
+    return new BatteryEnrolment(
+        index,
+        battery.regionIndex(),
+        battery.regionOffset(),
+        battery.shard(),
+        rating.maxChargeWatts(),
+        rating.maxDischargeWatts(),
+        rating.capacityWattHours(),
+        fleet.getReserveWattHours(index),
+        battery.enrolledFromSecond(),
+        hasRetirement
+            ? fleet.findRetirementPeriod(index) * periodMillis / 1000
+            : BatteryEnrolment.NOT_RETIRED,
+        hasRetirement && !battery.retired(),
+        rating.hubId(),
+        ratingHistory.listFormerRatings(index));
   }
 
   @Override

@@ -86,8 +86,10 @@ class ReadingRetentionTest {
     fixture.simulation.runFor(Duration.ofSeconds(8));
     assertEquals(1, countCommittedReadings());
     fixture.simulation.getNetwork().removeFilter(noUpdates);
-    battery.expectPacket("DISCONNECT", 0x98, "enrolment changed");
-    assertEquals(Optional.empty(), battery.findEvent("PUBACK"));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+    assertEquals(2, countCommittedReadings());
+    battery.expectPacket("PUBACK", 0, "");
+    assertEquals(Optional.empty(), battery.findEvent("DISCONNECT"));
   }
 
   @Test

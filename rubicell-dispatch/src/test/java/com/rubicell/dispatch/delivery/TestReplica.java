@@ -193,6 +193,11 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   }
 
   @Override
+  public BatteryEnrolment getEnrolment(int batteryIndex) {
+    return findBattery(Integer.toString(batteryIndex)).orElseThrow();
+  }
+
+  @Override
   public int getRegionCount() {
     return REGION_COUNT;
   }

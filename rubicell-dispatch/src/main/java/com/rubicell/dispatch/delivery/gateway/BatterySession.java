@@ -43,8 +43,7 @@ public final class BatterySession {
   final ResponseMonitor monitor;
   final GatewayRegion region;
   final int offset;
-  final int capacityWattHours;
-  final int reserveWattHours;
+
   boolean isAttached = true;
   boolean isQueued;
 
@@ -80,7 +79,7 @@ public final class BatterySession {
   long probeSentMillis = NO_TIME;
   long probeUptimeMillis;
 
-  private final BatteryEnrolment enrolment;
+  private BatteryEnrolment enrolment;
   private final int handle;
   private final Attempt firstAttempt = new Attempt();
   private int attemptCount;
@@ -103,12 +102,22 @@ public final class BatterySession {
     this.region = region;
     this.offset = enrolment.regionOffset();
     this.monitor = enrolment.isRetired() ? new ResponseMonitor() : region.getMonitor(offset);
-    this.reserveWattHours = enrolment.reserveWattHours();
-    this.capacityWattHours = enrolment.capacityWattHours();
   }
 
   public BatteryEnrolment getEnrolment() {
     return enrolment;
+  }
+
+  /** Returns false, without a change, if the session cannot continue under {@code changed}. */
+  boolean updateEnrolment(BatteryEnrolment changed) {
+    if (changed.regionIndex() != enrolment.regionIndex()
+        || changed.regionOffset() != offset
+        || changed.isRetired() != enrolment.isRetired()
+        || !changed.hubId().equals(enrolment.hubId())) {
+      return false;
+    }
+    enrolment = changed;
+    return true;
   }
 
   /** Returns the value that was passed to {@link GatewayDelivery#attach}. */
@@ -165,7 +174,7 @@ public final class BatterySession {
         offset,
         Math.max(expectedStatusMillis, nowMillis + statusIntervalMillis) + STATUS_DELAY_MILLIS);
     statusMillis = nowMillis;
-    stateOfChargeWattHours = chargeWattHours - reserveWattHours;
+    stateOfChargeWattHours = chargeWattHours;
     acceptsContinuations = extension.acceptsContinuations();
     declaredLimits =
         (extension.maxChargeWatts() & extension.maxDischargeWatts()) == Integer.MAX_VALUE
@@ -310,11 +319,15 @@ public final class BatterySession {
     }
 
     long level =
-        (long) RegionAvailability.CHARGE_LEVEL_COUNT
-            * stateOfChargeWattHours
-            / Math.max(1, capacityWattHours);
+        RegionAvailability.CHARGE_LEVEL_COUNT
+            * getUsableWattHours()
+            / Math.max(1, enrolment.capacityWattHours());
     return RegionAvailability.createState(
         link.getLinkClass(), Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
+  }
+
+  private long getUsableWattHours() {
+    return (long) stateOfChargeWattHours - enrolment.reserveWattHours();
   }
 
   int getAttemptCount() {

@@ -17,6 +17,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -322,10 +323,17 @@ public final class GatewayDelivery implements EnrolmentView {
     lookupClient.setFleetChangeIndex(changes.lastChangeIndex());
     barrierReporter.holdUntilGrantExpires();
     IntStream.of(changes.departedIndexes()).forEach(this::endLease);
+    var updatedIndexes = new BitSet();
+    for (BatteryEnrolment enrolment : changes.enrolments()) {
+      BatterySession session = findSession(enrolment.batteryIndex());
+      updatedIndexes.set(
+          enrolment.batteryIndex(), session != null && session.updateEnrolment(enrolment));
+    }
     changes
         .batteryIndexes()
         .map(IntStream::of)
         .orElseGet(() -> IntStream.range(0, sessionsByBattery.length))
+        .filter(batteryIndex -> !updatedIndexes.get(batteryIndex))
         .forEach(batteryIndex -> closeSession(batteryIndex, "the battery's enrolment changed"));
   }
 

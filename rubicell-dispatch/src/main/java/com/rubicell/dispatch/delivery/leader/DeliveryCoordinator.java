@@ -79,8 +79,8 @@ public final class DeliveryCoordinator {
   }
 
   /**
-   * Makes gateways disconnect batteries whose enrolment changed, so that they are looked up again.
-   * With {@code leavesRegion}, they first end the batteries' leases.
+   * Sends gateways the batteries' changed enrolments. With {@code leavesRegion}, they instead end
+   * the batteries' leases and sessions.
    */
   public void invalidateBatteries(int[] batteryIndexes, boolean leavesRegion) {
     if (batteryIndexes.length > 0) {

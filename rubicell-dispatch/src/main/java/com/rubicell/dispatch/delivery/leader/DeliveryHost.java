@@ -13,6 +13,8 @@ public interface DeliveryHost {
   /** Returns the battery's enrolment, or nothing if it is unknown or retired. */
   Optional<BatteryEnrolment> findBattery(String batteryId);
 
+  BatteryEnrolment getEnrolment(int batteryIndex);
+
   int getRegionCount();
 
   /** Returns the length of the region's columns, including offsets that batteries have left. */

@@ -225,7 +225,8 @@ final class DeliveryLeader {
   }
 
   private GatewayFeed getFeed(GatewayKey key) {
-    return feeds.computeIfAbsent(key, _ -> new GatewayFeed(key, state, environment, settings));
+    return feeds.computeIfAbsent(
+        key, _ -> new GatewayFeed(key, state, host, environment, settings));
   }
 
   private void sendUpdates() {

@@ -15,6 +15,9 @@ import java.util.function.Predicate;
 public final class FeedState {
   private static final int MAX_FLEET_CHANGE_COUNT = 256;
 
+  /** Bounds an update to a few megabytes. A gateway drops the sessions of further batteries. */
+  private static final int MAX_ENROLMENT_COUNT = 50_000;
+
   private record BatteryChange(long index, int[] batteryIndexes, boolean leavesRegion) {}
 
   private final NavigableMap<Integer, RegionSetpoints> setpointsByRegion = new TreeMap<>();
@@ -71,7 +74,8 @@ public final class FeedState {
     }
   }
 
-  Optional<GatewayUpdate.EnrolmentChanges> findEnrolmentChangesAfter(long index) {
+  Optional<GatewayUpdate.EnrolmentChanges> findEnrolmentChangesAfter(
+      long index, DeliveryHost host) {
     if (index >= getFleetChangeIndex()) {
       return Optional.empty();
     }
@@ -81,7 +85,13 @@ public final class FeedState {
             index < discardedChangeIndex
                 ? Optional.empty()
                 : Optional.of(listChangedBatteries(index, _ -> true)),
-            listChangedBatteries(index, BatteryChange::leavesRegion)));
+            listChangedBatteries(index, BatteryChange::leavesRegion),
+            Arrays.stream(listChangedBatteries(index, change -> !change.leavesRegion()))
+                .distinct()
+                // A gateway that has applied nothing has no session.
+                .limit(index == 0 ? 0 : MAX_ENROLMENT_COUNT)
+                .mapToObj(host::getEnrolment)
+                .toList()));
   }
 
   private int[] listChangedBatteries(long afterIndex, Predicate<BatteryChange> filter) {

@@ -66,6 +66,7 @@ final class GatewayFeed {
   private final int windowMillis;
   private final long feedId;
   private final FeedState state;
+  private final DeliveryHost host;
 
   private final Environment environment;
   private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
@@ -78,16 +79,24 @@ final class GatewayFeed {
   private long reportedIndex;
   private List<GatewayReport.RegionSummary> summaries = List.of();
 
-  GatewayFeed(GatewayKey key, FeedState state, Environment environment, ClusterSettings settings) {
+  GatewayFeed(
+      GatewayKey key,
+      FeedState state,
+      DeliveryHost host,
+      Environment environment,
+      ClusterSettings settings) {
 
     usableGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
     promptGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
     windowMillis = settings.deliveryWindowMillis();
     this.key = key;
     this.state = state;
+    this.host = host;
 
     this.environment = environment;
     this.feedId = state.getAppliedIndex();
+    // A gateway that lacks this change reports a gap, and then gets only the changes that it lacks.
+    sentIndex = state.getFleetChangeIndex();
   }
 
   /** {@code bestAgeMillis} is the least grant age of any gateway. */
@@ -209,7 +218,7 @@ final class GatewayFeed {
     }
 
     Optional<GatewayUpdate.EnrolmentChanges> changes =
-        state.findEnrolmentChangesAfter(previousIndex);
+        state.findEnrolmentChangesAfter(previousIndex, host);
     Optional<GatewayUpdate.ReportReceipt> receipt = unsentReceipt;
     unsentReceipt = Optional.empty();
     sentIndex = index;

@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery.message;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -39,9 +40,14 @@ public record GatewayUpdate(
    *
    * @param batteryIndexes empty if the leader no longer knows which, so that any may have changed
    * @param departedIndexes those known to have left their region, by a move or a retirement
+   * @param enrolments the enrolments at the update's index of other changed batteries, whose
+   *     sessions may continue
    */
   public record EnrolmentChanges(
-      long lastChangeIndex, Optional<int[]> batteryIndexes, int[] departedIndexes) {}
+      long lastChangeIndex,
+      Optional<int[]> batteryIndexes,
+      int[] departedIndexes,
+      @Since(3) List<BatteryEnrolment> enrolments) {}
 
   /**
    * Acknowledges a {@link GatewayReport}.

@@ -31,7 +31,7 @@ class DeliveryCollectorTest {
     // bitmaps.
     var feed =
         new GatewayFeed(
-            new GatewayKey(0, 1), feedState, host.environment, DeliveryCluster.SETTINGS);
+            new GatewayKey(0, 1), feedState, host, host.environment, DeliveryCluster.SETTINGS);
 
     Set<Long> journaledIndexes = new HashSet<>();
     do {

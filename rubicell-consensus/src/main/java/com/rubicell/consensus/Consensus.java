@@ -665,6 +665,7 @@ final class Consensus {
             round,
             reportedMatchIndex,
             state.log.isDiskLow(),
+            state.log.isDiskCritical(),
             entryDelay.getDelayMillis(state.getRunningNanos()),
             retiring || applier.hasBacklog() || isLagging(),
             state.log.isDiskExhausted()));

@@ -164,6 +164,12 @@ public final class JournalReplica implements ReplicatedJournal {
   }
 
   @Override
+  public boolean admitsRecurringEntries() {
+    Leadership leadership = findLeadership();
+    return leadership != null && getAdmission().allowsReserve() && leadership.hasHalfOfReserve();
+  }
+
+  @Override
   public long getNextEntryTimeMillis() {
     return state.clock.getTimeMillis(state.log.getLastBoundary().timeMillis());
   }

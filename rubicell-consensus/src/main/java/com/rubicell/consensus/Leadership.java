@@ -38,6 +38,7 @@ final class Leadership {
   private final long[] responseNanos;
   private final long[] entryDelaysMillis;
   private final boolean[] diskLow;
+  private final boolean[] diskCritical;
   private final boolean[] diskExhausted;
   private final boolean[] cannotLead;
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
@@ -59,6 +60,7 @@ final class Leadership {
     responseNanos = new long[replicaCount];
     entryDelaysMillis = new long[replicaCount];
     diskLow = new boolean[replicaCount];
+    diskCritical = new boolean[replicaCount];
     diskExhausted = new boolean[replicaCount];
     cannotLead = new boolean[replicaCount];
     startNanos = state.getRunningNanos();
@@ -162,6 +164,12 @@ final class Leadership {
         && hasMajority(replica -> isResponsive(replica) && !diskLow[replica]);
   }
 
+  /** As {@link #hasDiskSpace}, for half of the reserve. */
+  boolean hasHalfOfReserve() {
+    return !state.log.isDiskCritical()
+        && hasMajority(replica -> isResponsive(replica) && !diskCritical[replica]);
+  }
+
   /**
    * Returns whether {@code peer} responds, can lead, has disk space and has synced entry {@code
    * index}.
@@ -219,6 +227,7 @@ final class Leadership {
   void handleProgress(int peer, FollowerProgress progress) {
     recordResponse(peer);
     diskLow[peer] = progress.diskLow();
+    diskCritical[peer] = progress.diskCritical();
     diskExhausted[peer] = progress.diskExhausted();
     cannotLead[peer] = progress.cannotLead();
     entryDelaysMillis[peer] = progress.entryDelayMillis();

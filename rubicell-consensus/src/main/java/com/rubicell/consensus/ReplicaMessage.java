@@ -80,6 +80,7 @@ public sealed interface ReplicaMessage extends Message {
       long round,
       long matchIndex,
       boolean diskLow,
+      @Since(3) boolean diskCritical,
       int entryDelayMillis,
       @Since(3) boolean cannotLead,
       @Since(3) boolean diskExhausted)

@@ -23,6 +23,12 @@ public interface ReplicatedJournal {
   Admission getAdmission();
 
   /**
+   * Returns whether there is room for entries that accepted work causes without a bound. They may
+   * use half of the disk's reserve.
+   */
+  boolean admitsRecurringEntries();
+
+  /**
    * Returns the current journal time: the median of the replicas' wall clocks, but never less than
    * the last entry's time or an earlier result.
    */

@@ -64,6 +64,11 @@ public final class LeaderLog {
     return journal.getAdmission().allowsReserve();
   }
 
+  /** See {@link ReplicatedJournal#admitsRecurringEntries}. */
+  public boolean admitsRecurringEntries() {
+    return journal.admitsRecurringEntries();
+  }
+
   /** Returns false while the leadership is being handed over. */
   boolean canAppend() {
     return journal.getAdmission() != Admission.NOT_LEADER;

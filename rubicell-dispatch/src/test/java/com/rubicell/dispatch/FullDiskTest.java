@@ -12,6 +12,7 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.StatementDigest;
@@ -23,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every replica has less free space than its reserve, but can still append. */
 class FullDiskTest {
@@ -82,8 +85,38 @@ class FullDiskTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"900000, 2000", "400000, 0"})
+  void stopsExportAboveTheOwnersReserve(long freeBytes, int expectedSpareWatts) {
+    fixture.importRows(DispatchFixture.createRows("west", 2), false);
+    fixture.importRows(
+        List.of(
+            new FleetImportPart.Row("west-0", "west", DispatchFixture.RATING, Optional.of(4_000))),
+        true);
+    var inverter = new TestInverter();
+    fixture.connectInverter("west-0", inverter);
+    fixture.runForMillis(3_000);
+    fixture.requireAccepted(fixture.createRequest("export", 2_000, "west"));
+    fixture.connectBattery("west-1", 8_000);
+    fixture.runForMillis(3_000);
+    fillDisks(freeBytes);
+    assertEquals(2_000, fixture.sumPowerWatts("west-0"));
+
+    inverter.chargeWattHours = 4_100;
+    fixture.runForMillis(3_000);
+    for (int second = 0; second < 20; second++) {
+      assertEquals(0, fixture.sumPowerWatts("west-0"));
+      assertEquals(expectedSpareWatts, fixture.sumPowerWatts("west-1"));
+      fixture.runForMillis(1_000);
+    }
+  }
+
   private void fillDisks() {
-    fixture.getReplicas().forEach(replica -> replica.disk().setFreeBytes(900_000));
+    fillDisks(900_000);
+  }
+
+  private void fillDisks(long freeBytes) {
+    fixture.getReplicas().forEach(replica -> replica.disk().setFreeBytes(freeBytes));
     fixture.runForMillis(1_500);
     assertEquals(Admission.DISK_FULL, fixture.awaitLeader().journal().getAdmission());
   }

@@ -116,6 +116,11 @@ public final class ReplicaLog {
     return freeBytes < options.reserveBytes();
   }
 
+  /** Returns whether under half of the reserve remains. */
+  public boolean isDiskCritical() {
+    return freeBytes < options.reserveBytes() / 2;
+  }
+
   /** Returns whether the remaining space must be kept for metadata. */
   public boolean isDiskExhausted() {
     return freeBytes < options.reserveBytes() / 4;

@@ -98,7 +98,7 @@ public final class ResplitPlanner {
       if (log.findUnappliedAssignment(regionIndex).isEmpty()
           && !fleetChanges.isChangeDue(regionIndex, timeMillis)
           && (starter.followSchedule(regionIndex, timeMillis)
-              || (log.isOpen() && planRegion(regionIndex, timeMillis)))) {
+              || (log.admitsRecurringEntries() && planRegion(regionIndex, timeMillis)))) {
         batteryCount += state.getBatteryCount(regionIndex);
       }
     }

@@ -326,6 +326,13 @@ public final class BatterySession {
         link.getLinkClass(), Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
   }
 
+  /** Returns whether under half of the lowest charge level remains above the owner's reserve. */
+  boolean isNearReserve() {
+    return enrolment.reserveWattHours() > 0
+        && getUsableWattHours() * 2 * RegionAvailability.CHARGE_LEVEL_COUNT
+            < enrolment.capacityWattHours();
+  }
+
   private long getUsableWattHours() {
     return (long) stateOfChargeWattHours - enrolment.reserveWattHours();
   }

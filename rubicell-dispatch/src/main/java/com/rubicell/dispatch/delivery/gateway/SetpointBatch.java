@@ -101,6 +101,12 @@ final class SetpointBatch {
     return columns[0][row] != 0 || !isConstant(row);
   }
 
+  int computeWatts(int row, long journalTimeMillis) {
+    var setpoint = new MutableSetpoint();
+    copyProfile(row, setpoint);
+    return setpoint.interpolateWatts(Math.max(0, journalTimeMillis - times.startMillis()));
+  }
+
   void copyProfile(int row, MutableSetpoint setpoint) {
     for (int point = 0; point < times.getPointCount(); point++) {
       setpoint.setPoint(point, times.pointOffsetsMillis()[point], getWatts(row, point));

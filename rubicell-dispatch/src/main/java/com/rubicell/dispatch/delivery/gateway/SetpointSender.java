@@ -87,6 +87,14 @@ final class SetpointSender {
     if (leases.sendProbeIfDue(session, nowMillis)) {
       scheduleSlice();
     }
+    // A re-split stops the battery earlier, unless the leader cannot journal one.
+    if (session.isNearReserve()
+        && session.appliedIndex != 0
+        && session.sent.computeWatts(clock.getJournalTimeMillis(nowMillis)) > 0) {
+      leases.revokeLeases(session);
+      session.servedIndex = 0;
+      scheduleSlice();
+    }
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch != null && session.isFollowing(batch.key.setpointIndex())) {
       leases.renewLeaseIfDue(session, nowMillis);
@@ -322,6 +330,11 @@ final class SetpointSender {
       leases.revokeLeases(session);
     }
     if (!isReporting) {
+      return false;
+    }
+    if (session.isNearReserve()
+        && batch.computeWatts(row, clock.getJournalTimeMillis(nowMillis)) > 0) {
+      leases.revokeLeases(session);
       return false;
     }
     boolean isRepeated = session.sent.isRepeatedBy(batch, row);

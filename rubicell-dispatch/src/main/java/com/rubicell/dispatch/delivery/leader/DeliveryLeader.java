@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
@@ -302,7 +301,7 @@ final class DeliveryLeader {
             new GatewayRegistration(feed.key.gatewayIndex(), feed.key.incarnation(), false));
       }
     }
-    if (journal.getAdmission() != Admission.OPEN) {
+    if (!journal.admitsRecurringEntries()) {
       return; // Availability changes without end, and would use up the disk's reserve.
     }
     availabilityCollector

@@ -68,9 +68,11 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RemovedIn;
+import com.rubicell.protocol.Since;
 import com.rubicell.protocol.VersionedCodec;
 import com.rubicell.settlement.Ruleset;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -96,11 +98,15 @@ public final class DispatchReplica implements StateMachine {
   private long leaderTerm;
   private int firstAlgorithmVersion = Ruleset.LATEST_ALGORITHM_VERSION;
 
+  /** Empty after a snapshot of a format version before 3. */
+  private Optional<Genesis> appliedGenesis = Optional.empty();
+
   private record Snapshot(
       @RemovedIn(2) byte version,
       DispatchState.Snapshot state,
       DeliverySnapshot delivery,
-      byte[] seals) {}
+      byte[] seals,
+      @Since(3) Optional<Genesis> genesis) {}
 
   /** Creates a replica that runs on the node thread alone. */
   public DispatchReplica(
@@ -259,13 +265,15 @@ public final class DispatchReplica implements StateMachine {
                 (byte) 0,
                 state.captureSnapshot(),
                 delivery.captureSnapshot(),
-                seals.captureSnapshot().get()));
+                seals.captureSnapshot().get(),
+                appliedGenesis));
   }
 
   @Override
   public void restoreSnapshot(EntryHeader lastHeader, byte[] bytes) {
 
     Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(bytes);
+    snapshot.genesis().ifPresent(this::applyGenesis);
     state.restoreSnapshot(snapshot.state());
     delivery.restoreSnapshot(
         snapshot.delivery(),
@@ -283,7 +291,7 @@ public final class DispatchReplica implements StateMachine {
     state.getMarket().applyEntry(payload);
     Fleet fleet = state.getFleet();
     switch (payload) {
-      case Genesis genesis -> requireMatchingSettings(genesis);
+      case Genesis genesis -> applyGenesis(genesis);
       case Instruction _, SpanInstruction _ -> instructions.applyInstruction(header, payload);
       case Cancellation cancellation -> instructions.applyCancellation(header, cancellation);
       case Overtake _ ->
@@ -377,6 +385,11 @@ public final class DispatchReplica implements StateMachine {
           ShardAddition _,
           RevisionRequest _ -> {}
     }
+  }
+
+  private void applyGenesis(Genesis genesis) {
+    requireMatchingSettings(genesis);
+    appliedGenesis = Optional.of(genesis);
   }
 
   private void requireMatchingSettings(Genesis genesis) {

@@ -58,7 +58,7 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
 def check_arguments(arguments: argparse.Namespace) -> None:
     for path in arguments.bundles:
         if not path.is_dir():
-            raise UsageError(f"BUNDLE {path} is not a directory")
+            raise UsageError(f"BUNDLE {path} is not a directory; unpack a zip file first")
     for path in (arguments.trust, arguments.checkpoint, *(arguments.receipts or [])):
         if path and not path.is_file():
             raise UsageError(f"{path} is not a file")

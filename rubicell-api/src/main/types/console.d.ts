@@ -16,7 +16,7 @@ interface Overview {
 interface ClusterStatus {
   time_ms: number;
   has_quorum: boolean;
-  fleet?: { regions: RegionStatus[] };
+  fleet?: { index: number; regions: RegionStatus[] };
   outcomes: Outcome[];
   notices: Notice[];
   schedule: { booking_count: number; bookings: Booking[] };

@@ -39,6 +39,7 @@ class UsageErrorTest {
       dispatch regions --api=, | --api must name
       dispatch regions --api=http://127.0.0.1:70005 | port of at most 65535
       fleet list --where=region_id=a --where=region_id=b | region_id more than once
+      verify pom.xml --trust=pom.xml | unpack a zip file
       statment | Did you mean: rubicell statement
       fleet | exclude
       fleet import src | src: no such file

@@ -243,6 +243,7 @@ final class ConsoleSettlementTest {
     StatementSummary summary = fixture.dispatchAndWaitForDelivery();
     openStatement(summary);
     browser.waitForText("#statement", "System price\\s+£0.00\\s+per MWh · provisional");
+    browser.waitForText("#statement", "Net amount\\s+\\S+\\s+provisional");
 
     postAsAdministrator(
         "/v1/market/system-prices",

@@ -30,6 +30,9 @@ public final class ConsoleLogin {
 
   private static final String LINK_HEADER = "x-rubicell-login";
 
+  /** The identity that the page shows. A login in another tab replaces the cookie. */
+  private static final String IDENTITY_HEADER = "x-rubicell-identity";
+
   private final NodeContext node;
   private final ConsoleSessions sessions;
   private final String consoleUrl;
@@ -93,9 +96,17 @@ public final class ConsoleLogin {
   /** Returns the identity of the request's session, or throws {@link ApiException}. */
   Identity authenticateCaller(RoutingContext routing) {
     checkCsrfHeader(routing);
-    return sessions
-        .findIdentity(getSessionToken(routing))
-        .orElseThrow(() -> createLoginRequired("the session is missing, expired or revoked"));
+    Identity identity =
+        sessions
+            .findIdentity(getSessionToken(routing))
+            .orElseThrow(() -> createLoginRequired("the session is missing, expired or revoked"));
+    String shownIdentity =
+        Objects.requireNonNullElse(routing.request().getHeader(IDENTITY_HEADER), "");
+    if (!shownIdentity.isEmpty() && !shownIdentity.equals(identity.toString())) {
+      throw new ApiException(
+          409, "identity_changed", "this browser is now logged in as " + identity);
+    }
+    return identity;
   }
 
   private void handleLogin(RoutingContext routing) {

@@ -2,6 +2,14 @@
 
 const POLL_TIMEOUT_MILLIS = 5000;
 
+/** The `role:name` on the page. Tabs share one cookie, so another tab's login can change it. */
+let shownIdentity = "";
+
+/** @param {string} identity empty while it is not known */
+export function setShownIdentity(identity) {
+  shownIdentity = identity;
+}
+
 /** An RFC 9457 problem. */
 export class ApiError extends Error {
   /** @param {{reason: string, detail: string, final?: boolean}} problem */
@@ -18,7 +26,11 @@ export class ApiError extends Error {
  * @param {RequestInit} options
  */
 export async function sendRequest(path, options = {}) {
-  const headers = { "x-rubicell-console": "1", ...options.headers };
+  const headers = {
+    "x-rubicell-console": "1",
+    "x-rubicell-identity": shownIdentity,
+    ...options.headers,
+  };
   const response = await fetch(path, { ...options, headers });
   if (response.ok) {
     return response;
@@ -26,6 +38,9 @@ export async function sendRequest(path, options = {}) {
   const problem = await response.json();
   if (problem.reason === "login_required") {
     dispatchEvent(new ErrorEvent("loginrequired", { message: problem.detail }));
+  }
+  if (problem.reason === "identity_changed") {
+    dispatchEvent(new Event("identitychanged"));
   }
   throw new ApiError(problem);
 }
@@ -56,7 +71,7 @@ export class Poller {
    * @param {(signal: AbortSignal) => Promise<void>} task
    * @param {(message: string) => void} errorHandler
    * @param {{timeoutMillis?: number, maxDutyCycle?: number}} options `maxDutyCycle` is the greatest
-   *   share of the time that the task may run, which lengthens the interval after a slow run
+   *   share of the time that the task may run, which lengthens the interval after two slow runs
    */
   constructor(intervalMillis, task, errorHandler, options = {}) {
     this.timeoutMillis = options.timeoutMillis ?? POLL_TIMEOUT_MILLIS;
@@ -71,16 +86,20 @@ export class Poller {
     this.stopPolling();
     this.#controller = new AbortController();
     const { signal } = this.#controller;
+    let previousRunMillis = 0;
     while (!signal.aborted) {
-      const startMillis = performance.now();
+      let startMillis = performance.now();
       try {
         await this.task(AbortSignal.any([signal, AbortSignal.timeout(this.timeoutMillis)]));
       } catch (error) {
         if (!signal.aborted) {
           this.errorHandler(describeError(error));
         }
+        startMillis = performance.now(); // The wait for a failure is no load on the node.
       }
-      const idleMillis = (performance.now() - startMillis) * (1 / this.maxDutyCycle - 1);
+      const runMillis = performance.now() - startMillis;
+      const idleMillis = Math.min(runMillis, previousRunMillis) * (1 / this.maxDutyCycle - 1);
+      previousRunMillis = runMillis;
       await new Promise((resolve) =>
         setTimeout(resolve, Math.max(this.intervalMillis, idleMillis)),
       );

@@ -1,7 +1,7 @@
 import { ApiError, Poller, describeError, fetchJson, sendRequest } from "./api.js";
 import { countSetpoints } from "./delivery.js";
 import { createElement, createSpan, getElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatIds } from "./format.js";
 
 const TIMEOUT_MILLIS = 10_000;
 
@@ -135,13 +135,43 @@ export class CeaseDialog {
       async (signal) => {
         /** @type {Required<Outcome>} */
         const { delivery } = await fetchJson(`/v1/instructions/${instructionId}`, signal);
-        const [severity, text] = describeDelivery(delivery);
+        /** @type {Overview} */
+        const { status } = await fetchJson("/overview", signal);
+        const [severity, text] = describePresentState(
+          delivery,
+          index,
+          this.regionId,
+          status?.fleet,
+        );
         this.#showResult(skippedRegions ? "error" : severity, `${prefix} ${text}`);
       },
       (message) => this.#showResult("error", `${prefix} Its delivery is not known: ${message}.`),
     );
     this.#deliveryPoller.restartPolling();
   }
+}
+
+/**
+ * A cease's delivery is history, so it is a success only while its regions have no level.
+ * @param {Delivery} delivery
+ * @param {number} ceaseIndex
+ * @param {string} regionId empty for the whole fleet
+ * @param {ClusterStatus["fleet"]} fleet
+ * @returns {["success" | "warning" | "error", string]}
+ */
+function describePresentState(delivery, ceaseIndex, regionId, fleet) {
+  const [severity, text] = describeDelivery(delivery);
+  if (fleet === undefined || fleet.index < ceaseIndex) {
+    return severity === "success"
+      ? ["warning", "Waiting for the present power…"]
+      : [severity, text];
+  }
+  const instructedIds = fleet.regions
+    .filter((region) => (!regionId || region.region_id === regionId) && region.instructed_w !== 0)
+    .map((region) => region.region_id);
+  return instructedIds.length > 0
+    ? ["warning", `A later instruction is in force in ${formatIds(instructedIds)}.`]
+    : [severity, text];
 }
 
 /** @param {Delivery} delivery @returns {["success" | "warning" | "error", string]} */

@@ -3,7 +3,12 @@ import { CeaseDialog } from "./cease.js";
 import { createLatencyMetric, renderLatency, renderNodes } from "./cluster.js";
 import { getElement, getTypedElement, showAlarms, updateChildren } from "./dom.js";
 import { formatIds, formatTime } from "./format.js";
-import { formatReference, refreshOutcomes, updateInstructionFilters } from "./instructions.js";
+import {
+  formatReference,
+  refreshOutcomes,
+  stopWatchingRefusals,
+  updateInstructionFilters,
+} from "./instructions.js";
 import { createPowerChart } from "./power-chart.js";
 import { createRegionMetrics, isSilent, renderRegions } from "./regions.js";
 import { getParameter, setParameters } from "./route.js";
@@ -38,6 +43,7 @@ export const controlRoomView = {
   showRoute() {
     getElement("cease").textContent = `Cease ${getParameter("region") || "fleet"}…`;
     if (renderedRegionId !== getParameter("region")) {
+      getElement("live-data").classList.add("stale");
       renderMetrics([], []);
       chart.setData([[], [], []]);
     }
@@ -45,7 +51,11 @@ export const controlRoomView = {
     updateInstructionFilters();
     poller.restartPolling();
   },
-  stopPolling: () => poller.stopPolling(),
+  stopPolling() {
+    poller.stopPolling();
+    getElement("live-data").classList.add("stale");
+    stopWatchingRefusals();
+  },
 };
 
 function renderScopeSelect() {
@@ -109,7 +119,7 @@ async function refreshOverview(signal) {
   renderNodes(status);
   renderLatency(status.latency);
   renderSchedule(status);
-  await refreshOutcomes(status.outcomes, signal);
+  await refreshOutcomes(status.outcomes, journalMillis, signal);
 }
 
 /** @param {RegionStatus[]} regions @param {LatencyBucket[]} latency */

@@ -1,6 +1,6 @@
 /** What a correction changed, and why. */
 
-import { ApiError, describeError, fetchJson } from "./api.js";
+import { describeError, fetchJson } from "./api.js";
 import { createCsvColumns, fetchLines, parseCsv } from "./csv.js";
 import { createElement, createSpan } from "./dom.js";
 import { createPathLink } from "./drill-down.js";
@@ -72,10 +72,24 @@ async function renderCauses(statement, readingCount, signal) {
       addCause(`the system price changed from ${previousPrice} to ${price}`);
     }
   }
+  const { header, rows } = await fetchBatteryDifferences(path, previousPath, signal);
+  /** @param {string} column */
+  const describeBatteries = (column) => {
+    const count = rows.filter((row) => row[header.indexOf(column)] !== "0").length;
+    return count > 0 ? `${formatCount(count)} ${count === 1 ? "battery" : "batteries"}` : "";
+  };
   if (readingCount > 0) {
-    const { header, rows } = parseCsv(await fetchChangedBatteries(path, previousPath, signal));
     addCause(
-      `${formatCount(readingCount)} late ${readingCount === 1 ? "reading" : "readings"} from ${formatCount(rows.length)} ${rows.length === 1 ? "battery" : "batteries"}`,
+      `${formatCount(readingCount)} late ${readingCount === 1 ? "reading" : "readings"} from ${describeBatteries("readings_counted")}`,
+    );
+  }
+  const enrolledBatteries = describeBatteries("readings_expected");
+  if (enrolledBatteries) {
+    addCause(`the enrolment of ${enrolledBatteries} from an earlier time`);
+  }
+  if (rows.length > 0) {
+    children.push(
+      createSpan("muted", `Each figure is a difference from revision ${statement.revision - 1}.`),
     );
     const columns = createCsvColumns(header, ([batteryId, regionId]) =>
       createPathLink(batteryId, [
@@ -97,17 +111,20 @@ function formatSystemPrice({ price, provisional }) {
 }
 
 /** @param {string} path @param {string} previousPath @param {AbortSignal} signal */
-async function fetchChangedBatteries(path, previousPath, signal) {
-  try {
-    return await fetchLines(`${path}/bundle/changed-batteries.csv`, signal);
-  } catch (error) {
-    if (!(error instanceof ApiError && error.reason === "not_found")) {
-      throw error;
-    }
-    // A correction in an archive of format version 1 has only the whole table.
-    const previousLines = await fetchLines(`${previousPath}/bundle/batteries.csv`, signal);
-    const previousRows = new Set(previousLines.slice(1));
-    const lines = await fetchLines(`${path}/bundle/batteries.csv`, signal);
-    return lines.filter((line) => !previousRows.has(line));
-  }
+async function fetchBatteryDifferences(path, previousPath, signal) {
+  const previousLines = await fetchLines(`${previousPath}/bundle/batteries.csv`, signal);
+  const previousRows = new Map(parseCsv(previousLines).rows.map((row) => [row[0], row]));
+  const { header, rows } = parseCsv(await fetchLines(`${path}/bundle/batteries.csv`, signal));
+  return {
+    header,
+    rows: rows
+      .filter((row) => row.join() !== previousRows.get(row[0])?.join())
+      .map((row) =>
+        row.map((field, index) =>
+          header[index].endsWith("_id")
+            ? field
+            : String(BigInt(field) - BigInt(previousRows.get(row[0])?.[index] ?? 0)),
+        ),
+      ),
+  };
 }

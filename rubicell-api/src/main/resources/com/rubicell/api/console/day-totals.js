@@ -71,11 +71,16 @@ export function renderDayTotals(day, summaries) {
   const expectedReadings = sumValues(latest, (summary) => summary.readings_expected);
   const incompleteCount = latest.filter(isIncomplete).length;
   const endedCount = Math.min(day.current_period, day.last_period + 1) - day.first_period;
+  const missingCount = endedCount - latest.length;
   updateChildren(container, [
     createMetric(
       "Net amount of the day",
       formatMoney(latest.reduce((sum, summary) => sum + BigInt(summary.net_pence), 0n)),
-      `latest revisions at ${formatTime(day.now_ms)}`,
+      `${day.date} · latest revisions at ${formatTime(day.now_ms)}` +
+        (missingCount > 0
+          ? ` · without ${formatCount(missingCount)} ended ${missingCount === 1 ? "period" : "periods"}`
+          : ""),
+      missingCount > 0 ? "warning" : "",
     ),
     createMetric(
       "Published periods",

@@ -55,6 +55,9 @@ const table = new PagedTable(
 /** @type {Outcome[]} */
 let refusals = [];
 
+/** @type {number | undefined} Refusals before this time may be missing. */
+let watchStartMillis;
+
 /** @type {{latestOutcomes: Outcome[], refusals: Outcome[]}} */
 let listedOutcomes = { latestOutcomes: [], refusals };
 
@@ -86,8 +89,17 @@ export function updateInstructionFilters() {
   refusalsCheckbox.checked = getParameter("refusals") !== "";
 }
 
-/** @param {Outcome[]} latestOutcomes newest first @param {AbortSignal} signal */
-export async function refreshOutcomes(latestOutcomes, signal) {
+export function stopWatchingRefusals() {
+  watchStartMillis = undefined;
+}
+
+/**
+ * @param {Outcome[]} latestOutcomes newest first
+ * @param {number} journalMillis
+ * @param {AbortSignal} signal
+ */
+export async function refreshOutcomes(latestOutcomes, journalMillis, signal) {
+  watchStartMillis ??= journalMillis;
   refusals = retainEvents(
     refusals,
     latestOutcomes.filter(({ outcome }) => outcome === "refused"),
@@ -98,17 +110,16 @@ export async function refreshOutcomes(latestOutcomes, signal) {
   const refusalCount = refusals.filter(isInScope).length;
   updateChildren(getElement("refusal-count"), [
     createWarningBadge(formatCount(refusalCount), refusalCount > 0),
+    createSpan("muted", ` watched since ${formatTime(watchStartMillis)}`),
   ]);
   const instructionId = getParameter("instruction");
   let message = "";
   try {
-    table.setRows(
-      instructionId
-        ? [await fetchJson(`/v1/instructions/${encodeURIComponent(instructionId)}`, signal)]
-        : listedOutcomes[refusalsCheckbox.checked ? "refusals" : "latestOutcomes"].filter(
-            isInScope,
-          ),
-    );
+    /** @type {Outcome[]} */
+    const outcomes = instructionId
+      ? [await fetchJson(`/v1/instructions/${encodeURIComponent(instructionId)}`, signal)]
+      : listedOutcomes[refusalsCheckbox.checked ? "refusals" : "latestOutcomes"].filter(isInScope);
+    table.setRows(outcomes.map((outcome) => restrictToRegion(outcome, journalMillis)));
   } catch (error) {
     if (!(error instanceof ApiError)) {
       throw error;
@@ -119,16 +130,50 @@ export async function refreshOutcomes(latestOutcomes, signal) {
   getElement("search-result").textContent = message;
 }
 
-/** @param {Outcome} outcome */
+/**
+ * An instruction is active or scheduled while it is so in any region, so this derives the state in
+ * the selected one.
+ * @param {Outcome} outcome
+ * @param {number} journalMillis
+ * @returns {Outcome}
+ */
+function restrictToRegion(outcome, journalMillis) {
+  const spans = outcome.spans?.filter(isInScope) ?? [];
+  const isOpen = outcome.state === "active" || outcome.state === "scheduled";
+  if (!isOpen || !isInScope(outcome) || spans.length === outcome.spans?.length) {
+    return outcome;
+  }
+  const openSpan = spans.find((span) => Date.parse(span.end_at) > journalMillis);
+  if (openSpan === undefined) {
+    return { ...outcome, spans, state: "superseded" };
+  }
+  return {
+    ...outcome,
+    spans,
+    state: Date.parse(openSpan.start_at) > journalMillis ? "scheduled" : "active",
+  };
+}
+
+/** @param {{regions?: string[]}} outcomeOrSpan */
 function isInScope({ regions = [] }) {
   const regionId = getParameter("region");
   return !regionId || regions.includes(regionId) || regions.includes("*");
 }
 
 /** @param {Outcome} outcome */
-function renderState({ reason, state, unsent }) {
+function renderState({ reason, state, unsent, delivery }) {
   if (reason || unsent) {
     return createSpan("badge error", reason?.replaceAll("_", " ") ?? "never sent");
+  }
+  if (
+    state === "completed" &&
+    delivery &&
+    delivery.applied + delivery.continued + delivery.idle === 0
+  ) {
+    return createSpan(
+      "badge error",
+      delivery.unconfirmed + delivery.pending > 0 ? "not confirmed" : "not delivered",
+    );
   }
   const label = state ?? "accepted";
   return createSpan(`badge ${STATE_CLASS_NAMES[label]}`, label);

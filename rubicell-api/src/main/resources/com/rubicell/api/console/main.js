@@ -1,12 +1,13 @@
 /** Logs in, and shows the view that the URL fragment names. */
 
-import { describeError, fetchJson, sendRequest } from "./api.js";
+import { describeError, fetchJson, sendRequest, setShownIdentity } from "./api.js";
 import { controlRoomView } from "./control-room.js";
 import { getElement, showAlarms } from "./dom.js";
 import { getRoute } from "./route.js";
 import { settlementView } from "./settlement.js";
 
 const LOGIN_PREFIX = "#login=";
+const LOGOUT_TIMEOUT_MILLIS = 5000;
 
 /** Holds the fragment that needed a login, because a login link replaces it or opens a new tab. */
 const RETURN_ROUTE_KEY = "return-route";
@@ -46,16 +47,21 @@ function showLogin(reason) {
 }
 
 async function loadSession() {
+  setShownIdentity("");
   if (location.hash.startsWith(LOGIN_PREFIX)) {
     const token = location.hash.slice(LOGIN_PREFIX.length);
     history.replaceState(null, "", "/");
-    await sendRequest("/login", { method: "POST", headers: { "x-rubicell-login": token } });
+    await sendRequest("/login", { method: "POST", headers: { "x-rubicell-login": token } }).catch(
+      // A used link leaves a live session as it is.
+      (error) => fetchJson("/session").catch(() => Promise.reject(error)),
+    );
     history.replaceState(null, "", `/${localStorage.getItem(RETURN_ROUTE_KEY) ?? ""}`);
     localStorage.removeItem(RETURN_ROUTE_KEY);
   }
   /** @type {{role: string, name: string, cluster_id: string}} */
   const session = await fetchJson("/session");
   getElement("identity").textContent = `${session.cluster_id} · ${session.role}:${session.name}`;
+  setShownIdentity(`${session.role}:${session.name}`);
   getElement("cease").hidden = session.role !== "operator";
 }
 
@@ -75,7 +81,10 @@ async function handleNavigation() {
 }
 
 getElement("logout").onclick = () =>
-  sendRequest("/logout", { method: "POST" }).then(
+  sendRequest("/logout", {
+    method: "POST",
+    signal: AbortSignal.timeout(LOGOUT_TIMEOUT_MILLIS),
+  }).then(
     () => location.replace("/"),
     (error) => alert(`The logout failed: ${describeError(error)}`),
   );
@@ -83,5 +92,9 @@ new ResizeObserver(([{ contentRect }]) =>
   document.documentElement.style.setProperty("--banners-height", `${contentRect.height}px`),
 ).observe(getElement("banners"));
 addEventListener("loginrequired", (event) => showLogin(/** @type {ErrorEvent} */ (event).message));
+addEventListener("identitychanged", () => {
+  getElement("navigation").hidden = true;
+  handleNavigation();
+});
 addEventListener("hashchange", handleNavigation);
 handleNavigation();

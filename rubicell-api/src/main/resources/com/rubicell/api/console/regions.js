@@ -146,6 +146,8 @@ export function renderRegions(regions) {
   }
   /** @param {RegionStatus} region */
   const getRank = (region) => ranksByRegionId.get(region.region_id) ?? 0;
+  const focusedLink = document.querySelector("#regions td :focus, #region-warnings :focus");
+  const focusedList = focusedLink?.closest("[id]");
   table.setRows(regions.toSorted((first, second) => getRank(first) - getRank(second)));
   updateChildren(
     getElement("region-warnings"),
@@ -156,6 +158,22 @@ export function renderRegions(regions) {
         : [];
     }),
   );
+  if (focusedLink && focusedList) {
+    restoreFocus(focusedList, focusedLink.textContent);
+  }
+}
+
+/** A refresh keeps the focus at its position, where another region may now be. @param {Element} list @param {string} regionId */
+function restoreFocus(list, regionId) {
+  if (
+    document.activeElement instanceof HTMLElement &&
+    document.activeElement.textContent !== regionId
+  ) {
+    document.activeElement.blur();
+    [...list.querySelectorAll("button")]
+      .find((link) => link.textContent === regionId)
+      ?.focus({ preventScroll: true });
+  }
 }
 
 /** @param {RegionStatus[]} regions */
@@ -179,8 +197,8 @@ export function createRegionMetrics(regions) {
       : createMetric(
           "Metered",
           formatSum((region) => region.metered_w, formatPower),
-          `${error} error · ${coverage}`,
-          "accent",
+          `${regions.some(isSilent) ? "error not known" : `${error} error`} · ${coverage}`,
+          regions.some(isSilent) ? "warning" : "accent",
         ),
     createMetric(
       "Export headroom",

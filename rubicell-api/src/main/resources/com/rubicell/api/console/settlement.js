@@ -37,9 +37,16 @@ const isGridInUse = trackInteraction(grid);
 /** The day and the last period of the grid. */
 let shownPage = { date: "", until: 0 };
 
+/** The `date` parameter that the grid was loaded for, which is empty for the current day. */
+let shownDateParameter = "";
+
+/** @type {Map<number, StatementSummary[]>} */
+let revisionsByPeriod = new Map();
+
 const poller = new Poller(2000, refreshPeriods, (message) => {
   showAlarms([`These statements may be out of date: ${message}.`]);
   getElement("settlement-data").classList.add("stale");
+  showSelectedStatement();
 });
 
 dateInput.onchange = () => {
@@ -51,16 +58,22 @@ dateInput.onchange = () => {
 /** @type {View} */
 export const settlementView = {
   showRoute() {
-    if (![shownPage.date, ""].includes(getParameter("date"))) {
+    if (![shownPage.date, shownDateParameter].includes(getParameter("date"))) {
       getElement("settlement-data").hidden = true;
     }
+    showSelectedStatement();
     poller.restartPolling();
   },
   stopPolling() {
     poller.stopPolling();
     stopPollingDayTotals();
+    getElement("settlement-data").classList.add("stale");
   },
 };
+
+function showSelectedStatement() {
+  showStatement(revisionsByPeriod.get(getIntegerParameter("period") ?? -1) ?? []);
+}
 
 /** @param {SettlementDay} day */
 function selectLastPeriod(day) {
@@ -85,15 +98,20 @@ async function refreshPeriods(signal) {
   );
   const firstPeriod = lastPeriod - pageSize + 1;
   const summaries = await fetchSummaries(firstPeriod, lastPeriod, signal);
-  const revisionsByPeriod = Map.groupBy(summaries, (summary) => summary.period);
+  revisionsByPeriod = Map.groupBy(summaries, (summary) => summary.period);
 
+  // A date that is being typed is replaced only when the day changes, as after Back.
+  if (
+    dateInput.value !== day.date &&
+    (document.activeElement !== dateInput || shownPage.date !== day.date)
+  ) {
+    dateInput.value = day.date;
+  }
+  shownDateParameter = date;
   shownPage = { date: day.date, until: lastPeriod };
   showAlarms([]);
   getElement("settlement-data").hidden = false;
   getElement("settlement-data").classList.remove("stale");
-  if (document.activeElement !== dateInput) {
-    dateInput.value = day.date;
-  }
   getElement("period-range").textContent =
     `Periods ${formatCount(firstPeriod - day.first_period + 1)}–${formatCount(lastPeriod - day.first_period + 1)} of ${formatCount(dayLength)}`;
   configurePageButton("earlier-periods", -1, firstPeriod === day.first_period);
@@ -110,7 +128,7 @@ async function refreshPeriods(signal) {
       renderPeriod(day, firstPeriod + index, revisionsByPeriod.get(firstPeriod + index)?.at(-1)),
     ),
   );
-  showStatement(revisionsByPeriod.get(getIntegerParameter("period") ?? -1) ?? []);
+  showSelectedStatement();
 }
 
 /** @param {string} id @param {1 | -1} direction @param {boolean} leavesDay */

@@ -32,9 +32,9 @@ let shown = {};
  * @param {StatementSummary[]} revisions those of the selected period, or none
  */
 export async function showStatement(revisions) {
-  const summary =
-    revisions.find(({ revision }) => revision === getIntegerParameter("revision")) ??
-    revisions.at(-1);
+  const latest = revisions.at(-1);
+  const selectedRevision = getIntegerParameter("revision") ?? latest?.revision;
+  const summary = revisions.find(({ revision }) => revision === selectedRevision);
   const isChanged = shown.sha256 !== summary?.sha256;
   if (isChanged) {
     controller.abort();
@@ -43,8 +43,15 @@ export async function showStatement(revisions) {
     body.replaceChildren(createSpan("muted", "Loading…"));
     hideDrillDown();
   }
-  getElement("selection").hidden = summary === undefined;
+  getElement("selection").hidden = latest === undefined;
+  getElement("statement").hidden = summary === undefined;
   if (summary === undefined) {
+    if (latest) {
+      updateChildren(getElement("superseded"), [
+        createSpan("", `Revision ${selectedRevision} does not exist.`),
+        createRevisionLink(latest),
+      ]);
+    }
     return;
   }
   const path = `/v1/statements/${summary.period}/${summary.revision}`;
@@ -56,6 +63,11 @@ export async function showStatement(revisions) {
     shown.path = getParameter("path");
     showDrillDown(shown.statement, parsePath(shown.path));
   }
+}
+
+/** @param {StatementSummary} summary */
+function createRevisionLink({ revision }) {
+  return createLinkButton(`Show revision ${revision}`, () => setParameters({ revision }));
 }
 
 /** @param {string} path @param {AbortSignal} signal */
@@ -94,9 +106,7 @@ function renderHeader(revisions, summary, path) {
             "",
             `Revision ${summary.revision} is superseded. The net amount is now ${formatMoney(latest.net_pence)}.`,
           ),
-          createLinkButton(`Show revision ${latest.revision}`, () =>
-            setParameters({ revision: latest.revision }),
-          ),
+          createRevisionLink(latest),
         ]
       : [],
   );
@@ -143,7 +153,12 @@ function renderTotals({ net_pence: netPence, energy, readings, ruleset, system_p
   return createElement(
     "div",
     { className: "metrics" },
-    createMetric("Net amount", formatMoney(netPence), `under ${ruleset.version}`),
+    createMetric(
+      "Net amount",
+      formatMoney(netPence),
+      `${price?.provisional ? "provisional, " : ""}under ${ruleset.version}`,
+      price?.provisional ? "warning" : "",
+    ),
     price
       ? createMetric(
           "System price",

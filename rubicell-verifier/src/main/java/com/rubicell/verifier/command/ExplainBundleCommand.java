@@ -56,7 +56,8 @@ public class ExplainBundleCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (!Files.isDirectory(bundleDirectory)) {
-      throw new ParameterException(spec.commandLine(), bundleDirectory + " is not a directory");
+      throw new ParameterException(
+          spec.commandLine(), bundleDirectory + " is not a directory; unpack a zip file first");
     }
     List<Path> bundles = BundleDirectories.listBundles(List.of(bundleDirectory));
     if (bundles.size() > 1 && (batteryId == null || regionId != null || instructionId != null)) {

@@ -90,7 +90,8 @@ public class VerifyBundlesCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     for (Path directory : inputDirectories) {
       if (!Files.isDirectory(directory)) {
-        throw new ParameterException(spec.commandLine(), directory + " is not a directory");
+        throw new ParameterException(
+            spec.commandLine(), directory + " is not a directory; unpack a zip file first");
       }
     }
     for (Path file :

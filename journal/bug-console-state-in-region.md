@@ -1,0 +1,13 @@
+# An instruction was active in a region where it had ended
+
+**Found by.** A model that used the console in Chromium, against a running cluster.
+
+**Symptom.** With one region selected, an instruction that was displaced there was listed as active.
+
+**Cause.** The list showed the API's state, which covers all regions.
+
+**Fix.** The state is derived from the selected region's spans.
+
+**Cost.** None.
+
+**Test.** `ConsoleAccuracyTest.showsAnInstructionsStateInTheSelectedRegion`.

@@ -11,3 +11,5 @@
 **Cost.** A typed file whose short last row has no line end needs one.
 
 **Test.** `CsvReaderTest.refusesALastRowThatLacksFieldsAndItsLineEnd`.
+
+**Regression.** The fix at first refused `bench --event`, which joined its rows without a final line end. `FaultsUnderLoadTest` showed it.

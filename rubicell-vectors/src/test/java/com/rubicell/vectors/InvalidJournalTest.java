@@ -94,10 +94,10 @@ class InvalidJournalTest {
 
   @Test
   void rejectsAnUnknownAlgorithmByName() {
-    String json = "{\"algorithm\":\"pay-as-instructed/3\",\"parameters\":{}}";
+    String json = "{\"algorithm\":\"pay-as-instructed/4\",\"parameters\":{}}";
     journals.appendEntry(
         new RulesetEntry(CALLER, PERIOD + 1, json.getBytes(StandardCharsets.UTF_8)));
-    assertRejected("but was \"pay-as-instructed/3\"", "'pay-as-instructed/3' is unknown");
+    assertRejected("but was \"pay-as-instructed/4\"", "'pay-as-instructed/4' is unknown");
   }
 
   @Test

@@ -35,7 +35,7 @@ public final class EventsCsv {
 
   /** Parses rows without a header, as given on a command line. */
   public static List<WorkloadEvent> parseEvents(List<String> rows, List<String> regionIds) {
-    String text = String.join(",", COLUMNS) + "\n" + String.join("\n", rows);
+    String text = String.join(",", COLUMNS) + "\n" + String.join("\n", rows) + "\n";
     return CsvReader.parse(
         "events", text.getBytes(UTF_8), COLUMNS, row -> parseEvent(row, regionIds));
   }

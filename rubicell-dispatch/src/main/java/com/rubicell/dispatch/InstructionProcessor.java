@@ -46,7 +46,10 @@ public final class InstructionProcessor {
 
   private static final long RESULT_POLL_NANOS = 100_000_000;
 
-  private static final int SETPOINTS_PER_PROJECTED_LEVEL = 8;
+  /** The work of one decision. */
+  record Cost(long setpointCount, long projectedLevelCount) {
+    static final Cost ZERO = new Cost(0, 0);
+  }
 
   private final LeaderLog log;
   private final DispatchState state;
@@ -79,31 +82,28 @@ public final class InstructionProcessor {
     return appended.findIndex(instructionId) > 0;
   }
 
-  /**
-   * Decides a submission unless its id is decided, and answers it. Returns the number of setpoints
-   * computed, or that would have taken as long.
-   */
-  long processSubmission(Submit submission, long timeMillis, Consumer<DispatchReply> responder) {
+  /** Decides a submission unless its id is decided, and answers it. */
+  Cost processSubmission(Submit submission, long timeMillis, Consumer<DispatchReply> responder) {
     OperatorRequest request = submission.instruction();
     String instructionId = request.instructionId();
     Digest requestDigest = request.computeDigest();
-    long setpointCount = 0;
+    Cost cost = Cost.ZERO;
     long index = appended.findIndex(instructionId);
     if (index == 0) {
       if (request.issuedAtMillis() < timeMillis - EventStore.RETENTION_MILLIS
           || state.getEvents().hasExpiredSince(request.issuedAtMillis() - MAX_CLOCK_LEAD_MILLIS)) {
         responder.accept(new DispatchReply.OutcomeUnknown());
-        return 0;
+        return Cost.ZERO;
       }
       var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);
       DispatchEntry entry = decision.createEntry();
       index = appendDecision(submission, entry, timeMillis);
-      setpointCount =
+      long setpointCount =
           entry
               .findInstruction()
               .map(InstructionProcessor::countSetpoints)
               .orElse(state.getFleet().getBatteryCount() / 4L);
-      setpointCount += SETPOINTS_PER_PROJECTED_LEVEL * decision.countProjectedLevels();
+      cost = new Cost(setpointCount, decision.countProjectedLevels());
     }
     log.awaitApplied(
         index,
@@ -113,7 +113,7 @@ public final class InstructionProcessor {
                 findVersion1Digest(request).orElse(requestDigest),
                 MAX_RESULT_POLL_COUNT,
                 responder));
-    return setpointCount;
+    return cost;
   }
 
   /**

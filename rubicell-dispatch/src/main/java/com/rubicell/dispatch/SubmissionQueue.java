@@ -19,6 +19,15 @@ final class SubmissionQueue {
   /** After this many setpoints, heartbeats and replication get a turn on the node thread. */
   private static final long SETPOINTS_PER_TURN = 400_000;
 
+  /** Projecting this many levels takes about as long as {@link #SETPOINTS_PER_TURN}. */
+  private static final long LEVELS_PER_TURN = 50_000;
+
+  /**
+   * One booking can take ten turns' time. The pause after it must fit a commit and a barrier, whose
+   * steps would otherwise each wait for another booking.
+   */
+  private static final long PAUSE_NANOS_PER_LEVEL = 20;
+
   private static final long RETRY_DELAY_NANOS = 5_000_000;
 
   /** A cease or cancellation waits this long for ready submissions that it does not follow. */
@@ -42,6 +51,7 @@ final class SubmissionQueue {
   private boolean isBatchOpen;
 
   private long turnSetpointCount;
+  private long turnLevelCount;
 
   private static final class Item {
     private final Submit submission;
@@ -145,7 +155,10 @@ final class SubmissionQueue {
   private void processItem(Item item, Submit submission, long timeMillis) {
     item.isProcessed = true;
     readyIds.remove(item.getId());
-    turnSetpointCount += processor.processSubmission(submission, timeMillis, item.responder);
+    InstructionProcessor.Cost cost =
+        processor.processSubmission(submission, timeMillis, item.responder);
+    turnSetpointCount += cost.setpointCount();
+    turnLevelCount += cost.projectedLevelCount();
     if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
       log.schedule(
           Submit.MAX_AFTER_TIMEOUT_MILLIS * 1_000_000L,
@@ -165,7 +178,7 @@ final class SubmissionQueue {
     int itemCount = 0;
     while (!readyItems.isEmpty()
         && itemCount++ < maxItemCount
-        && turnSetpointCount < SETPOINTS_PER_TURN
+        && !isTurnOver()
         && log.canUseReserve()) {
       long timeMillis = log.getTimeMillis();
       if (fleetChanges.delaysSubmission(readyItems.getFirst().submission, timeMillis)) {
@@ -177,9 +190,11 @@ final class SubmissionQueue {
       Item item = readyItems.removeFirst();
       processItem(item, item.submission, timeMillis);
     }
-    if (!readyItems.isEmpty() || turnSetpointCount >= SETPOINTS_PER_TURN) {
+    if (!readyItems.isEmpty() || isTurnOver()) {
       isTurnScheduled = true;
-      log.schedule(log.canUseReserve() ? 50_000 : RETRY_DELAY_NANOS, nextTurn);
+      log.schedule(
+          log.canUseReserve() ? 50_000 + turnLevelCount * PAUSE_NANOS_PER_LEVEL : RETRY_DELAY_NANOS,
+          nextTurn);
     }
     if (batchCompletion != null && readyItems.isEmpty()) {
       batchCompletion.run();
@@ -190,6 +205,11 @@ final class SubmissionQueue {
   private void startNextTurn() {
     isTurnScheduled = false;
     turnSetpointCount = 0;
+    turnLevelCount = 0;
     processItems();
+  }
+
+  private boolean isTurnOver() {
+    return turnSetpointCount >= SETPOINTS_PER_TURN || turnLevelCount >= LEVELS_PER_TURN;
   }
 }

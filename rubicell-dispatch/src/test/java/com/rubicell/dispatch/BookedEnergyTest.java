@@ -2,6 +2,7 @@ package com.rubicell.dispatch;
 
 import static com.rubicell.dispatch.BookingFixture.HOUR;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,10 +10,12 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RefusalReason;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,6 +175,33 @@ class BookedEnergyTest {
     fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
     // In simulated time: 16 steps of a bisection over 500 spans.
     assertTrue(fixture.getNowMillis() - startMillis >= 8);
+  }
+
+  @Test
+  void answersAQueryDuringABatchOfAmendments() {
+    // The blocks book nearly all energy, so each amendment needs a bisection.
+    IntFunction<InstructionRequest> createBlock =
+        i ->
+            fixture.createBooking(
+                "b" + i, 7_200 + 300 * (i % 500), 7_500 + 300 * (i % 500), 1_910, "north");
+    IntStream.range(0, 500).mapToObj(createBlock).forEach(fixture.cluster::requireAccepted);
+    var outcomes =
+        IntStream.range(500, 700)
+            .mapToObj(
+                i ->
+                    fixture.cluster.startSubmission(
+                        createBlock.apply(i), Optional.of("b" + (i - 1))))
+            .toList();
+    fixture.cluster.runForMillis(10);
+    assertEquals(
+        List.of(),
+        fixture
+            .cluster
+            .runQuery(new DispatchRequest.FindOutcome("b699"), DispatchReply.Events.class)
+            .events());
+    outcomes.forEach(
+        outcome ->
+            assertInstanceOf(DispatchReply.Accepted.class, fixture.cluster.awaitResult(outcome)));
   }
 
   @Test

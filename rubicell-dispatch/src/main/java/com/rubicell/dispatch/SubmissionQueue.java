@@ -93,8 +93,12 @@ final class SubmissionQueue {
     Set<String> awaitedIds = submission.collectPredecessorIds();
     if (processor.hasEntry(instructionId)) {
       processor.processSubmission(submission, log.getTimeMillis(), responder);
-      // What follows a resubmission also follows the held submissions before it.
-      awaitedIds.removeIf(id -> !held.isHeld(id));
+      // What follows a resubmission also follows its predecessors. A recent one is usually a second
+      // copy, whose missing predecessor will never arrive.
+      boolean isRecent =
+          log.getTimeMillis() - submission.instruction().issuedAtMillis()
+              <= InstructionProcessor.MAX_AGE_MILLIS;
+      awaitedIds.removeIf(id -> isRecent ? !held.isHeld(id) : isOrdered(id));
       if (!awaitedIds.isEmpty()) {
         held.addSubmission(submission, awaitedIds, () -> {});
       }

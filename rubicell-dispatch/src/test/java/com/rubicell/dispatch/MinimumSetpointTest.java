@@ -1,8 +1,11 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -23,6 +26,19 @@ class MinimumSetpointTest {
     cluster.runForMillis(3_000);
     fixture.dispatchNow("long", hourCount * BookingFixture.HOUR, 400, "north");
     assertDeliverableWattsAfter(1_000, 400);
+  }
+
+  @Test
+  void deliversTheStartOfARampFromZero() {
+    cluster.requireAccepted(
+        fixture.createRequest(
+            "ramp", 2, new ProfilePoints(new int[] {0, 100_000}, new long[] {0, 50_000}), "north"));
+    fixture.runUntil(3);
+    KnownIssue.expectFailure(
+        "a ramp near 0 W has setpoints below 100 W",
+        () ->
+            assertTrue(
+                IntStream.range(0, 10).anyMatch(i -> cluster.sumPowerWatts("north-" + i) >= 100)));
   }
 
   @Test

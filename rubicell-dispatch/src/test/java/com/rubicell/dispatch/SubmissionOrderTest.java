@@ -13,6 +13,7 @@ import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -119,6 +120,18 @@ class SubmissionOrderTest {
   }
 
   @Test
+  void keepsAChainInOrderAcrossAnOldResubmissionBeforeItsHeadArrives() {
+    assertTrue(isChainOrderedAcrossResubmission(60_000));
+  }
+
+  @Test
+  void keepsAChainInOrderAcrossARecentResubmissionBeforeItsHeadArrives() {
+    boolean isOrdered = isChainOrderedAcrossResubmission(1_000);
+    KnownIssue.expectFailure(
+        "a request can overtake the one before a recent resubmission", () -> assertTrue(isOrdered));
+  }
+
+  @Test
   void acceptsACeaseWhileTheJournalIsOverloaded() {
     DispatchFixture.Replica leader = cluster.awaitLeader();
     var filler = new BatteryExclusion("x".repeat(20_000), false, new int[0]);
@@ -171,5 +184,15 @@ class SubmissionOrderTest {
   private long awaitIndex(CompletableFuture<DispatchReply.Outcome> future) {
     DispatchReply.Outcome outcome = cluster.awaitResult(future);
     return assertInstanceOf(DispatchReply.Accepted.class, outcome, outcome::toString).index();
+  }
+
+  private boolean isChainOrderedAcrossResubmission(long ageMillis) {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    cluster.runForMillis(ageMillis);
+    InstructionRequest firstRequest = cluster.createRequest("first", 1_000, "north");
+    InstructionRequest lastRequest = cluster.createRequest("last", 2_000, "north");
+    var _ = startSubmission(createInstruction("decided", "south"), "first", 3_000);
+    var last = startSubmission(lastRequest, "decided", 3_000);
+    return awaitIndex(startSubmission(firstRequest, "", 100)) < awaitIndex(last);
   }
 }

@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,6 +159,60 @@ class ControlLoopTest {
       assertEquals(5_000, fixture.sumPowerWatts("north"));
     }
     assertTrue(used.size() >= 5, used.size() + " batteries were used");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void gapBetweenInstructionsIsNoLoss(int delaySeconds) {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.delaySeconds = delaySeconds);
+    for (int cycle = 0; cycle < 8; cycle++) {
+      fixture.requireAccepted(
+          InstructionRequest.createConstant(
+              "cycle-" + cycle,
+              fixture.simulation.getTimeMillis(),
+              List.of("north"),
+              0,
+              10_000,
+              12));
+      inverters.forEach(inverter -> inverter.idlePercent = 40);
+      for (int millis = 0; millis < 12_400; millis += 100) {
+        fixture.runForMillis(100);
+        long watts = fixture.sumPowerWatts("north");
+        assertTrue(watts <= 10_000, "cycle=" + cycle + " watts=" + watts);
+      }
+    }
+  }
+
+  @Test
+  void holdsLevelWhileBatteriesReturnAfterAnOutageOfAllGateways() {
+    List<Integer> activeIndexes = startSparseLevel();
+    fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+    activeIndexes.forEach(index -> fixture.disconnectBattery("north-" + index));
+    fixture.runForMillis(6_500);
+    fixture.simulation.getNetwork().unblockAllLinks();
+    assertNoExcessUntilReturn(activeIndexes);
+  }
+
+  private List<Integer> startSparseLevel() {
+    connectFleet(8);
+    instructPower(5_000);
+    fixture.runForMillis(2_500);
+    return IntStream.range(0, 8)
+        .filter(index -> inverters.get(index).outputWatts > 0)
+        .boxed()
+        .toList();
+  }
+
+  /** All but the first of the batteries return after 3 s. */
+  private void assertNoExcessUntilReturn(List<Integer> absentIndexes) {
+    fixture.runForMillis(3_000);
+    assertEquals(0, fixture.sumPowerWatts("north"), "the absent batteries hold the level");
+    absentIndexes.stream()
+        .skip(1)
+        .forEach(index -> fixture.connectInverter("north-" + index, inverters.get(index)));
+    fixture.runForMillis(5_500);
+    assertEquals(5_000, fixture.sumPowerWatts("north"));
   }
 
   private void connectFleet(int batteryCount) {

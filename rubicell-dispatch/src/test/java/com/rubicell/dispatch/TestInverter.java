@@ -16,10 +16,14 @@ final class TestInverter {
   int chargeWattHours = 8_000;
   int outputWatts;
 
+  /** The part of the present second in which the battery had no setpoint. */
+  int idlePercent;
+
   private final ArrayDeque<Integer> delayedWatts = new ArrayDeque<>();
 
   int advanceSecond(long uptimeMillis) {
-    delayedWatts.addLast(state.getPowerWatts(uptimeMillis));
+    delayedWatts.addLast(state.getPowerWatts(uptimeMillis) * (100 - idlePercent) / 100);
+    idlePercent = 0;
     int targetWatts =
         delayedWatts.size() > delaySeconds ? response.applyAsInt(delayedWatts.removeFirst()) : 0;
     outputWatts +=

@@ -125,6 +125,7 @@ public final class Gateway {
    * @return whether any client remains
    */
   public boolean disconnectPart(int partCount) {
+    delivery.recordHandover();
     for (int count = Math.ceilDiv(sweepQueue.size(), partCount); count > 0; count--) {
       sweepQueue
           .removeFirst()

@@ -60,7 +60,8 @@ public final class ResplitPlanner {
   private enum Misfit {
     NONE,
     MINOR,
-    MATERIAL
+    MATERIAL,
+    OUT_OF_SERVICE
   }
 
   public ResplitPlanner(
@@ -145,7 +146,12 @@ public final class ResplitPlanner {
       lastCheckByRegion.put(regionIndex, check);
       hasReadBatteries = true;
     }
+    if (check.misfit() != Misfit.OUT_OF_SERVICE
+        && delivery.isAwaitingReconnection(assignment.setpointIndex())) {
+      return hasReadBatteries;
+    }
     if (check.misfit() == Misfit.MATERIAL
+        || check.misfit() == Misfit.OUT_OF_SERVICE
         || (check.misfit() == Misfit.MINOR
             && timeMillis - assignment.timeMillis() >= MINOR_ERROR_DELAY_MILLIS)) {
       appendSplit(
@@ -241,11 +247,14 @@ public final class ResplitPlanner {
           Math.abs(
               direction.getMagnitude(assigned.computeWatts(timeMillis))
                   - direction.getMagnitude(feasible.computeWatts(timeMillis)));
-      if (Math.max(errorWatts, presentErrorWatts) * MATERIAL_ERROR_DIVISOR > peakWatts
-          || region.hasSetpointOutOfService(setpoints)) {
-        return Misfit.MATERIAL;
+      if (region.hasSetpointOutOfService(setpoints)) {
+        return Misfit.OUT_OF_SERVICE;
       }
-      misfit = errorWatts > 0 ? Misfit.MINOR : misfit;
+      if (Math.max(errorWatts, presentErrorWatts) * MATERIAL_ERROR_DIVISOR > peakWatts) {
+        misfit = Misfit.MATERIAL;
+      } else if (errorWatts > 0 && misfit == Misfit.NONE) {
+        misfit = Misfit.MINOR;
+      }
     }
     return misfit;
   }

@@ -7,11 +7,14 @@ import com.rubicell.dispatch.delivery.gateway.FanOutQueue;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class GatewayDeliveryTest {
   private static final byte HALF_CHARGED = 16 + 8;
@@ -210,6 +213,17 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void batteryThatItsGatewayDisconnectsStaysAvailableWhileItMoves() {
+    cluster.runForMillis(5000);
+    cluster.gateways.get(0).delivery.recordHandover();
+    battery.disconnect();
+    cluster.runForMillis(2900);
+    assertEquals(HALF_CHARGED, cluster.getAvailability(0));
+    cluster.runForMillis(500);
+    assertEquals(RegionAvailability.OFFLINE, cluster.getAvailability(0));
+  }
+
+  @Test
   void silentBatteryBecomesOffline() {
     battery.isReachable = false;
     cluster.runForMillis(6300);
@@ -345,6 +359,80 @@ final class GatewayDeliveryTest {
             new RegionTelemetry(0, 0, 10, RegionOutput.ZERO),
             new RegionTelemetry(1, 10_045, 10, new RegionOutput(10_045, 10_045, 0, 0))),
         cluster.awaitLeader().coordinator.getRegionTelemetry());
+  }
+
+  @Test
+  void meteredPowerOmitsBatteryWhoseReadingsHaveStopped() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(2500);
+    battery.sendsReadings = false;
+    cluster.runForMillis(6500);
+    assertEquals(9_045, getTelemetry().meteredWatts());
+    assertEquals(9, getTelemetry().reportingBatteryCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"closed", "open", "crashed"})
+  void batteryThatChangesGatewayCountsOnce(String previousConnection) {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(12_000);
+    if (!previousConnection.equals("closed")) {
+      battery.session = null;
+    }
+    if (previousConnection.equals("crashed")) {
+      cluster.gateways.get(0).environment.crash();
+    }
+    battery.connectTo(cluster.gateways.get(1));
+    for (int millis = 0; millis < 12_000; millis += 50) {
+      cluster.runForMillis(50);
+      RegionTelemetry telemetry = getTelemetry();
+      assertTrue(
+          telemetry.meteredWatts() <= 10_045
+              && telemetry.reportingBatteryCount() <= 10
+              && telemetry.output().deliveredWatts() <= 10_045,
+          telemetry::toString);
+    }
+    assertEquals(
+        previousConnection.equals("crashed") ? 6 : 10, getTelemetry().reportingBatteryCount());
+  }
+
+  @Test
+  void meteredPowerOmitsGatewayThatHasStoppedReporting() {
+    cluster.runForMillis(1000);
+    cluster.gateways.get(0).environment.crash();
+    cluster.runForMillis(2500);
+    assertEquals(5, getTelemetry().reportingBatteryCount());
+  }
+
+  @Test
+  void detectsTwoDevicesThatDisplaceEachOthersSession() {
+    var clone = new TestBattery(cluster, 0);
+    clone.connectTo(cluster.gateways.get(0));
+    cluster.runForMillis(2000);
+    assertEquals(RegionAvailability.IDENTITY_CONFLICT, cluster.getAvailability(0));
+  }
+
+  @Test
+  void chargeFarAboveTheCapacityIsNoCapacity() {
+    battery.stateOfChargeWattHours = 1_000_000;
+    cluster.runForMillis(2300);
+    assertEquals(RegionAvailability.NOT_DELIVERING, cluster.getAvailability(0));
+    battery.stateOfChargeWattHours = TestReplica.CAPACITY_WATT_HOURS * 11 / 10;
+    cluster.runForMillis(2300);
+    assertEquals(16 + 15, cluster.getAvailability(0));
+  }
+
+  @Test
+  void journalsDeclaredLimitWhileAnotherGatewayHasNotReported() {
+    cluster.gateways.get(1).environment.crash();
+    cluster.awaitLeader().environment.pause();
+    battery.extension = new StatusExtension(5000, 1000, 0);
+    cluster.runForMillis(4000);
+    assertEquals(PowerLimits.createDeclared(1, 1000, 5000), cluster.getPowerLimits(0));
+  }
+
+  private RegionTelemetry getTelemetry() {
+    return cluster.awaitLeader().coordinator.getRegionTelemetry().getFirst();
   }
 
   private long countActiveBatteries() {

@@ -56,6 +56,17 @@ final class SparseDeliveryTest {
   }
 
   @Test
+  void continuationToSilentBatteryIsUnconfirmed() {
+    startWithContinuations();
+    battery.isReachable = false;
+    long index = cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(1000);
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(8000);
+    assertEquals(new DeliveryCounts(0, 0, 0, 1, 0, 0, 9), cluster.awaitLeader().getDelivery(index));
+  }
+
+  @Test
   void refusedContinuationIsFollowedBySetpoint() {
     startWithContinuations();
     battery.isReachable = false;

@@ -21,6 +21,7 @@ final class TestBattery {
   int deliveredPercent = 100;
   StatusExtension extension = StatusExtension.NONE;
   boolean isReachable = true;
+  boolean sendsReadings = true;
   int receivedSetpointCount;
   private final DeliveryCluster cluster;
   private final int batteryIndex;
@@ -142,9 +143,11 @@ final class TestBattery {
       long second = cluster.simulation.getTimeMillis() / 1000 - 1;
       long instructionIndex = getInstructionIndex();
       int joules = getPowerWatts() * deliveredPercent / 100;
-      transmitTo(
-          target,
-          () -> target.delivery.recordReading(targetSession, second, joules, instructionIndex));
+      if (sendsReadings) {
+        transmitTo(
+            target,
+            () -> target.delivery.recordReading(targetSession, second, joules, instructionIndex));
+      }
     }
   }
 

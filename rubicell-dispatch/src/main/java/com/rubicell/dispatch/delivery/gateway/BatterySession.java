@@ -35,12 +35,14 @@ public final class BatterySession {
   /** A battery sends a reading each second, at most a second after that second ends. */
   private static final int READING_DELAY_MILLIS = 2000;
 
-  /** Twice the longest backoff of two devices that keep displacing each other. */
-  private static final int CONFLICT_TIMEOUT_MILLIS = 60_000;
+  /** A new battery may hold somewhat more than its rated capacity. */
+  private static final int MAX_CHARGE_PERCENT = 125;
 
   final BatteryLink link = new BatteryLink();
   final SentSetpoint sent = new SentSetpoint();
   final ResponseMonitor monitor;
+  final UnverifiedContinuations continuations;
+  final IdentityMonitor identity;
   final GatewayRegion region;
   final int offset;
 
@@ -49,6 +51,10 @@ public final class BatterySession {
 
   public long statusMillis = NO_TIME;
   long firstStatusMillis = NO_TIME;
+
+  /** The first status since the battery was last offline. */
+  long onlineMillis;
+
   int stateOfChargeWattHours;
   int meteredWatts;
   boolean acceptsContinuations;
@@ -88,9 +94,7 @@ public final class BatterySession {
   // These are values of statusMillis, because a battery without a status is offline anyway.
   private long onTimeUntilMillis;
   private long skewedUntilMillis;
-  private long conflictUntilMillis;
-  private long previousBootId;
-  private boolean hasRebooted;
+
   private byte declaredLimits;
   private long expectedStatusMillis;
 
@@ -102,6 +106,8 @@ public final class BatterySession {
     this.region = region;
     this.offset = enrolment.regionOffset();
     this.monitor = enrolment.isRetired() ? new ResponseMonitor() : region.getMonitor(offset);
+    this.continuations = new UnverifiedContinuations(region, offset);
+    this.identity = region.getIdentityMonitor(offset);
   }
 
   public BatteryEnrolment getEnrolment() {
@@ -134,19 +140,6 @@ public final class BatterySession {
     }
   }
 
-  void recordIdentityConflict() {
-    conflictUntilMillis = statusMillis + CONFLICT_TIMEOUT_MILLIS;
-  }
-
-  /** One device never returns to an earlier boot id. */
-  void recordBootIdChange(long oldBootId, long newBootId) {
-    if (hasRebooted && newBootId == previousBootId) {
-      recordIdentityConflict();
-    }
-    hasRebooted = true;
-    previousBootId = oldBootId;
-  }
-
   /** {@code inputMillis} is the time up to which the gateway has read its input. */
   boolean isReporting(long inputMillis) {
     return statusMillis != NO_TIME && inputMillis - statusMillis < SILENCE_TIMEOUT_MILLIS;
@@ -154,6 +147,7 @@ public final class BatterySession {
 
   void recordStatus(int chargeWattHours, StatusExtension extension, long nowMillis) {
     firstStatusMillis = statusMillis == NO_TIME ? nowMillis : firstStatusMillis;
+    onlineMillis = isReporting(nowMillis) ? onlineMillis : nowMillis;
     // The interval follows a longer gap at once, and a shorter one slowly.
     statusIntervalMillis =
         Math.clamp(
@@ -198,7 +192,12 @@ public final class BatterySession {
     }
     readingMillis = statusMillis;
     meteredWatts = joules;
+    continuations.recordReading(instructionIndex, statusMillis);
     long startMillis = second * 1000;
+    // The margin covers the error of the battery's clock.
+    if (sent.hasPointBetween(startMillis - 500, startMillis + 1500)) {
+      monitor.recordInterruption();
+    }
     if (!isReadingInstructed || sent.getTimes().setpointIndex() != 0) {
       monitor.recordReading(
           second,
@@ -227,8 +226,8 @@ public final class BatterySession {
         && nowMillis - firstStatusMillis < READING_DELAY_MILLIS;
   }
 
-  boolean hasRecentReading() {
-    return readingMillis != NO_TIME && statusMillis - readingMillis < SILENCE_TIMEOUT_MILLIS;
+  boolean hasRecentReading(long inputMillis) {
+    return readingMillis != NO_TIME && inputMillis - readingMillis < SILENCE_TIMEOUT_MILLIS;
   }
 
   boolean isIdle() {
@@ -240,6 +239,8 @@ public final class BatterySession {
   }
 
   void recordApplied(long setpointIndex) {
+    // The refusal of an earlier continuation would have arrived first.
+    continuations.resolveAll(/* isHonoured= */ true);
     appliedIndex = Math.max(appliedIndex, setpointIndex);
     confirmedIndex = Math.max(confirmedIndex, setpointIndex);
     drainUnconfirmedIndexes(setpointIndex + 1);
@@ -308,7 +309,7 @@ public final class BatterySession {
     if (!isReporting(inputMillis)) {
       return RegionAvailability.OFFLINE;
     }
-    if (statusMillis < conflictUntilMillis) {
+    if (identity.hasConflict(statusMillis)) {
       return RegionAvailability.IDENTITY_CONFLICT;
     }
     if (statusMillis < skewedUntilMillis && statusMillis >= onTimeUntilMillis) {
@@ -318,6 +319,10 @@ public final class BatterySession {
       return RegionAvailability.SLOW_LINK;
     }
 
+    long ratedWattHours = (long) enrolment.capacityWattHours() + enrolment.reserveWattHours();
+    if (100L * stateOfChargeWattHours > MAX_CHARGE_PERCENT * ratedWattHours) {
+      return RegionAvailability.NOT_DELIVERING;
+    }
     long level =
         RegionAvailability.CHARGE_LEVEL_COUNT
             * getUsableWattHours()
@@ -370,6 +375,16 @@ public final class BatterySession {
   void removeAttempt(Attempt attempt) {
     attempt.setpointIndex = 0;
     attemptCount--;
+  }
+
+  /** Records the continuations as unconfirmed, so that the battery gets a setpoint instead. */
+  void abandonContinuations() {
+    continuations.resolveAll(/* isHonoured= */ false);
+    if (hasAppliedLastSent()) {
+      recordUnconfirmed(appliedIndex);
+      appliedIndex = 0;
+      servedIndex = 0;
+    }
   }
 
   /** Stops waiting for answers to the setpoints sent before {@code timeMillis}. */

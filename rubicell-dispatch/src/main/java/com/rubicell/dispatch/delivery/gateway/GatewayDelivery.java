@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayDelivery implements EnrolmentView {
   private static final int MAX_GRANT_INTERVAL_MILLIS = 20;
 
+  /** The sessions of a connection that the gateway has closed end within this time. */
+  private static final int CLOSE_DELAY_MILLIS = 1000;
+
   private final Environment environment;
   private final ClusterSettings settings;
   private final BatterySink sink;
@@ -53,6 +56,7 @@ public final class GatewayDelivery implements EnrolmentView {
   private long feedId = -1;
   private long updateSequence;
   private boolean hasGap;
+  private long handoverEndMillis;
 
   public GatewayDelivery(
       Environment environment,
@@ -150,7 +154,7 @@ public final class GatewayDelivery implements EnrolmentView {
   public void recordIdentityConflict(int batteryIndex) {
     BatterySession session = findSession(batteryIndex);
     if (session != null) {
-      session.recordIdentityConflict();
+      session.identity.recordConflict(clock.getNowMillis());
     }
   }
 
@@ -193,12 +197,21 @@ public final class GatewayDelivery implements EnrolmentView {
     return session;
   }
 
+  /** Records that the sessions that are about to end have been told to use another gateway. */
+  public void recordHandover() {
+    handoverEndMillis = clock.getNowMillis() + CLOSE_DELAY_MILLIS;
+  }
+
   /** Ends a session. Its unanswered setpoints count for the barrier until their deadlines. */
   public void detach(BatterySession session) {
     if (session.isAttached) {
       session.isAttached = false;
+      session.continuations.resolveAll(/* isHonoured= */ false);
       session.abandonAttempts(Long.MAX_VALUE);
       session.region.removeSession(session);
+      if (clock.getNowMillis() < handoverEndMillis) {
+        session.region.startHandover(session.offset, clock.getNowMillis());
+      }
     }
     int batteryIndex = session.getEnrolment().batteryIndex();
     if (session.equals(findSession(batteryIndex))) {
@@ -218,12 +231,11 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     long nowMillis = clock.getNowMillis();
     session.region.hasRosterChanged |= !session.isReporting(nowMillis - clock.getInputLagMillis());
-    if (session.statusMillis != BatterySession.NO_TIME && bootId != session.link.getBootId()) {
-      session.recordBootIdChange(session.link.getBootId(), bootId);
-    }
+    session.identity.recordStatus(bootId, uptimeMillis, nowMillis);
     session.recordStatus(stateOfChargeWattHours, extension, nowMillis);
     if (session.link.recordUptime(bootId, uptimeMillis, nowMillis)) {
       session.abandonAttempts(Long.MAX_VALUE);
+      session.continuations.resolveAll(/* isHonoured= */ false);
       session.servedIndex = 0;
       session.appliedIndex = 0;
     }

@@ -2,16 +2,24 @@ package com.rubicell.dispatch.delivery.gateway;
 
 import com.rubicell.dispatch.delivery.message.RegionFeed;
 import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's batteries and setpoints in one region. */
 final class GatewayRegion {
   /** Packet loss alone delays far fewer than one status in this many. */
   private static final int OUTAGE_DIVISOR = 32;
+
+  /** Covers a battery's backoff of up to 1 s, its handshake and its lookup. */
+  private static final int HANDOVER_MILLIS = 3000;
+
+  private record Handover(int offset, long endMillis) {}
 
   final int regionIndex;
   final RegionPause pause = new RegionPause();
@@ -37,11 +45,14 @@ final class GatewayRegion {
 
   private @Nullable BatterySession[] sessionsByOffset = new BatterySession[0];
   private @Nullable ResponseMonitor[] monitorsByOffset = new ResponseMonitor[0];
+  private @Nullable IdentityMonitor[] identitiesByOffset = new IdentityMonitor[0];
 
   /** The low 32 bits of gateway times. Scanning them touches no session. */
   private int[] statusDeadlinesMillis = {};
 
   private final BitSet attachedOffsets = new BitSet();
+  private final BitSet rosterOffsets = new BitSet();
+  private final ArrayDeque<Handover> handovers = new ArrayDeque<>();
   private @Nullable SetpointBatch current;
   private long latestIndex;
   private @Nullable SetpointBatch latest;
@@ -72,6 +83,14 @@ final class GatewayRegion {
     return monitor;
   }
 
+  IdentityMonitor getIdentityMonitor(int offset) {
+    identitiesByOffset = ObjectArrays.grow(identitiesByOffset, offset + 1);
+    IdentityMonitor identity =
+        Objects.requireNonNullElseGet(identitiesByOffset[offset], IdentityMonitor::new);
+    identitiesByOffset[offset] = identity;
+    return identity;
+  }
+
   void addSession(BatterySession session) {
     if (session.offset >= sessionsByOffset.length) {
       sessionsByOffset = Arrays.copyOf(sessionsByOffset, session.offset + session.offset / 2 + 1);
@@ -81,6 +100,7 @@ final class GatewayRegion {
     stateByOffset[session.offset] = RegionAvailability.OFFLINE;
     sessionsByOffset[session.offset] = session;
     attachedOffsets.set(session.offset);
+    rosterOffsets.set(session.offset);
     idleOffsets.clear(session.offset);
     hasRosterChanged = true;
     hasNewBattery = true;
@@ -131,8 +151,31 @@ final class GatewayRegion {
   void removeSession(BatterySession session) {
     sessionsByOffset[session.offset] = null;
     attachedOffsets.clear(session.offset);
+    rosterOffsets.clear(session.offset);
     idleOffsets.clear(session.offset);
     hasRosterChanged = true;
+  }
+
+  /** Keeps a removed battery in the roster, as avoided, while it moves to another gateway. */
+  void startHandover(int offset, long nowMillis) {
+    if (RegionAvailability.isAvailable(stateByOffset[offset])) {
+      stateByOffset[offset] = RegionAvailability.markAvoided(stateByOffset[offset]);
+      rosterOffsets.set(offset);
+      handovers.addLast(new Handover(offset, nowMillis + HANDOVER_MILLIS));
+    }
+  }
+
+  void expireHandovers(long nowMillis) {
+    while (!handovers.isEmpty() && handovers.getFirst().endMillis() <= nowMillis) {
+      int offset = handovers.removeFirst().offset();
+      rosterOffsets.set(offset, attachedOffsets.get(offset));
+      hasRosterChanged = true;
+    }
+  }
+
+  /** Returns the offsets that have a session or a handover, without copying. */
+  BitSet getRosterOffsets() {
+    return rosterOffsets;
   }
 
   /** Returns the offsets that have a session, without copying. */
@@ -213,7 +256,7 @@ final class GatewayRegion {
   }
 
   boolean isFinal(SetpointBatch batch) {
-    return !isCurrent(batch) && !batch.isAwaitingAnswers();
+    return !isCurrent(batch) && !batch.isAwaitingAnswers() && batch.unverified.isEmpty();
   }
 
   /** Returns the oldest superseded batch with a setpoint that can still start. */

@@ -134,6 +134,7 @@ final class GatewayReporter {
 
   private void finishTick() {
     for (GatewayRegion region : regions) {
+      region.expireHandovers(clock.getNowMillis());
       region.avoidOverdueBatteries(clock.getNowMillis() - clock.getInputLagMillis());
       if (isScanDue(region) || region.hasRosterChanged) {
         getScan(region).updateRoster(nextSequence);
@@ -156,6 +157,7 @@ final class GatewayReporter {
     List<GatewayReport.RegionSummary> summaries = new ArrayList<>();
     List<GatewayReport.Roster> rosters = new ArrayList<>();
     List<GatewayReport.Result> results = new ArrayList<>();
+    List<GatewayReport.Coverage> coverages = new ArrayList<>();
     for (GatewayRegion region : regions) {
       RegionScan scan = getScan(region);
       if (scan.rosterSequence > acknowledgedSequence) {
@@ -166,6 +168,9 @@ final class GatewayReporter {
                 scan.states,
                 scan.totals.getLimits(),
                 scan.newBatterySequence > acknowledgedSequence));
+      }
+      if (scan.coverageSequence > acknowledgedSequence) {
+        coverages.add(scan.totals.createCoverage(region.regionIndex));
       }
       long finalBelowIndex = appliedIndex + 1;
       for (SetpointBatch batch : region.getBatches()) {
@@ -194,7 +199,14 @@ final class GatewayReporter {
     environment.send(
         destination,
         new GatewayReport(
-            incarnation, feedId, nextSequence++, appliedIndex, summaries, rosters, results));
+            incarnation,
+            feedId,
+            nextSequence++,
+            appliedIndex,
+            summaries,
+            rosters,
+            results,
+            coverages));
   }
 
   private RegionScan getScan(GatewayRegion region) {

@@ -60,6 +60,10 @@ final class InFlightSetpoints {
         Math.min(
             clock.getGrantDeadlineMillis(),
             nowMillis + link.computeWindowMillis(settings.deliveryWindowMillis()));
+    if (session.appliedIndex == 0
+        || clock.toGatewayMillis(session.sent.getTimes().getEndMillis()) < deadlineMillis) {
+      session.monitor.recordInterruption();
+    }
     long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
     long elapsedMillis = Math.max(0, nowMillis - clock.toGatewayMillis(times.startMillis()));
     setpoint.setSource(settings.epoch(), times.setpointIndex(), times.instructionIndex());

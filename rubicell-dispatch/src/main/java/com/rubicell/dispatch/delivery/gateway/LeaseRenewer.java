@@ -95,6 +95,7 @@ final class LeaseRenewer {
     if (session.appliedIndex != 0) {
       sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);
       session.appliedIndex = 0;
+      session.monitor.recordInterruption();
     }
     for (long index : session.drainUnconfirmedIndexes(session.region.getLatestIndex())) {
       sink.sendRenewal(session, createRenewal(session, index, 0), true);
@@ -114,7 +115,7 @@ final class LeaseRenewer {
     }
     long oldestLeaseMillis = nowMillis - holdTimeoutMillis;
     boolean isRecent = region.getSupersessionMillis() > oldestLeaseMillis;
-    if (session.hasRecentReading()
+    if (session.hasRecentReading(nowMillis)
         ? (isRecent || session.firstStatusMillis > oldestLeaseMillis)
             && region.mayOutlastLatestSetpoints(session.readingInstructionIndex)
         : isRecent && !session.isAwaitingFirstReading(nowMillis)) {

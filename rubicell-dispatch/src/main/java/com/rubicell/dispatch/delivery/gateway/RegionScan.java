@@ -22,8 +22,12 @@ final class RegionScan {
 
   long newBatterySequence;
 
+  /** The first report that holds the coverage of {@link #totals}. */
+  long coverageSequence;
+
   private final GatewayClock clock;
   private final int windowMillis;
+  private boolean hasCoverageChanged;
 
   // The full scan in progress.
   private int nextOffset;
@@ -46,13 +50,15 @@ final class RegionScan {
       nextOffset = offset + 1;
       if (offset < 0) {
         region.hasRosterChanged |= !totals.hasSameLimits(partialTotals);
+        hasCoverageChanged |= !totals.hasSameCoverage(partialTotals);
         totals = partialTotals;
         partialTotals = new ScanTotals();
         return count;
       }
       BatterySession session = examineSession(offset, nowMillis);
-      if (session.isReporting(nowMillis - clock.getInputLagMillis())) {
-        partialTotals.addSession(session, clock.getJournalTimeMillis(nowMillis));
+      long inputMillis = nowMillis - clock.getInputLagMillis();
+      if (session.isReporting(inputMillis)) {
+        partialTotals.addSession(session, inputMillis, clock.getJournalTimeMillis(nowMillis));
       }
     }
     return maxCount;
@@ -65,18 +71,18 @@ final class RegionScan {
    */
   void updateRoster(long sequence) {
     long nowMillis = clock.getNowMillis();
-    BitSet attachedOffsets = region.getAttachedOffsets();
-    byte[] newStates = new byte[attachedOffsets.cardinality()];
+    BitSet rosterOffsets = region.getRosterOffsets();
+    byte[] newStates = new byte[rosterOffsets.cardinality()];
     int offset = -1;
     for (int row = 0; row < newStates.length; row++) {
-      offset = attachedOffsets.nextSetBit(offset + 1);
+      offset = rosterOffsets.nextSetBit(offset + 1);
       if (region.stateByOffset[offset] == RegionAvailability.OFFLINE) {
         examineSession(offset, nowMillis);
       }
       newStates[row] = region.stateByOffset[offset];
     }
     if (region.hasRosterChanged) {
-      offsets = PackedOffsets.encode(attachedOffsets);
+      offsets = PackedOffsets.encode(rosterOffsets);
     }
     if (region.hasRosterChanged || !Arrays.equals(newStates, states)) {
       states = newStates;
@@ -85,6 +91,10 @@ final class RegionScan {
     if (region.hasNewBattery) {
       newBatterySequence = sequence;
     }
+    if (hasCoverageChanged) {
+      coverageSequence = sequence;
+    }
+    hasCoverageChanged = false;
     region.hasRosterChanged = false;
     region.hasNewBattery = false;
   }
@@ -95,6 +105,9 @@ final class RegionScan {
     long limitMillis = inputMillis - ANSWER_TIMEOUT_MILLIS - windowMillis;
     int attemptCount = session.getAttemptCount();
     session.abandonAttempts(limitMillis);
+    if (session.continuations.hasTimedOut(inputMillis)) {
+      session.abandonContinuations();
+    }
     boolean isProbeUnanswered =
         session.probeSentMillis != BatterySession.NO_TIME && session.probeSentMillis < limitMillis;
     if (isProbeUnanswered) {

@@ -46,6 +46,7 @@ final class ResponseMonitor {
   private int stepWatts;
   private int delaySeconds = MAX_RESPONSE_SECONDS;
   private boolean isSettled = true;
+  private boolean isInterrupted;
 
   // The last evidence, as magnitudes.
   private int ratio = RATIO_SCALE;
@@ -80,7 +81,7 @@ final class ResponseMonitor {
     long deliveredWatts = (long) sign * joules;
     // A slow ramp must not keep the battery from settling.
     long toleranceWatts = sentSecond >= lastSecond ? 0 : magnitude / 32;
-    if (Math.abs((long) setpointWatts - commandWatts) > toleranceWatts) {
+    if (isInterrupted || Math.abs((long) setpointWatts - commandWatts) > toleranceWatts) {
       changeCommand(setpointWatts, Math.max(second, sentSecond));
     }
     measureDelay(second, joules);
@@ -123,9 +124,15 @@ final class ResponseMonitor {
    * Records a new setpoint, which may reverse the direction and restore it between two readings.
    */
   void recordSetpoint(int setpointWatts) {
+    isInterrupted |= setpointWatts != commandWatts;
     if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)) {
       failedSeconds = 0;
     }
+  }
+
+  /** Treats the next reading as the first of a command, because its second may be partial. */
+  void recordInterruption() {
+    isInterrupted = true;
   }
 
   /**
@@ -179,6 +186,7 @@ final class ResponseMonitor {
     commandWatts = setpointWatts;
     commandSecond = second;
     isSettled = false;
+    isInterrupted = false;
   }
 
   private void measureDelay(long second, int joules) {

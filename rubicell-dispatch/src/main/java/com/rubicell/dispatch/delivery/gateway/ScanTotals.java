@@ -1,28 +1,40 @@
 package com.rubicell.dispatch.delivery.gateway;
 
 import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.PackedBitmap;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.model.dispatch.PowerLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The sums over the reporting sessions of one region, collected during one scan. */
 final class ScanTotals {
+  /** A gateway stops counting a battery that has left after 5 s of silence and one scan. */
+  private static final int OVERLAP_MILLIS = 8000;
+
   long meteredWatts;
   int reportingBatteryCount;
 
   private final IntArrayList limitedOffsets = new IntArrayList();
   private final ByteArrayOutputStream limits = new ByteArrayOutputStream();
+  private final BitSet steadyOffsets = new BitSet();
+  private final IntArrayList recentOffsets = new IntArrayList();
+  private final IntArrayList recentMeteredWatts = new IntArrayList();
+  private final IntArrayList recentDeliveredWatts = new IntArrayList();
   private long deliveredWatts;
   private long commandedWatts;
   private long lossWatts;
   private long provisionalLossWatts;
 
   /** Adds a session whose offset is above all earlier ones. */
-  void addSession(BatterySession session, long journalTimeMillis) {
-    meteredWatts += session.meteredWatts;
-    reportingBatteryCount++;
+  void addSession(BatterySession session, long inputMillis, long journalTimeMillis) {
+    boolean hasReading = session.hasRecentReading(inputMillis);
+    if (hasReading) {
+      meteredWatts += session.meteredWatts;
+      reportingBatteryCount++;
+    }
     byte sessionLimits = session.getPowerLimits();
     if (sessionLimits != PowerLimits.NONE) {
       limitedOffsets.add(session.offset);
@@ -30,10 +42,19 @@ final class ScanTotals {
     }
     int setpointWatts =
         session.appliedIndex == 0 ? 0 : session.sent.computeWatts(journalTimeMillis);
-    if (!session.hasRecentReading()) {
-      deliveredWatts += session.hasAppliedLastSent() ? setpointWatts : 0;
+    int outputWatts = 0;
+    if (!hasReading) {
+      outputWatts = session.hasAppliedLastSent() ? setpointWatts : 0;
     } else if (session.readingInstructionIndex != 0) {
-      deliveredWatts += session.meteredWatts;
+      outputWatts = session.meteredWatts;
+    }
+    deliveredWatts += outputWatts;
+    if (inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
+      recentOffsets.add(session.offset);
+      recentMeteredWatts.add(hasReading ? session.meteredWatts : GatewayReport.Coverage.NO_READING);
+      recentDeliveredWatts.add(outputWatts);
+    } else {
+      steadyOffsets.set(session.offset);
     }
     commandedWatts += Math.abs((long) setpointWatts);
     if (session.monitor.isProvisional()) {
@@ -49,6 +70,21 @@ final class ScanTotals {
 
   GatewayReport.Limits getLimits() {
     return new GatewayReport.Limits(limitedOffsets.toIntArray(), limits.toByteArray());
+  }
+
+  GatewayReport.Coverage createCoverage(int regionIndex) {
+    return new GatewayReport.Coverage(
+        regionIndex,
+        PackedBitmap.encode(steadyOffsets),
+        recentOffsets.toIntArray(),
+        recentMeteredWatts.toIntArray(),
+        recentDeliveredWatts.toIntArray());
+  }
+
+  boolean hasSameCoverage(ScanTotals other) {
+    return steadyOffsets.equals(other.steadyOffsets)
+        && recentOffsets.isEmpty()
+        && other.recentOffsets.isEmpty();
   }
 
   boolean hasSameLimits(ScanTotals other) {

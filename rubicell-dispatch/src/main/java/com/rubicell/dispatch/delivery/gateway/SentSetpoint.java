@@ -60,6 +60,16 @@ final class SentSetpoint {
     return isSame;
   }
 
+  /** Returns whether the power changes its slope or ends in the interval. */
+  boolean hasPointBetween(long fromMillis, long toMillis) {
+    for (int point = 1; point < times.getPointCount(); point++) {
+      if (times.getPointMillis(point) > fromMillis) {
+        return times.getPointMillis(point) < toMillis;
+      }
+    }
+    return false;
+  }
+
   boolean hasKeptPowerOf(long setpointIndex) {
     return setpointIndex >= powerIndex;
   }

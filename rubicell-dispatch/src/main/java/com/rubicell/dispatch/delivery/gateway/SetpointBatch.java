@@ -21,6 +21,9 @@ final class SetpointBatch {
   /** The first report that holds the latest results; 0 if there are none. */
   long reportSequence;
 
+  /** The offsets in {@link UnverifiedContinuations}. */
+  final BitSet unverified = new BitSet();
+
   private final DeadlineCounter deadlines;
   private final BitSet applied = new BitSet();
   private final BitSet unconfirmed = new BitSet();
@@ -137,6 +140,14 @@ final class SetpointBatch {
   void recordContinued(int offset) {
     continued.set(offset);
     hasNewResults = true;
+  }
+
+  void resolveContinuation(int offset, boolean isHonoured) {
+    if (unverified.get(offset)) {
+      unverified.clear(offset);
+      (isHonoured ? continued : unconfirmed).set(offset);
+      hasNewResults = true;
+    }
   }
 
   void recordSent(long deadlineMillis) {

@@ -84,6 +84,11 @@ final class SetpointSender {
   /** Sends what a battery that has just reported is missing: a probe, its setpoint or a renewal. */
   void handleStatus(BatterySession session, long nowMillis) {
     limiter.recordStatus(nowMillis);
+    // Without readings, the only evidence is that a refusal would have preceded this status.
+    if (session.continuations.isOlderThan(nowMillis - clock.getInputLagMillis() - windowMillis)
+        && !session.hasRecentReading(nowMillis)) {
+      session.continuations.resolveAll(/* isHonoured= */ true);
+    }
     if (leases.sendProbeIfDue(session, nowMillis)) {
       scheduleSlice();
     }
@@ -127,6 +132,7 @@ final class SetpointSender {
       inFlight.completeAttempt(session, attempt, result, nowMillis);
     } else if (result == ConfirmationResult.EXPIRED && session.dependsOn(setpointIndex)) {
       // The battery refused a renewal or a continuation, so it follows something else or nothing.
+      session.continuations.resolveAll(/* isHonoured= */ false);
       if (session.hasAppliedLastSent()) {
         session.servedIndex = 0;
       }
@@ -356,7 +362,11 @@ final class SetpointSender {
         return false;
       } else if (!needsSetpoint) {
         session.servedIndex = batch.key.setpointIndex();
-        batch.recordContinued(session.offset);
+        if (isRepeated && session.continuations.isEmpty()) {
+          batch.recordContinued(session.offset);
+        } else {
+          session.continuations.addBatch(batch, nowMillis);
+        }
         if (!isRepeated && !leases.sendContinuation(session, batch, row, nowMillis)) {
           remainingSessionCount = 0;
         }

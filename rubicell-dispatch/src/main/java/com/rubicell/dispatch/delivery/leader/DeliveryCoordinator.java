@@ -18,6 +18,7 @@ import com.rubicell.protocol.NodeRole;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,17 +158,24 @@ public final class DeliveryCoordinator {
 
   /** Returns one element for each region, by region index, on the leader; otherwise none. */
   public List<RegionTelemetry> getRegionTelemetry() {
-    return leader == null ? List.of() : leader.getRegionTelemetry();
+    return leader == null
+        ? List.of()
+        : IntStream.range(0, host.getRegionCount()).mapToObj(leader::getTelemetry).toList();
   }
 
   /** Returns what the gateways report of a region, on the leader. */
   public RegionOutput getRegionOutput(int regionIndex) {
-    return leader == null ? RegionOutput.ZERO : leader.getRegionOutput(regionIndex);
+    return leader == null ? RegionOutput.ZERO : leader.getTelemetry(regionIndex).output();
   }
 
   /** Returns whether a battery may follow older setpoints, although {@code latest} have ended. */
   public boolean isStopRequested(DeliveryKey latest) {
     return leader != null && leader.isStopRequested(latest);
+  }
+
+  /** See {@link ReconnectionWindow#coversEntry}. */
+  public boolean isAwaitingReconnection(long setpointIndex) {
+    return leader != null && leader.isAwaitingReconnection(setpointIndex);
   }
 
   public DeliverySnapshot captureSnapshot() {

@@ -6,7 +6,6 @@ import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
-import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.protocol.Cancellable;
@@ -60,6 +59,11 @@ final class DeliveryLeader {
   private final NavigableMap<GatewayKey, GatewayFeed> feeds = new TreeMap<>();
   private final ArrayDeque<ConfirmedRequests> confirmedRequests = new ArrayDeque<>();
   private final LinkedHashMap<GatewayKey, GatewayReport> queuedReports = new LinkedHashMap<>();
+  private final ReconnectionWindow reconnectionWindow;
+
+  /** Cleared in each tick. */
+  private final Map<Integer, RegionTelemetry> telemetryByRegion = new TreeMap<>();
+
   private Map<GatewayKey, Long> unconfirmedRequests = new TreeMap<>();
   private int bestGrantAgeMillis = Integer.MAX_VALUE;
   private long tickCount;
@@ -85,6 +89,7 @@ final class DeliveryLeader {
     this.deliveryCollector = new DeliveryCollector(host, ledger);
     this.availabilityCollector = new AvailabilityCollector(host);
     this.limitCollector = new PowerLimitCollector(host);
+    this.reconnectionWindow = new ReconnectionWindow(settings);
     this.silenceTimeoutTicks = OutageDetector.getTimeoutMillis(settings) / TICK_MILLIS + 1;
     this.nextUpdateNanos = environment.getMonotonicNanos();
     this.tickTimer =
@@ -192,29 +197,13 @@ final class DeliveryLeader {
     }
   }
 
-  List<RegionTelemetry> getRegionTelemetry() {
-    List<RegionTelemetry> telemetry = new ArrayList<>();
-    for (int regionIndex = 0; regionIndex < host.getRegionCount(); regionIndex++) {
-      long meteredWatts = 0;
-      int batteryCount = 0;
-      for (GatewayFeed feed : feeds.values()) {
-        GatewayReport.RegionSummary summary = feed.getSummary(regionIndex);
-        meteredWatts += summary.meteredWatts();
-        batteryCount += summary.reportingBatteryCount();
-      }
-      telemetry.add(
-          new RegionTelemetry(
-              regionIndex, meteredWatts, batteryCount, getRegionOutput(regionIndex)));
-    }
-    return telemetry;
+  RegionTelemetry getTelemetry(int regionIndex) {
+    return telemetryByRegion.computeIfAbsent(
+        regionIndex, _ -> TelemetryMerger.mergeSummaries(regionIndex, feeds.values()));
   }
 
-  RegionOutput getRegionOutput(int regionIndex) {
-    RegionOutput output = RegionOutput.ZERO;
-    for (GatewayFeed feed : feeds.values()) {
-      output = output.add(feed.getSummary(regionIndex).output());
-    }
-    return output;
+  boolean isAwaitingReconnection(long setpointIndex) {
+    return reconnectionWindow.coversEntry(setpointIndex);
   }
 
   boolean isStopRequested(DeliveryKey latest) {
@@ -267,6 +256,7 @@ final class DeliveryLeader {
 
   private void handleTick() {
     tickCount++;
+    telemetryByRegion.clear();
     bestGrantAgeMillis = Integer.MAX_VALUE;
     for (GatewayFeed feed : feeds.values()) {
       if (feed.recordTick(TICK_MILLIS)) {
@@ -274,6 +264,13 @@ final class DeliveryLeader {
       }
       bestGrantAgeMillis = Math.min(bestGrantAgeMillis, feed.getGrantAgeMillis());
     }
+    reconnectionWindow.recordTick(
+        tickCount * TICK_MILLIS,
+        state.getAppliedIndex(),
+        feeds.values().stream().anyMatch(feed -> feed.getService() == GatewayFeed.Service.NORMAL),
+        feeds.values().stream()
+            .anyMatch(
+                feed -> feed.getService() == GatewayFeed.Service.FAILED || isRosterExpired(feed)));
     // The collectors compare with committed state, so their previous entries must be applied first.
     if (!canAppend() || lastAppendedIndex > state.getAppliedIndex()) {
       return;

@@ -4,6 +4,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.PackedBitmap;
 import com.rubicell.dispatch.delivery.message.PackedOffsets;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
@@ -46,6 +47,11 @@ final class GatewayFeed {
    */
   private record FormerRosters(BitSet offsets, long lastIndex) {}
 
+  record RegionCoverage(BitSet steadyOffsets, GatewayReport.Coverage report) {}
+
+  /** A gateway reports ten times a second. */
+  private static final int MAX_SUMMARY_AGE_MILLIS = 2000;
+
   private static final RegionRoster EMPTY_ROSTER =
       new RegionRoster(PackedOffsets.encode(new BitSet()), new int[0], new byte[0]);
 
@@ -72,6 +78,8 @@ final class GatewayFeed {
   private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
   private final Map<Integer, GatewayReport.Limits> limitsByRegion = new TreeMap<>();
+  private final Map<Integer, RegionCoverage> coverageByRegion = new TreeMap<>();
+  private long summaryAgeMillis;
   private int grantAgeMillis = Integer.MAX_VALUE;
   private long sentIndex;
   private long updateSequence;
@@ -121,6 +129,7 @@ final class GatewayFeed {
   boolean recordTick(int tickMillis) {
     Service previous = getService();
     silentTickCount++;
+    summaryAgeMillis += tickMillis;
     usableGrants.advanceTime(tickMillis);
     promptGrants.advanceTime(tickMillis);
     return getService() != previous;
@@ -141,6 +150,13 @@ final class GatewayFeed {
     reportSequence = report.sequence();
     reportedIndex = report.appliedIndex();
     summaries = report.regions();
+    summaryAgeMillis = 0;
+    for (GatewayReport.Coverage coverage : report.coverages()) {
+      var steadyOffsets = new BitSet();
+      PackedBitmap.addToBitmap(
+          coverage.steadyOffsets(), host.getBatteryCount(coverage.regionIndex()), steadyOffsets);
+      coverageByRegion.put(coverage.regionIndex(), new RegionCoverage(steadyOffsets, coverage));
+    }
     formerRosters
         .entrySet()
         .removeIf(
@@ -191,6 +207,14 @@ final class GatewayFeed {
     return regionIndex < summaries.size()
         ? summaries.get(regionIndex)
         : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0, RegionOutput.ZERO, 0);
+  }
+
+  boolean hasRecentSummaries() {
+    return summaryAgeMillis <= MAX_SUMMARY_AGE_MILLIS;
+  }
+
+  Optional<RegionCoverage> findCoverage(int regionIndex) {
+    return Optional.ofNullable(coverageByRegion.get(regionIndex));
   }
 
   boolean hasFinalResult(DeliveryKey delivery) {

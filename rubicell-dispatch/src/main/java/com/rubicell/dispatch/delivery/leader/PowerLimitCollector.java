@@ -38,9 +38,7 @@ final class PowerLimitCollector {
 
   /** Returns the next changes to journal. The previous entry must have been applied. */
   Optional<PowerLimitEntry> createEntry(Collection<GatewayFeed> feeds, long timeMillis) {
-    if (!feeds.stream().allMatch(GatewayFeed::hasReported)) {
-      return Optional.empty();
-    }
+
     phase = (phase + 1) % INTERVAL_TICKS;
     List<RegionAvailability> changes = new ArrayList<>();
     for (int regionIndex = phase;
@@ -56,7 +54,13 @@ final class PowerLimitCollector {
 
   private SortedMap<Integer, Byte> findChanges(
       int regionIndex, Collection<GatewayFeed> feeds, long timeMillis) {
-    byte[] limits = new byte[host.getBatteryCount(regionIndex)];
+    // A gateway that has not reported may hold any battery, so limits can then only tighten.
+    byte[] limits =
+        Arrays.copyOf(
+            feeds.stream().allMatch(GatewayFeed::hasReported)
+                ? new byte[0]
+                : host.getPowerLimits(regionIndex),
+            host.getBatteryCount(regionIndex));
     for (GatewayFeed feed : feeds) {
       GatewayReport.Limits reported = feed.getLimits(regionIndex);
       for (int i = 0; i < reported.offsets().length && reported.offsets()[i] < limits.length; i++) {

@@ -21,7 +21,8 @@ public record GatewayReport(
     long appliedIndex,
     List<RegionSummary> regions,
     List<Roster> rosters,
-    List<Result> results)
+    List<Result> results,
+    @Since(3) List<Coverage> coverages)
     implements Message {
   /**
    * The gateway's results for the region's entries below {@code finalBelowIndex} will not change.
@@ -51,6 +52,22 @@ public record GatewayReport(
    */
   public record Limits(int[] offsets, byte[] limits) {
     public static final Limits NONE = new Limits(new int[0], new byte[0]);
+  }
+
+  /**
+   * The batteries in a region's summary.
+   *
+   * @param steadyOffsets a {@link PackedBitmap} of those that no previous gateway can still count
+   * @param recentOffsets the others, whose parts of the sums follow in the same order
+   * @param meteredWatts {@link #NO_READING} for a battery without a recent reading
+   */
+  public record Coverage(
+      int regionIndex,
+      byte[] steadyOffsets,
+      int[] recentOffsets,
+      int[] meteredWatts,
+      int[] deliveredWatts) {
+    public static final int NO_READING = Integer.MIN_VALUE;
   }
 
   /** A {@link PackedBitmap} of the batteries with each outcome; see {@link DeliveryCounts}. */

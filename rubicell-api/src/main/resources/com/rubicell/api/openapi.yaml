@@ -731,10 +731,10 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
     UnsentEvent:
       type: object
-      description: Accepted instructions that ended without reaching any battery (unsent), or without any confirming them (unconfirmed). One that was replaced within 3 s is not listed.
+      description: Accepted instructions that ended without reaching any battery (unsent), or without any confirming them (unconfirmed), or whose power reached some regions over 3 s late or never (partly_unsent). One that was replaced within 3 s is not listed.
       required: [event, index, time, instructions]
       properties:
-        event: {enum: [unsent, unconfirmed]}
+        event: {enum: [unsent, unconfirmed, partly_unsent]}
         index: {type: integer, format: int64}
         time: {type: string, format: date-time}
         instructions:
@@ -745,6 +745,7 @@ components:
             properties:
               instruction_id: {$ref: "#/components/schemas/Id"}
               instruction_index: {type: integer, format: int64}
+              regions: {type: array, items: {$ref: "#/components/schemas/Id"}, description: The regions that a partly unsent instruction missed.}
     AtRiskEvent:
       type: object
       required: [event, index, time, caused_by, instruction_index, region_id, missing_wh]

@@ -49,6 +49,7 @@ final class DispatchPrinter {
       case "unsent" -> printInstructions(event, " ended without reaching any battery");
       case "unconfirmed" ->
           printInstructions(event, " ended without confirmation from any battery");
+      case "partly_unsent" -> printInstructions(event, " reached these regions late or never: ");
       case "statement" ->
           System.out.println(
               "statement of period "
@@ -122,7 +123,12 @@ final class DispatchPrinter {
   private static void printInstructions(JsonNode event, String suffix) {
     event
         .path("instructions")
-        .forEach(reference -> System.out.println(describeInstruction(reference) + suffix));
+        .forEach(
+            reference ->
+                System.out.println(
+                    describeInstruction(reference)
+                        + suffix
+                        + joinTexts(reference.path("regions"))));
   }
 
   private static String describeInstruction(JsonNode reference) {

@@ -233,7 +233,7 @@ final class DispatchLeader {
     if (log.getAppliedIndex() == journal.getNextIndex() - 1
         && log.getAppliedIndex() == lastTickIndex
         && log.canUseReserve()
-        && (state.getEvents().hasIncompleteDeliveries()
+        && (state.getUnsent().hasPendingReports()
             || state.getSchedule().hasMissedLevel(log.getTimeMillis()))) {
       log.appendEntry(new AvailabilityEntry(List.of()), log.getTimeMillis());
     }

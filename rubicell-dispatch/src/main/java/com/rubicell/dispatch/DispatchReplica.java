@@ -221,7 +221,7 @@ public final class DispatchReplica implements StateMachine {
               applyPayload(entry, payload);
               state.limitSnapshotSize(payload, header.timeMillis());
             });
-    UnsentInstructions.addFeedEvent(state.getEvents(), delivery, header);
+    state.getUnsent().addFeedEvent(header);
     delivery.endEntry();
     seals.applyEntry(entry);
     if (leader != null) {
@@ -275,6 +275,9 @@ public final class DispatchReplica implements StateMachine {
     Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(bytes);
     snapshot.genesis().ifPresent(this::applyGenesis);
     state.restoreSnapshot(snapshot.state());
+    if (snapshot.state().unsent().isEmpty()) {
+      state.getUnsent().reconstructState(state.getSchedule(), lastHeader.timeMillis());
+    }
     delivery.restoreSnapshot(
         snapshot.delivery(),
         snapshot.state().schedule().assignments().stream()

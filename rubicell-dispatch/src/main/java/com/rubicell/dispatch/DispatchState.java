@@ -20,6 +20,7 @@ import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,6 +37,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
   private Fleet fleet = new Fleet(Fleet.Snapshot.EMPTY);
   private Schedule schedule = new Schedule(Schedule.Snapshot.EMPTY);
   private EventStore events = new EventStore(EventStore.Snapshot.EMPTY);
+  private UnsentInstructions unsent =
+      new UnsentInstructions(events, UnsentInstructions.Snapshot.EMPTY);
   private Registry registry = new Registry(Registry.Snapshot.EMPTY);
   private RatingHistory ratingHistory = new RatingHistory(List.of());
   private ImportLedger imports = new ImportLedger(ImportLedger.Snapshot.EMPTY);
@@ -50,7 +53,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
       ImportLedger.Snapshot imports,
       @Since(2) Optional<MarketLedger.Snapshot> market,
       @Since(2) List<RatingHistory.Change> ratingChanges,
-      @Since(2) WearLedger.Snapshot wear) {}
+      @Since(2) WearLedger.Snapshot wear,
+      @Since(3) Optional<UnsentInstructions.Snapshot> unsent) {}
 
   public DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
@@ -68,7 +72,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
         imports.captureSnapshot(),
         Optional.of(market.captureSnapshot()),
         ratingHistory.captureSnapshot(),
-        wear.captureSnapshot());
+        wear.captureSnapshot(),
+        Optional.of(unsent.captureSnapshot()));
   }
 
   /** Replaces every part, so callers must not keep references to the parts. */
@@ -79,6 +84,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
     if (snapshot.schedule().lacksSpans()) {
       InstructionApplier.reconstructSpans(events);
     }
+    unsent =
+        new UnsentInstructions(events, snapshot.unsent().orElse(UnsentInstructions.Snapshot.EMPTY));
     registry = new Registry(snapshot.registry());
     ratingHistory = new RatingHistory(snapshot.ratingChanges());
     market =
@@ -135,6 +142,10 @@ public final class DispatchState implements DeliveryHost, SealContext {
 
   public EventStore getEvents() {
     return events;
+  }
+
+  UnsentInstructions getUnsent() {
+    return unsent;
   }
 
   public IdTable createIdTable(LongStream instructionIndexes) {
@@ -218,6 +229,11 @@ public final class DispatchState implements DeliveryHost, SealContext {
   @Override
   public BitSet getReachableOffsets(int regionIndex) {
     return fleet.getRegion(regionIndex).getReachableOffsets();
+  }
+
+  @Override
+  public void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record) {
+    unsent.applyDelivery(instructionIndex, record);
   }
 
   @Override

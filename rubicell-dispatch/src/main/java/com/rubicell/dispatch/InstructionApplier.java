@@ -73,6 +73,7 @@ final class InstructionApplier {
   /** Call it before each entry. The setpoints of a level that ended unstarted are undelivered. */
   void removeEndedLevels(long timeMillis) {
     for (Level level : state.getSchedule().removeEndedLevels(timeMillis)) {
+      state.getUnsent().addEndedSpan(level, level.span());
       if (!state.getSchedule().isAssigned(level)) {
         state.addClosedDelivery(
             level.instructionIndex(), new DeliveryCounts(0, 0, level.setpointCount(), 0, 0, 0, 0));
@@ -157,7 +158,11 @@ final class InstructionApplier {
     Schedule schedule = state.getSchedule();
     List<Schedule.Cut> cuts = schedule.applyEntry(header.index(), header.timeMillis(), payload);
     for (Schedule.Cut cut : cuts) {
-      if (cut.removesLevel(header.timeMillis()) && !schedule.isAssigned(cut.level())) {
+      if (!cut.removesLevel(header.timeMillis())) {
+        continue;
+      }
+      state.getUnsent().addEndedSpan(cut.level(), cut.remainder());
+      if (!schedule.isAssigned(cut.level())) {
         state.addClosedDelivery(
             cut.level().instructionIndex(),
             new DeliveryCounts(0, cut.level().setpointCount(), 0, 0, 0, 0, 0));
@@ -217,6 +222,7 @@ final class InstructionApplier {
         new Schedule.Assignment(
             header.index(), instructionIndex, startIndex, header.timeMillis(), profile, split);
     state.getSchedule().setAssignment(assignment);
+    state.getUnsent().addAssignment(state.getSchedule(), assignment);
     delivery.setCurrentSetpoints(assignment.toRegionSetpoints());
   }
 

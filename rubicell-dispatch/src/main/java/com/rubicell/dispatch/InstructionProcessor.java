@@ -205,8 +205,7 @@ public final class InstructionProcessor {
                   + (decision.caller().isEmpty() ? "" : ", by " + decision.caller())));
       return;
     }
-    if (remainingPollCount > 0
-        && UnsentInstructions.isUndecided(status, delivery, log.getTimeMillis())) {
+    if (remainingPollCount > 0 && state.getUnsent().isUndecided(status, log.getTimeMillis())) {
       log.schedule(
           RESULT_POLL_NANOS,
           () -> sendOutcome(instructionId, requestDigest, remainingPollCount - 1, responder));
@@ -235,7 +234,7 @@ public final class InstructionProcessor {
       Digest requestDigest,
       Span span,
       Consumer<DispatchReply> responder) {
-    boolean isUnsent = UnsentInstructions.isUnsent(status, delivery, log.getTimeMillis());
+    boolean isUnsent = state.getUnsent().isUnsent(status.index());
     delivery.awaitBarrier(
         status.index(),
         acceptance.getBarrierRegions(status.timeMillis()),

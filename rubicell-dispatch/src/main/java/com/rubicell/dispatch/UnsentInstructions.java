@@ -1,116 +1,217 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.InstructionProgress.Outcome;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.query.EventChunk;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
+import com.rubicell.dispatch.request.DispatchEvent.UnsentInstruction;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
-import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Span;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** Finds the accepted instructions that ended without reaching any battery, on every replica. */
+/**
+ * Reports the accepted instructions that ended without reaching their batteries, on every replica.
+ */
 final class UnsentInstructions {
-  /**
-   * In a burst, an instruction that is replaced sooner than this may be skipped without a fault.
-   */
-  private static final long MIN_SUPERSEDED_SPAN_MILLIS = 3_000;
+  record Report(Outcome outcome, UnsentInstruction instruction) {}
 
-  private UnsentInstructions() {}
+  record Snapshot(
+      List<InstructionProgress.Snapshot> progress, List<Report> reports, List<Long> unsentIndexes) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
+  }
+
+  private final EventStore events;
+  private final Map<Long, InstructionProgress> progressByIndex = new TreeMap<>();
+
+  /** The reports that are not yet in the feed. */
+  private final List<Report> reports;
+
+  private final NavigableSet<Long> unsentIndexes;
+
+  /** The instructions that the entry being applied has affected. */
+  private final Set<Long> changedIndexes = new TreeSet<>();
+
+  UnsentInstructions(EventStore events, Snapshot snapshot) {
+    this.events = events;
+    reports = new ArrayList<>(snapshot.reports());
+    unsentIndexes = new TreeSet<>(snapshot.unsentIndexes());
+    for (InstructionProgress.Snapshot progress : snapshot.progress()) {
+      progressByIndex.put(
+          progress.instructionIndex(), InstructionProgress.restoreSnapshot(progress));
+    }
+  }
+
+  /**
+   * Derives the state at {@code timeMillis} from a snapshot before format version 3, which has only
+   * delivery counts.
+   */
+  void reconstructState(Schedule schedule, long timeMillis) {
+    List<EventStatus> page = events.listEventsAfter(0, EventChunk.MAX_EVENT_COUNT);
+    while (!page.isEmpty()) {
+      for (EventStatus status : page) {
+        if (status.event() instanceof DispatchEvent.InstructionsUnsent(var instructions)) {
+          instructions.forEach(instruction -> unsentIndexes.add(instruction.index()));
+        }
+      }
+      page = events.listEventsAfter(page.getLast().index(), EventChunk.MAX_EVENT_COUNT);
+    }
+    for (Schedule.Assignment assignment : schedule.captureSnapshot().assignments()) {
+      if (isInForce(schedule, assignment, timeMillis)) {
+        DeliveryCounts counts =
+            events
+                .findStatus(assignment.instructionIndex())
+                .map(EventStatus::delivery)
+                .orElse(DeliveryCounts.ZERO);
+        InstructionProgress progress = getProgress(assignment.instructionIndex());
+        if (counts.applied() + counts.continued() + counts.unconfirmed() > 0) {
+          progress.addEvidence(
+              assignment.split().regionIndex(),
+              new InstructionProgress.Evidence(true, false, 0, false));
+        } else if (assignment.profile().getEndMillis() > timeMillis) {
+          progress.addAssignment(assignment);
+        }
+      }
+    }
+  }
+
+  Snapshot captureSnapshot() {
+    return new Snapshot(
+        progressByIndex.entrySet().stream()
+            .map(entry -> entry.getValue().captureSnapshot(entry.getKey()))
+            .toList(),
+        List.copyOf(reports),
+        List.copyOf(unsentIndexes));
+  }
+
+  /** Ignores the stops that carry an instruction's index after its span. */
+  void addAssignment(Schedule schedule, Schedule.Assignment assignment) {
+    if (isInForce(schedule, assignment, assignment.timeMillis())) {
+      getProgress(assignment.instructionIndex()).addAssignment(assignment);
+    }
+  }
+
+  /** Records that {@code level} has left the schedule, and was in force for {@code span}. */
+  void addEndedSpan(Schedule.Level level, Span span) {
+    getProgress(level.instructionIndex()).addEndedSpan(level, span);
+    changedIndexes.add(level.instructionIndex());
+  }
+
+  void applyDelivery(long instructionIndex, SparseDeliveryEntry.Region record) {
+    InstructionProgress progress = progressByIndex.get(instructionIndex);
+    if (progress != null && progress.applyDelivery(record)) {
+      changedIndexes.add(instructionIndex);
+    }
+  }
 
   /**
    * Call it after each entry. The feed has one event for an index, so a report may wait an entry.
    */
-  static void addFeedEvent(EventStore events, DeliveryCoordinator delivery, EntryHeader header) {
-    List<EventStatus> statuses = events.drainIncompleteDeliveries(header.index());
-    if (statuses.isEmpty()) {
+  void addFeedEvent(EntryHeader header) {
+    changedIndexes.forEach(index -> decideOutcome(index, header.timeMillis()));
+    changedIndexes.clear();
+    if (reports.isEmpty() || events.findStatus(header.index()).isPresent()) {
       return;
     }
-    long timeMillis = header.timeMillis();
-    var unsent = selectInstructions(statuses, status -> isUnsent(status, delivery, timeMillis));
-    var unconfirmed =
-        selectInstructions(statuses, status -> isUnconfirmed(status, delivery, timeMillis));
-    if (!unsent.isEmpty()) {
-      events.addEvent(header.index(), timeMillis, new DispatchEvent.InstructionsUnsent(unsent));
-      unconfirmed.forEach(instruction -> events.markDeliveryIncomplete(instruction.index()));
-    } else if (!unconfirmed.isEmpty()) {
-      events.addEvent(
-          header.index(), timeMillis, new DispatchEvent.InstructionsUnconfirmed(unconfirmed));
-    }
+    Outcome outcome = reports.getFirst().outcome();
+    List<UnsentInstruction> instructions =
+        reports.stream()
+            .filter(report -> report.outcome() == outcome)
+            .map(Report::instruction)
+            .toList();
+    reports.removeIf(report -> report.outcome() == outcome);
+    events.addEvent(
+        header.index(),
+        header.timeMillis(),
+        switch (outcome) {
+          case UNSENT -> new DispatchEvent.InstructionsUnsent(instructions);
+          case UNCONFIRMED -> new DispatchEvent.InstructionsUnconfirmed(instructions);
+          case PARTLY_UNSENT -> new DispatchEvent.InstructionsPartlyUnsent(instructions);
+        });
   }
 
-  private static List<DispatchEvent.UnsentInstruction> selectInstructions(
-      List<EventStatus> statuses, Predicate<EventStatus> filter) {
-    return statuses.stream()
-        .filter(filter)
-        .map(
-            status ->
-                new DispatchEvent.UnsentInstruction(
-                    status.index(), ((DispatchEvent.Decision) status.event()).instructionId()))
-        .toList();
-  }
-
-  /**
-   * Returns whether the instruction has ended, and only unconfirmed setpoints may have started it.
-   */
-  private static boolean isUnconfirmed(
-      EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
-    return status.delivery().unconfirmed() > 0
-        && hasBeenInForce(status, timeMillis)
-        && !hasStarted(status, status.delivery())
-        && delivery.getOpenDelivery(status.index()).equals(DeliveryCounts.ZERO);
+  boolean hasPendingReports() {
+    return !reports.isEmpty();
   }
 
   /**
    * Returns whether the instruction has ended, and the journal shows that no battery started it.
    */
-  static boolean isUnsent(EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
-    DeliveryCounts counts = status.delivery();
-    return hasBeenInForce(status, timeMillis)
-        && !mayHaveStarted(status, counts)
-        && (counts.undelivered() > 0 || counts.superseded() > 0)
-        && delivery.getOpenDelivery(status.index()).equals(DeliveryCounts.ZERO);
+  boolean isUnsent(long instructionIndex) {
+    return unsentIndexes.contains(instructionIndex);
   }
 
   /** Returns whether {@link #isUnsent} depends on results that the gateways are about to report. */
-  static boolean isUndecided(EventStatus status, DeliveryCoordinator delivery, long timeMillis) {
+  boolean isUndecided(EventStatus status, long timeMillis) {
+    InstructionProgress progress = progressByIndex.get(status.index());
     // An instruction so short that it ends during a failover must still be acknowledged in time.
-    if (!hasBeenInForce(status, timeMillis)
-        || timeMillis - ((InstructionAccepted) status.event()).startMillis()
-            < MIN_SUPERSEDED_SPAN_MILLIS) {
-      return false;
+    return progress != null
+        && status.event() instanceof InstructionAccepted accepted
+        && timeMillis - accepted.startMillis() >= InstructionProgress.MAX_DELAY_MILLIS
+        && hasEnded(status, timeMillis)
+        && progress.hasOpenAssignments()
+        && !progress.sumEvidence().mayHaveStarted(accepted.peakWatts() != 0);
+  }
+
+  private void decideOutcome(long instructionIndex, long timeMillis) {
+    EventStatus status = events.findStatus(instructionIndex).orElse(null);
+    if (status == null
+        || status.spans().stream()
+            .noneMatch(remainder -> InstructionProgress.isLongEnough(status, remainder.span()))) {
+      progressByIndex.remove(instructionIndex);
+      return;
     }
-    DeliveryCounts openCounts = delivery.getOpenDelivery(status.index());
-    return openCounts.pending() > 0 && !mayHaveStarted(status, status.delivery().add(openCounts));
-  }
-
-  /** Returns whether the instruction has ended, after long enough in force to be sent. */
-  private static boolean hasBeenInForce(EventStatus status, long timeMillis) {
-    for (SpanInForce remainder : status.spans()) {
-      if (!remainder.span().isEmpty() && remainder.span().endMillis() > timeMillis) {
-        return false;
-      }
+    InstructionProgress progress = getProgress(instructionIndex);
+    if (hasEnded(status, timeMillis) && !progress.hasOpenAssignments()) {
+      progressByIndex.remove(instructionIndex);
+      progress
+          .findFailure(status)
+          .ifPresent(outcome -> addReport(status, outcome, progress.listMissedRegions(status)));
     }
-    return status.event() instanceof InstructionAccepted
-        && status.spans().stream().anyMatch(remainder -> isLongEnough(status, remainder.span()));
   }
 
-  private static boolean isLongEnough(EventStatus status, Span span) {
-    return span.endMillis() - span.startMillis()
-        >= Math.min(
-            MIN_SUPERSEDED_SPAN_MILLIS, ((InstructionAccepted) status.event()).durationMillis());
+  private void addReport(EventStatus status, Outcome outcome, int[] regionIndexes) {
+    String instructionId = ((InstructionAccepted) status.event()).instructionId();
+    reports.add(
+        new Report(
+            outcome,
+            new UnsentInstruction(
+                status.index(),
+                instructionId,
+                outcome == Outcome.PARTLY_UNSENT ? regionIndexes : new int[0])));
+    if (outcome == Outcome.UNSENT) {
+      unsentIndexes
+          .headSet(events.getExpiredIndex())
+          .removeIf(index -> events.findStatus(index).isEmpty());
+      unsentIndexes.add(status.index());
+    }
   }
 
-  private static boolean mayHaveStarted(EventStatus status, DeliveryCounts counts) {
-    return counts.unconfirmed() > 0 || hasStarted(status, counts);
+  private InstructionProgress getProgress(long instructionIndex) {
+    return progressByIndex.computeIfAbsent(instructionIndex, _ -> new InstructionProgress());
   }
 
-  /** An idle battery already follows an instruction for 0 W. */
-  private static boolean hasStarted(EventStatus status, DeliveryCounts counts) {
-    return counts.applied() + counts.continued() > 0
-        || (counts.idle() > 0 && ((InstructionAccepted) status.event()).peakWatts() == 0);
+  private static boolean isInForce(
+      Schedule schedule, Schedule.Assignment assignment, long timeMillis) {
+    return schedule
+        .findLevelInForce(assignment.split().regionIndex(), timeMillis)
+        .filter(level -> level.instructionIndex() == assignment.instructionIndex())
+        .isPresent();
+  }
+
+  private static boolean hasEnded(EventStatus status, long timeMillis) {
+    return status.spans().stream()
+        .allMatch(
+            remainder -> remainder.span().isEmpty() || remainder.span().endMillis() <= timeMillis);
   }
 }

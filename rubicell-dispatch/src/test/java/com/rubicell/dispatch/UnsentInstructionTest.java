@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -15,11 +16,15 @@ import com.rubicell.protocol.NodeRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UnsentInstructionTest {
   private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
+  private final List<TestInverter> inverters = List.of(new TestInverter(), new TestInverter());
   private final DispatchFixture.Replica leader = fixture.awaitLeader();
   private final InstructionRequest request =
       InstructionRequest.createConstant(
@@ -140,6 +145,88 @@ class UnsentInstructionTest {
                         : Stream.empty())
             .map(DispatchEvent.UnsentInstruction::instructionId)
             .toList());
+  }
+
+  @Test
+  void reportsABookingWhoseIdleBatteriesRanEmpty() {
+    connectInverters();
+    bookPower(4_000, "west");
+    inverters.forEach(inverter -> inverter.chargeWattHours = 0);
+    fixture.runForMillis(17_000);
+    assertEquals(List.of("booking"), listUnsentIds());
+  }
+
+  @Test
+  void confirmedStopIsNoStartOfAnInstructionWithPower() {
+    inverters.getFirst().chargeWattHours = 16_000;
+    inverters.getLast().chargeWattHours = 0;
+    connectInverters();
+    fixture.requireAccepted(fixture.createRequest("export", 1_000, "west"));
+    InstructionRequest booking = bookPower(-2_000, "west");
+    fixture.disconnectBattery("west-1");
+    fixture.runForMillis(17_000);
+    assertEquals(List.of("booking"), listUnsentIds());
+    assertTrue(fixture.requireAccepted(booking).isUnsent());
+  }
+
+  @Test
+  void reportsAMissedCeaseOnceAlthoughItsStopIsRepeated() {
+    connectInverters();
+    fixture.disconnectBattery("west-0");
+    fixture.disconnectBattery("west-1");
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "cease", fixture.simulation.getTimeMillis(), List.of("west"), 0, 0, 1));
+    fixture.runForMillis(2_000);
+    fixture.connectBattery("west-0", 8_000);
+    fixture.runForMillis(20_000);
+    assertEquals(List.of("cease"), listUnsentIds());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, false", "12000, true", "16000, true"})
+  void reportsARegionThatABookingReachedLateOrNever(int outageMillis, boolean isMissed) {
+    connectInverters();
+    bookPower(12_000, "north", "west");
+    fixture.disconnectBattery("west-0");
+    fixture.disconnectBattery("west-1");
+    fixture.runForMillis(outageMillis);
+    fixture.connectBattery("west-0", 8_000);
+    fixture.runForMillis(15_000);
+    assertEquals(List.of(), listUnsentIds());
+    assertArrayEquals(
+        isMissed ? new int[] {2} : new int[0],
+        fixture.listEvents().stream()
+            .flatMapToInt(
+                status ->
+                    status.event()
+                            instanceof DispatchEvent.InstructionsPartlyUnsent(var instructions)
+                        ? IntStream.of(instructions.getFirst().regionIndexes())
+                        : IntStream.empty())
+            .toArray());
+  }
+
+  private void connectInverters() {
+    fixture.importRows(DispatchFixture.createRows("west", 2), false);
+    fixture.connectInverter("west-0", inverters.getFirst());
+    fixture.connectInverter("west-1", inverters.getLast());
+    fixture.runForMillis(4_000);
+  }
+
+  /** Books 10 s that start in 5 s. */
+  private InstructionRequest bookPower(long watts, String... regionIds) {
+    long nowMillis = fixture.simulation.getTimeMillis();
+    var booking =
+        new InstructionRequest(
+            "booking",
+            nowMillis,
+            List.of(regionIds),
+            0,
+            Optional.of(nowMillis + 5_000),
+            new int[] {0, 10_000},
+            new long[] {watts, watts});
+    fixture.requireAccepted(booking);
+    return booking;
   }
 
   private void pauseFollowers() {

@@ -123,7 +123,7 @@ final class ConsoleOverview {
         }
         case DispatchEvent.SealIncomplete _, DispatchEvent.InstructionsUnconfirmed _ ->
             notices.add(json);
-        case DispatchEvent.StatementPublished _ -> {}
+        case DispatchEvent.StatementPublished _, DispatchEvent.InstructionsPartlyUnsent _ -> {}
       }
     }
   }

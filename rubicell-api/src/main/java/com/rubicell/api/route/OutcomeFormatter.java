@@ -8,6 +8,7 @@ import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.StatementDigest;
@@ -140,9 +141,11 @@ public final class OutcomeFormatter {
         Arrays.stream(seal.missingShards()).forEach(json.putArray("missing_shards")::add);
       }
       case DispatchEvent.InstructionsUnsent(var instructions) ->
-          putInstructions(json.put("event", "unsent"), instructions);
+          putInstructions(json.put("event", "unsent"), instructions, reply.ids());
       case DispatchEvent.InstructionsUnconfirmed(var instructions) ->
-          putInstructions(json.put("event", "unconfirmed"), instructions);
+          putInstructions(json.put("event", "unconfirmed"), instructions, reply.ids());
+      case DispatchEvent.InstructionsPartlyUnsent(var instructions) ->
+          putInstructions(json.put("event", "partly_unsent"), instructions, reply.ids());
       case DispatchEvent.StatementPublished(StatementDigest statement) ->
           json.put("event", "statement")
               .put("period", statement.period())
@@ -157,13 +160,17 @@ public final class OutcomeFormatter {
   }
 
   private static void putInstructions(
-      ObjectNode json, List<DispatchEvent.UnsentInstruction> instructions) {
+      ObjectNode json, List<DispatchEvent.UnsentInstruction> instructions, IdTable ids) {
     ArrayNode elements = json.putArray("instructions");
     for (DispatchEvent.UnsentInstruction instruction : instructions) {
-      elements
-          .addObject()
-          .put("instruction_id", instruction.instructionId())
-          .put("instruction_index", instruction.index());
+      ObjectNode element =
+          elements
+              .addObject()
+              .put("instruction_id", instruction.instructionId())
+              .put("instruction_index", instruction.index());
+      for (int regionIndex : instruction.regionIndexes()) {
+        element.withArrayProperty("regions").add(ids.regionIds().get(regionIndex));
+      }
     }
   }
 

@@ -5,14 +5,13 @@ import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The outcomes and published statements of the last 24 hours. Events expire a chunk at a time, and
@@ -32,12 +31,6 @@ public final class EventStore {
 
   private long maxSnapshotBytes = SizeLimits.SHARED_SNAPSHOT_BYTES;
 
-  /**
-   * The instructions that have had setpoints closed as undelivered, superseded or unconfirmed since
-   * the last drain.
-   */
-  private final Set<Long> incompleteIndexes = new TreeSet<>();
-
   private long lastUnsentMillis;
   private long expiredIndex;
   private long expiredTimeMillis;
@@ -54,13 +47,13 @@ public final class EventStore {
       long expiredTimeMillis,
       List<EventChunk.Snapshot> chunks,
       @Since(2) List<RetainedSnapshot> retainedChunks,
-      @Since(2) List<Long> incompleteIndexes,
+      @Since(2) @RemovedIn(3) List<Long> incompleteIndexes,
       @Since(2) long lastUnsentMillis) {
     public static final Snapshot EMPTY = new Snapshot(0, 0, List.of(), List.of(), List.of(), 0);
   }
 
   public EventStore(Snapshot snapshot) {
-    incompleteIndexes.addAll(snapshot.incompleteIndexes());
+
     lastUnsentMillis = snapshot.lastUnsentMillis();
     expiredIndex = snapshot.expiredIndex();
     expiredTimeMillis = snapshot.expiredTimeMillis();
@@ -82,7 +75,7 @@ public final class EventStore {
                     new RetainedSnapshot(
                         retained.chunk().captureSnapshot(), retained.medianEndMillis()))
             .toList(),
-        List.copyOf(incompleteIndexes),
+        List.of(),
         lastUnsentMillis);
   }
 
@@ -91,31 +84,9 @@ public final class EventStore {
     return lastUnsentMillis;
   }
 
-  /**
-   * Returns the instructions that have had setpoints closed as undelivered, superseded or
-   * unconfirmed since the last call. Keeps them for the next call if entry {@code index} already
-   * has an event.
-   */
-  public List<EventStatus> drainIncompleteDeliveries(long index) {
-    if (incompleteIndexes.isEmpty() || findChunk(index).isPresent()) {
-      return List.of();
-    }
-    List<EventStatus> statuses = new ArrayList<>();
-    for (long instructionIndex : incompleteIndexes) {
-      findChunk(instructionIndex)
-          .ifPresent(chunk -> statuses.add(chunk.getEvent(chunk.findPosition(instructionIndex))));
-    }
-    incompleteIndexes.clear();
-    return statuses;
-  }
-
-  public boolean hasIncompleteDeliveries() {
-    return !incompleteIndexes.isEmpty();
-  }
-
-  /** Includes the instruction in the next {@link #drainIncompleteDeliveries}. */
-  public void markDeliveryIncomplete(long instructionIndex) {
-    incompleteIndexes.add(instructionIndex);
+  /** Returns the event of entry {@code index}. */
+  public Optional<EventStatus> findStatus(long index) {
+    return findChunk(index).map(chunk -> chunk.getEvent(chunk.findPosition(index)));
   }
 
   /** Returns the index of the newest event that was discarded, or 0. */
@@ -140,7 +111,8 @@ public final class EventStore {
     }
     chunks.getLast().addEvent(index, timeMillis, event);
     if (event instanceof DispatchEvent.InstructionsUnsent
-        || event instanceof DispatchEvent.InstructionsUnconfirmed) {
+        || event instanceof DispatchEvent.InstructionsUnconfirmed
+        || event instanceof DispatchEvent.InstructionsPartlyUnsent) {
       lastUnsentMillis = timeMillis;
     }
   }
@@ -187,9 +159,7 @@ public final class EventStore {
   /** Adds final delivery counts to an accepted instruction, and raises its greatest shortfall. */
   public void updateCounters(
       long instructionIndex, DeliveryCounts closedCounts, long shortfallWatts) {
-    if (closedCounts.undelivered() + closedCounts.superseded() + closedCounts.unconfirmed() > 0) {
-      markDeliveryIncomplete(instructionIndex);
-    }
+
     findChunk(instructionIndex)
         .ifPresent(chunk -> chunk.updateCounters(instructionIndex, closedCounts, shortfallWatts));
   }

@@ -14,7 +14,8 @@ public sealed interface DispatchEvent
         DispatchEvent.StatementPublished,
         DispatchEvent.SealIncomplete,
         DispatchEvent.InstructionsUnsent,
-        DispatchEvent.InstructionsUnconfirmed {
+        DispatchEvent.InstructionsUnconfirmed,
+        DispatchEvent.InstructionsPartlyUnsent {
 
   /** The entry that decided an instruction id. */
   sealed interface Decision extends DispatchEvent
@@ -118,6 +119,14 @@ public sealed interface DispatchEvent
   @Since(2)
   record InstructionsUnconfirmed(List<UnsentInstruction> instructions) implements DispatchEvent {}
 
-  /** The instruction that entry {@code index} accepted. */
-  record UnsentInstruction(long index, String instructionId) {}
+  /** Accepted instructions that have ended, whose power reached some regions late or never. */
+  @Since(3)
+  record InstructionsPartlyUnsent(List<UnsentInstruction> instructions) implements DispatchEvent {}
+
+  /**
+   * The instruction that entry {@code index} accepted.
+   *
+   * @param regionIndexes the missed regions, if it is partly unsent
+   */
+  record UnsentInstruction(long index, String instructionId, @Since(3) int[] regionIndexes) {}
 }

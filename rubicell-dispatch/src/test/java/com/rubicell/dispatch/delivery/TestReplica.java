@@ -229,6 +229,9 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   }
 
   @Override
+  public void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record) {}
+
+  @Override
   public void addClosedDelivery(long instructionIndex, DeliveryCounts counts) {
     closedCounts.merge(instructionIndex, counts, DeliveryCounts::add);
   }

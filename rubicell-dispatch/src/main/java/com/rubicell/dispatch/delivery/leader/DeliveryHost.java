@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.BitSet;
 import java.util.Optional;
 
@@ -31,6 +32,9 @@ public interface DeliveryHost {
 
   /** Returns the offsets whose state is neither offline nor slow link, without copying. */
   BitSet getReachableOffsets(int regionIndex);
+
+  /** Receives each provisional or final record of the instruction's setpoints. */
+  void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record);
 
   /** Adds the final counts of one region of the instruction, or of one of its re-splits. */
   void addClosedDelivery(long instructionIndex, DeliveryCounts counts);

@@ -66,6 +66,7 @@ final class DeliveryLedger {
     if (open == null) {
       return;
     }
+    host.handleDeliveryRecord(open.instructionIndex(), region);
     if (!delivery.closed()) {
       putDelivery(
           new OpenDelivery(

@@ -7,7 +7,10 @@ import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The fixture's batteries do not reconnect, so a dropped session stays offline. */
@@ -38,6 +41,29 @@ class EnrolmentChangeTest {
     leader.crash();
     fixture.runForMillis(8_000);
     assertEquals(9, fixture.listRegions().getFirst().availableCount());
+  }
+
+  @Test
+  void movedBatteryFollowsABookingFromTheStartOfItsPeriod() {
+    fixture.importRows(
+        List.of(new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING)), true);
+    long nowMillis = fixture.simulation.getTimeMillis();
+    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
+    long startMillis = (nowMillis / periodMillis + 1) * periodMillis;
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "booking",
+            nowMillis,
+            List.of("south"),
+            0,
+            Optional.of(startMillis),
+            new int[] {0, 10_000},
+            new long[] {55_000, 55_000}));
+    fixture.runForMillis(startMillis + 250 - fixture.simulation.getTimeMillis());
+    assertEquals(50_000, fixture.sumPowerWatts("south"));
+    KnownIssue.expectFailure(
+        "a moved battery misses a booking's start",
+        () -> assertEquals(5_000, fixture.sumPowerWatts("north-0")));
   }
 
   private void changeRating(String batteryId, BatteryRating rating) {

@@ -164,7 +164,7 @@ final class SetpointChecker {
   /** Checks that a lease on a superseded instruction is not renewed. */
   void checkHeldSetpoint(String batteryId, long setpointIndex) {
     long holdNanos = TimeUnit.SECONDS.toNanos(context.settings().holdTimeoutSeconds());
-    requireNotSuperseded(Check.P2_LEASE, batteryId, setpointIndex, holdNanos + getBarrierNanos());
+    requireNotSuperseded(Check.P2_LEASE, batteryId, setpointIndex, holdNanos);
   }
 
   /** Returns the battery's first point in the newest split of the region that it is now in. */

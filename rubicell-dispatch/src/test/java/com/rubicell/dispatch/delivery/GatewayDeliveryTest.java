@@ -188,6 +188,17 @@ final class GatewayDeliveryTest {
     assertEquals(2000, battery.getPowerWatts());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-1000, 1000})
+  void longInstructionEndsOnTimeDespiteTheDriftOfTheBatterysClock(int driftPpm) {
+    battery.driftPpm = driftPpm;
+    cluster.awaitLeader().appendCommand(new TestReplica.Instruct(0, 1000, 1_200_000));
+    cluster.runForMillis(1_199_500);
+    assertEquals(1000, battery.getPowerWatts());
+    cluster.runForMillis(1000);
+    assertEquals(0, battery.getPowerWatts());
+  }
+
   @Test
   void doesNotSendEndedSetpoint() {
     battery.disconnect();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.delivery.gateway.BatteryLink;
+import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.RegionAvailability;
@@ -37,6 +38,31 @@ final class SparseDeliveryTest {
     battery.connectTo(cluster.gateways.get(1));
     cluster.runForMillis(1300);
 
+    assertEquals(0, battery.getPowerWatts());
+  }
+
+  @Test
+  void stopsIdleBatteryThatAnotherGatewayStartedUnderTheSameInstruction() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(1000);
+    long index = cluster.submitInstruction(0, 0);
+    cluster.runForMillis(4000);
+    TestGateway first = cluster.gateways.get(0);
+    BatterySession firstSession = battery.session;
+    first.environment.pause();
+    battery.session = null;
+    battery.connectTo(cluster.gateways.get(1));
+    cluster.awaitLeader().appendCommand(new TestReplica.Instruct(0, 1000, 600_000, index));
+    cluster.runForMillis(1000);
+    assertEquals(1000, battery.getPowerWatts());
+
+    battery.disconnect();
+    cluster.awaitLeader().appendCommand(new TestReplica.Instruct(0, 0, 600_000, index));
+    cluster.runForMillis(100);
+    first.environment.resume();
+    battery.gateway = first;
+    battery.session = firstSession;
+    cluster.runForMillis(2500);
     assertEquals(0, battery.getPowerWatts());
   }
 

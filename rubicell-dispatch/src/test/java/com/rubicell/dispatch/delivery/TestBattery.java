@@ -27,7 +27,7 @@ final class TestBattery {
   private final int batteryIndex;
   private BatteryState state;
   private long bootNanos;
-  private TestGateway gateway;
+  TestGateway gateway;
   BatterySession session;
 
   TestBattery(DeliveryCluster cluster, int batteryIndex) {

@@ -41,7 +41,13 @@ public final class TestReplica implements StateMachine, DeliveryHost {
 
   sealed interface Command permits Instruct, Move {}
 
-  record Instruct(int regionIndex, int baseWatts, int durationMillis) implements Command {}
+  /** With an {@code instructionIndex} other than 0, it is a re-split of that instruction. */
+  record Instruct(int regionIndex, int baseWatts, int durationMillis, long instructionIndex)
+      implements Command {
+    Instruct(int regionIndex, int baseWatts, int durationMillis) {
+      this(regionIndex, baseWatts, durationMillis, 0);
+    }
+  }
 
   /** Moves one battery to the spare offset at the end of region 1. */
   record Move(int batteryIndex) implements Command {}
@@ -81,7 +87,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
             .append(
                 COMMAND_TYPE, EntryHeader.NO_PERIOD, RecordCodec.of(Command.class).encode(command))
             .index();
-    if (command instanceof Instruct instruct) {
+    if (command instanceof Instruct instruct && instruct.instructionIndex() == 0) {
       coordinator.announceInstruction(index, new int[] {instruct.regionIndex()});
     }
     return index;
@@ -122,24 +128,26 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   private void applyCommand(EntryHeader header, Command command) {
     long index = header.index();
     switch (command) {
-      case Instruct(int regionIndex, int baseWatts, int durationMillis) -> {
+      case Instruct(int regionIndex, int baseWatts, int durationMillis, long instructionIndex) -> {
         int[] watts =
             IntStream.range(baseWatts, baseWatts + getBatteryCount(regionIndex)).toArray();
         coordinator.setCurrentSetpoints(
             new RegionSetpoints(
                 regionIndex,
                 index,
-                index,
+                instructionIndex == 0 ? index : instructionIndex,
                 header.timeMillis(),
                 new int[] {0, durationMillis},
                 /* isStop= */ false,
                 watts.length,
                 new byte[2],
                 () -> List.of(IntColumn.createSelector(IntColumn.encode(watts)))));
-        coordinator.awaitBarrier(
-            index,
-            new int[] {regionIndex},
-            waitMicros -> cluster.recordAcknowledgement(regionIndex, index, waitMicros));
+        if (instructionIndex == 0) {
+          coordinator.awaitBarrier(
+              index,
+              new int[] {regionIndex},
+              waitMicros -> cluster.recordAcknowledgement(regionIndex, index, waitMicros));
+        }
       }
       case Move(int batteryIndex) -> {
         movedBatteryIndex = batteryIndex;

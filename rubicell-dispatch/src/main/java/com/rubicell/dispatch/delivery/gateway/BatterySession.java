@@ -212,11 +212,18 @@ public final class BatterySession {
     }
     if (!isReadingInstructed) {
       setIdle(true);
-    } else if (isIdle()
-        && (sent.hasPower() || instructionIndex != sent.getTimes().instructionIndex())) {
+    } else if (isIdle() && !isExplainedByLastStop(joules)) {
       setIdle(false);
       servedIndex = 0;
     }
+  }
+
+  /** Another gateway may have sent the battery a later re-split of the same instruction. */
+  private boolean isExplainedByLastStop(int joules) {
+    return !sent.hasPower()
+        && readingInstructionIndex == sent.getTimes().instructionIndex()
+        && (ResponseMonitor.isStandby(joules)
+            || sent.getTimes().setpointIndex() == region.getLatestIndex());
   }
 
   /** Returns whether a reading is about to show if this new session's battery needs a stop. */

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.gateway;
 
+import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.protocol.ClusterSettings;
@@ -130,7 +131,9 @@ final class LeaseRenewer {
   long extendLease(BatterySession session) {
     session.leaseMillis = clock.getGrantMillis();
     long staggerMillis = holdTimeoutMillis / 5 * ((session.offset * 0x9E3779B9) >>> 22) / 1024;
-    return session.link.toUptimeMillis(session.leaseMillis + holdTimeoutMillis - staggerMillis);
+    long driftMillis = Math.ceilDiv(holdTimeoutMillis, DeliveryTiming.DRIFT_DIVISOR);
+    return session.link.toUptimeMillis(
+        session.leaseMillis + holdTimeoutMillis - Math.max(staggerMillis, driftMillis));
   }
 
   /**

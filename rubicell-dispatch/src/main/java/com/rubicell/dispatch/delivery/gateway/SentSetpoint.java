@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The last setpoint or continuation that a session has sent, in journal time. */
 final class SentSetpoint {
+  /** A battery's clock may drift by 0.1%, which is 240 ms in this time. */
+  private static final int MAX_AGE_MILLIS = 240_000;
+
+  private static final int RESEND_LEAD_MILLIS = 30_000;
+
   private SetpointTimes times = SetpointTimes.NONE;
   private long sentMillis;
   private int finalWatts;
@@ -68,6 +73,15 @@ final class SentSetpoint {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether a point is near whose time the drift of the battery's clock may have shifted.
+   */
+  boolean needsNewTimes(long journalTimeMillis) {
+    return hasPower()
+        && journalTimeMillis - sentMillis > MAX_AGE_MILLIS
+        && hasPointBetween(journalTimeMillis, journalTimeMillis + RESEND_LEAD_MILLIS);
   }
 
   boolean hasKeptPowerOf(long setpointIndex) {

@@ -103,6 +103,10 @@ final class SetpointSender {
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch != null && session.isFollowing(batch.key.setpointIndex())) {
       leases.renewLeaseIfDue(session, nowMillis);
+      if (session.sent.needsNewTimes(clock.getJournalTimeMillis(nowMillis))) {
+        session.servedIndex = 0;
+        queueIfUnserved(session, nowMillis);
+      }
     } else {
       queueIfUnserved(session, nowMillis);
     }
@@ -349,9 +353,10 @@ final class SetpointSender {
         && (isRepeated
             || session.sent.hasSamePower(batch, row, clock.getJournalTimeMillis(nowMillis)))) {
       boolean needsSetpoint =
-          !isRepeated
-              && session.sent.hasPower()
-              && !(batch.hasPower(row) && leases.canContinue(session, batch));
+          isRepeated
+              ? session.sent.needsNewTimes(clock.getJournalTimeMillis(nowMillis))
+              : session.sent.hasPower()
+                  && !(batch.hasPower(row) && leases.canContinue(session, batch));
       if (!session.hasAppliedLastSent()) {
         // Its answer will probably make another setpoint unnecessary.
         if (!needsSetpoint && session.getAttemptCount() > 0) {

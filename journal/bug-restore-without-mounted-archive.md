@@ -3,7 +3,8 @@
 ## How it showed
 
 A model that tested the restore ran it on a machine without the archive's mount, with one surviving host that had missed the last
-seals. In a unit test too, the restore succeeded from the disk alone, so it would fork from the seals in the archive.
+seals. It exited 0 with 5 of 9 seals, and named the absent directory as a source. The journal forked from the archive, and the
+settlers published nothing more.
 
 ## Cause
 
@@ -12,7 +13,7 @@ An absent directory reads as an archive without files.
 ## Fix
 
 If the journal records that a settler has archived a seal, and no archive holds one, the command refuses. Testing whether the
-directory exists was rejected, because a mount point does.
+directory exists was rejected, because a mount point does. The report names a store as the source of the last seal only if it holds it.
 
 ## Cost
 

@@ -143,7 +143,9 @@ class RestoreArchiveTest extends RestoreFixture {
     publishSeals(cluster.getDataDirectory(NodeId.parse("settler-0")));
 
     assertRefused("settlers have archived seals");
-    assertEquals(2, createRestorer(true).checkRestore().lastSeal());
+    assertEquals(
+        List.of(cluster.getDataDirectory(NodeId.parse("settler-0")).toString()),
+        createRestorer(true).checkRestore().journals().getFirst().sources());
   }
 
   @Test

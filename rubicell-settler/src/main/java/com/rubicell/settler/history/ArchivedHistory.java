@@ -78,7 +78,13 @@ public final class ArchivedHistory {
           new EntrySource(store.toString(), true, new SealedRanges(store, journalId)::readEntry));
       if (journalId == JournalIds.DISPATCH) {
         Stream.concat(
-                lastSignedSeal.stream(), StoredSeal.readSeal(store, lastStoredSealNumber).stream())
+                lastSignedSeal
+                    .flatMap(
+                        signed ->
+                            StoredSeal.readSeal(store, signed.seal().number())
+                                .filter(copy -> copy.getHeader().equals(signed.getHeader())))
+                    .stream(),
+                StoredSeal.readSeal(store, lastStoredSealNumber).stream())
             .forEach(seal -> sources.add(new EntrySource(store.toString(), true, seal::findEntry)));
       }
     }

@@ -65,7 +65,7 @@ type EnergyDeficit = InstructionReference & { region_id: string; missing_wh: num
 type Notice = { index: number; time: string } & (
   | ({ event: "displaced"; caused_by: string } & InstructionReference & Span)
   | ({ event: "at_risk"; caused_by: string } & EnergyDeficit)
-  | { event: "unsent" | "unconfirmed"; instructions: InstructionReference[] }
+  | { event: "unsent" | "unconfirmed" | "partly_unsent"; instructions: InstructionReference[] }
   | { event: "seal_incomplete"; seal: number; missing_shards: number[] }
 );
 

@@ -121,9 +121,11 @@ final class ConsoleOverview {
           unsent.instructions().forEach(instruction -> unsentIndexes.add(instruction.index()));
           notices.add(json);
         }
-        case DispatchEvent.SealIncomplete _, DispatchEvent.InstructionsUnconfirmed _ ->
+        case DispatchEvent.SealIncomplete _,
+            DispatchEvent.InstructionsUnconfirmed _,
+            DispatchEvent.InstructionsPartlyUnsent _ ->
             notices.add(json);
-        case DispatchEvent.StatementPublished _, DispatchEvent.InstructionsPartlyUnsent _ -> {}
+        case DispatchEvent.StatementPublished _ -> {}
       }
     }
   }

@@ -85,6 +85,8 @@ function describeNotice(notice) {
       return `${formatIds(notice.instructions.map(formatReference))} ended without reaching any battery`;
     case "unconfirmed":
       return `${formatIds(notice.instructions.map(formatReference))} ended without confirmation from any battery`;
+    case "partly_unsent":
+      return `${formatIds(notice.instructions.map(formatReference))} reached some regions late or never`;
     case "seal_incomplete":
       return `Seal ${notice.seal} lacks readings of shard ${notice.missing_shards.join(", ")}; corrections will follow`;
   }

@@ -94,7 +94,7 @@ class GoldenBundlesTest(unittest.TestCase):
         temporary_directory = tempfile.TemporaryDirectory()
         self.addCleanup(temporary_directory.cleanup)
         self.directory = Path(temporary_directory.name)
-        for name in ("bundles.zip", "bundles-2.zip"):
+        for name in ("bundles.zip", "bundles-2.zip", "bundles-3.zip"):
             with zipfile.ZipFile(ROOT / "rubicell-vectors/golden" / name) as archive:
                 archive.extractall(self.directory)
         self.bundle = self.directory / "pay-as-instructed/bundles/911698-r1"
@@ -109,7 +109,7 @@ class GoldenBundlesTest(unittest.TestCase):
 
     def test_reproduces_every_bundle(self) -> None:
         bundles = list(self.directory.glob("*/bundles/*"))
-        self.assertEqual(22, len(bundles))
+        self.assertEqual(25, len(bundles))
         for bundle in bundles:
             self.assert_result(0, compute_hash((bundle / "statement.json").read_bytes()).hex(), bundle)
 

@@ -24,7 +24,8 @@ class GoldenVectorsTest {
   void verifiesTheBundlesOfEveryAlgorithmVersion(@TempDir Path directory) throws IOException {
     var bundles = new ArrayList<>(extractGoldenBundles("bundles.zip", directory));
     bundles.addAll(extractGoldenBundles("bundles-2.zip", directory));
-    assertEquals(22, bundles.size());
+    bundles.addAll(extractGoldenBundles("bundles-3.zip", directory));
+    assertEquals(25, bundles.size());
     var digests = new ArrayList<String>();
     for (Path bundle : bundles) {
       Path trustFile = bundle.getParent().resolveSibling("trusted-keys.pem");

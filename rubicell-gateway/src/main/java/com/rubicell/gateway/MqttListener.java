@@ -131,7 +131,14 @@ public final class MqttListener implements AutoCloseable {
                 .addListener(
                     handshake -> {
                       if (handshake.isSuccess()) {
-                        certificate.set(copyPeerCertificate(handler));
+                        try {
+                          certificate.set(copyPeerCertificate(handler));
+                        } catch (IllegalArgumentException e) {
+                          reportHandshakeFailure(peerAddress + ": " + e.getMessage());
+                          // Bypasses the TLS shutdown, so that the handoff finds the channel
+                          // closed.
+                          var _ = channel.pipeline().context(handler).close();
+                        }
                       }
                     }));
     if (tls.isPresent()) {

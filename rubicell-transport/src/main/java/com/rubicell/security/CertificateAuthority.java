@@ -1,5 +1,6 @@
 package com.rubicell.security;
 
+import com.rubicell.protocol.RevocationList;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -110,7 +111,12 @@ public final class CertificateAuthority {
       certificate =
           signCertificate(
               createBuilder(
-                      subject, subject, keyPair.getPublic(), SERVER_CHAIN_START, AUTHORITY_VALIDITY)
+                      subject,
+                      createSerialNumber(),
+                      subject,
+                      keyPair.getPublic(),
+                      SERVER_CHAIN_START,
+                      AUTHORITY_VALIDITY)
                   .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                   .addExtension(
                       Extension.subjectKeyIdentifier,
@@ -181,15 +187,12 @@ public final class CertificateAuthority {
 
   /**
    * Issues the successor of {@code previous}. It keeps that certificate's time of issue, so a
-   * revocation of the identity also covers a renewal that was signed concurrently.
+   * revocation of the identity also covers a renewal that was signed concurrently. A revocation of
+   * that certificate's serial number covers it too; see {@link RevocationList}.
    */
   public X509Certificate renewCertificate(CertificateSummary previous, PublicKey publicKey) {
     return buildCertificate(
-        previous.identity(),
-        publicKey,
-        List.of(),
-        DEFAULT_VALIDITY,
-        Optional.of(Instant.ofEpochSecond(previous.issueSecond())));
+        previous.identity(), publicKey, List.of(), DEFAULT_VALIDITY, Optional.of(previous));
   }
 
   private X509Certificate buildCertificate(
@@ -197,7 +200,9 @@ public final class CertificateAuthority {
       PublicKey publicKey,
       List<String> hosts,
       Duration validity,
-      Optional<Instant> originalIssueTime) {
+      Optional<CertificateSummary> predecessor) {
+    Optional<Instant> originalIssueTime =
+        predecessor.map(previous -> Instant.ofEpochSecond(previous.issueSecond()));
     boolean isNode = identity.role() == AccessRole.NODE;
     if (isNode == hosts.isEmpty()) {
       throw new IllegalArgumentException(
@@ -215,6 +220,9 @@ public final class CertificateAuthority {
       X509v3CertificateBuilder builder =
           createBuilder(
                   certificate.getSubjectX500Principal(),
+                  predecessor
+                      .map(CertificateAuthority::createRenewalSerialNumber)
+                      .orElseGet(CertificateAuthority::createSerialNumber),
                   identity.toSubject(),
                   publicKey,
                   isNode ? SERVER_CHAIN_START : now.minus(CLOCK_TOLERANCE),
@@ -264,16 +272,31 @@ public final class CertificateAuthority {
     }
   }
 
+  /** The top bit gives every serial number 32 hexadecimal digits. */
+  private static BigInteger createSerialNumber() {
+    return new BigInteger(126, RANDOM).setBit(126);
+  }
+
+  private static BigInteger createRenewalSerialNumber(CertificateSummary previous) {
+    int bitCount = RevocationList.RENEWAL_RANDOM_BIT_COUNT;
+    return previous
+        .serialNumber()
+        .shiftRight(bitCount)
+        .add(BigInteger.ONE)
+        .shiftLeft(bitCount)
+        .or(new BigInteger(bitCount, RANDOM));
+  }
+
   private static X509v3CertificateBuilder createBuilder(
       X500Principal issuer,
+      BigInteger serialNumber,
       X500Principal subject,
       PublicKey publicKey,
       Instant start,
       Duration validity) {
-    // The top bit gives every serial number 32 hexadecimal digits.
     return new JcaX509v3CertificateBuilder(
         issuer,
-        new BigInteger(126, RANDOM).setBit(126),
+        serialNumber,
         Date.from(start),
         Date.from(Instant.now().plus(validity)),
         subject,

@@ -1,6 +1,8 @@
 package com.rubicell.security;
 
 import com.rubicell.protocol.NodeId;
+import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,12 +51,34 @@ public record Identity(AccessRole role, String name) {
     return identity;
   }
 
-  /** Returns the certificate that the peer of a completed handshake presented. */
+  /**
+   * Returns the certificate that the peer of a completed handshake presented.
+   *
+   * @throws IllegalArgumentException if there is none, or if an intermediate authority signed it.
+   *     The handshake accepts that, because path validation ignores a trust anchor's path length.
+   */
   public static X509Certificate getPeerCertificate(SSLSession session) {
     try {
-      return (X509Certificate) session.getPeerCertificates()[0];
+      Certificate[] chain = session.getPeerCertificates();
+      for (int i = 1; i < chain.length; i++) {
+        // A peer may append the trust anchor, which is self-signed.
+        if (isSignedBy(chain[0], chain[i]) && !isSignedBy(chain[i], chain[i])) {
+          throw new IllegalArgumentException(
+              "the cluster's authority must sign the peer's certificate, but an intermediate authority did");
+        }
+      }
+      return (X509Certificate) chain[0];
     } catch (SSLPeerUnverifiedException e) {
       throw new IllegalArgumentException("the peer presented no certificate", e);
+    }
+  }
+
+  private static boolean isSignedBy(Certificate certificate, Certificate issuer) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
     }
   }
 

@@ -26,8 +26,12 @@ public final class PrivateFiles {
             ".",
             ".tmp",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
   }
 
   /**

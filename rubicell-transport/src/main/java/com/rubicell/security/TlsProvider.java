@@ -88,6 +88,7 @@ public final class TlsProvider {
       }
       credentials.certificate().checkValidity();
       credentials.certificate().verify(getCredentials().authorityCertificate().getPublicKey());
+      credentials.certificate().verify(credentials.authorityCertificate().getPublicKey());
       contexts = renewed;
       renewalListeners.forEach(listener -> listener.accept(credentials));
       LOGGER.info(
@@ -147,6 +148,7 @@ public final class TlsProvider {
 
   private static List<FileTime> readChangeTimes(Path directory) throws IOException {
     return List.of(
+        PrivateFiles.readChangeTime(directory.resolve(Credentials.AUTHORITY_FILE)),
         PrivateFiles.readChangeTime(directory.resolve(Credentials.CERTIFICATE_FILE)),
         PrivateFiles.readChangeTime(directory.resolve(Credentials.KEY_FILE)));
   }

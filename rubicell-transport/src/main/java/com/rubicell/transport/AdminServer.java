@@ -46,6 +46,7 @@ final class AdminServer {
       EnumSet.of(AccessRole.ADMINISTRATOR, AccessRole.VIEWER);
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
   private static final int STATUS_TIMEOUT_SECONDS = 5;
+  private static final long CERTIFICATE_CHECK_INTERVAL_MILLIS = 500;
 
   /**
    * Callers without a certificate share one answer for this long, so they cannot load the node
@@ -91,9 +92,15 @@ final class AdminServer {
             new HttpServerKeepAliveHandler(),
             new HttpObjectAggregator(1024),
             new SimpleChannelInboundHandler<FullHttpRequest>() {
+              private boolean isCertificateMonitored;
+
               @Override
               protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
                 handleRequest(channel, request);
+                if (!isCertificateMonitored && tlsProvider.isPresent() && !isAnonymous(channel)) {
+                  isCertificateMonitored = true;
+                  monitorCertificate(channel);
+                }
               }
 
               @Override
@@ -101,6 +108,20 @@ final class AdminServer {
                 context.close();
               }
             });
+  }
+
+  /** Closes the connection once its certificate is refused, which may be now. */
+  private void monitorCertificate(Channel channel) {
+    if (channel.isActive() && isAllowed(channel, EnumSet.allOf(AccessRole.class))) {
+      channel
+          .eventLoop()
+          .schedule(
+              () -> monitorCertificate(channel),
+              CERTIFICATE_CHECK_INTERVAL_MILLIS,
+              TimeUnit.MILLISECONDS);
+    } else {
+      channel.close();
+    }
   }
 
   private void handleRequest(Channel channel, FullHttpRequest request) {
@@ -242,9 +263,13 @@ final class AdminServer {
     if (tlsProvider.isEmpty()) {
       return true;
     }
-    X509Certificate certificate = getCertificate(channel);
-    return revocations.findRefusal(certificate).isEmpty()
-        && allowedRoles.contains(Identity.fromCertificate(certificate).role());
+    try {
+      X509Certificate certificate = getCertificate(channel);
+      return revocations.findRefusal(certificate).isEmpty()
+          && allowedRoles.contains(Identity.fromCertificate(certificate).role());
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 
   private static void sendResponse(

@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,6 +89,7 @@ public final class NodeContext implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("installations").daemon().factory());
   private final ClusterMarker clusterMarker;
+  private final RevocationFile revocationFile;
   private final LinkAuthenticator linkAuthenticator;
   private final NettyEnvironment environment;
   private final List<Runnable> shutdownTasks = new CopyOnWriteArrayList<>();
@@ -118,10 +120,11 @@ public final class NodeContext implements AutoCloseable {
       throw new IOException("another process is running the node in " + nodeDirectory);
     }
     Files.createDirectories(getDataDirectory());
-    clusterMarker =
-        new ClusterMarker(
-            getDataDirectory(),
-            Pem.readCertificate(nodeDirectory.resolve(Credentials.AUTHORITY_FILE)));
+    X509Certificate authorityCertificate =
+        Pem.readCertificate(nodeDirectory.resolve(Credentials.AUTHORITY_FILE));
+    revocationFile =
+        new RevocationFile(nodeDirectory, authorityCertificate, revocations, fileExecutor);
+    clusterMarker = new ClusterMarker(getDataDirectory(), authorityCertificate);
     if (clusterMarker.isForeign()) {
       throw new IOException(
           getDataDirectory()
@@ -203,6 +206,8 @@ public final class NodeContext implements AutoCloseable {
     NettyTransport.listen(
         adminGroup, getListenAddress(topology.getAdminAddress(nodeId)), adminServer::acceptChannel);
     backgroundExecutor.scheduleWithFixedDelay(this::reloadFiles, 1, 1, TimeUnit.SECONDS);
+    backgroundExecutor.scheduleWithFixedDelay(
+        () -> fileExecutor.execute(revocationFile::writeIfModified), 5, 5, TimeUnit.SECONDS);
   }
 
   public NodeId getNodeId() {

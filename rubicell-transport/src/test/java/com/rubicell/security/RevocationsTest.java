@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,25 @@ class RevocationsTest {
         revocations.findRefusal(first));
     assertTrue(revocations.findRefusal(renewed).isPresent());
     assertEquals(Optional.empty(), revocations.findRefusal(other));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void revokesTheRenewalsOfARevokedSerialNumber(int revokedIndex) {
+    var chain = new ArrayList<>(List.of(issueCertificate("battery", "home")));
+    CertificateAuthority renewalAuthority = CertificateAuthority.createForRenewal();
+    while (chain.size() < 4) {
+      chain.add(
+          renewalAuthority.renewCertificate(
+              CertificateSummary.fromCertificate(chain.getLast()),
+              CertificateAuthority.generateKeyPair().getPublic()));
+    }
+    revocations.revoke(chain.get(revokedIndex).getSerialNumber().toString(16));
+    for (int index = 0; index < chain.size(); index++) {
+      assertEquals(32, chain.get(index).getSerialNumber().toString(16).length());
+      assertEquals(index >= revokedIndex, revocations.findRefusal(chain.get(index)).isPresent());
+    }
+    assertEquals(Optional.empty(), revocations.findRefusal(issueCertificate("battery", "home")));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package com.rubicell.transport;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -25,6 +26,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -32,9 +34,11 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.KeyStore;
@@ -50,9 +54,16 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -253,6 +264,119 @@ class NodeContextTest {
   }
 
   @Test
+  void refusesRevokedCertificatesAfterARestart() throws Exception {
+    Credentials administrator = issueCredentials(AccessRole.ADMINISTRATOR, "former");
+    Credentials peer = issueCredentials(AccessRole.NODE, CLIENT.toString());
+    server.getRevocations().revoke("administrator:former@" + Instant.now().getEpochSecond());
+    server.getRevocations().revoke(peer.certificate().getSerialNumber().toString(16));
+    nodes.removeFirst().close();
+    Files.write(
+        server.getNodeDirectory().resolve("revocations.txt"),
+        new byte[] {'x', -1, '\n'},
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+    server =
+        startNode(
+            SERVER,
+            context ->
+                context
+                    .getEnvironment()
+                    .registerHandler(
+                        Echo.class, Set.of(NodeRole.GATEWAY), context.getEnvironment()::send));
+
+    assertEquals(403, sendRequest(administrator, "PUT", "/resume?reason=test").statusCode());
+    assertFalse(isAnswered(peer, createHello(), new Echo(new byte[0])));
+    Credentials successor = issueCredentials(AccessRole.ADMINISTRATOR, "successor");
+    assertEquals(200, sendRequest(successor, "PUT", "/resume?reason=test").statusCode());
+    assertTrue(
+        isAnswered(
+            issueCredentials(AccessRole.NODE, CLIENT.toString()),
+            createHello(),
+            new Echo(new byte[0])));
+  }
+
+  @Test
+  void ignoresTheStoredRevocationsOfAnotherAuthority() throws Exception {
+    server.getRevocations().revoke("viewer:caller@" + Long.MAX_VALUE);
+    nodes.removeFirst().close();
+    Files.move(server.getDataDirectory(), directory.resolve("old-data"));
+    authority = CertificateAuthority.createInMemory("test");
+    server = startNode(SERVER, _ -> {});
+    assertEquals(
+        200,
+        sendRequest(issueCredentials(AccessRole.VIEWER, "caller"), "GET", "/status").statusCode());
+  }
+
+  @Test
+  void closesTheAdminConnectionOfARevokedCertificate() throws Exception {
+    Credentials credentials = issueCredentials(AccessRole.VIEWER, "caller");
+    try (Socket socket =
+        credentials
+            .createJdkContext()
+            .getSocketFactory()
+            .createSocket(
+                InetAddress.getLoopbackAddress(),
+                server.getConfiguration().getTopology().getAdminAddress(SERVER).getPort())) {
+      socket.setSoTimeout(20_000);
+      socket
+          .getOutputStream()
+          .write("GET /status HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      assertEquals(
+          "HTTP/1.1 200",
+          new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII));
+      server.getRevocations().revoke(credentials.certificate().getSerialNumber().toString(16));
+      assertDoesNotThrow(() -> socket.getInputStream().readAllBytes());
+    }
+  }
+
+  @Test
+  void refusesACertificateUnderAnIntermediateAuthority() throws Exception {
+    KeyPair keys = CertificateAuthority.generateKeyPair();
+    X509Certificate root = authority.getCertificate();
+    X509Certificate intermediate =
+        new JcaX509CertificateConverter()
+            .getCertificate(
+                new JcaX509v3CertificateBuilder(
+                        root,
+                        BigInteger.ONE,
+                        root.getNotBefore(),
+                        root.getNotAfter(),
+                        new X500Principal("CN=factory"),
+                        keys.getPublic())
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
+                    .build(
+                        new JcaContentSignerBuilder("SHA256withECDSA")
+                            .build(Pem.readPrivateKey(directory.resolve("authority/key.pem")))));
+    new Credentials(intermediate, intermediate, keys.getPrivate())
+        .save(directory.resolve("factory"));
+    Credentials indirect =
+        CertificateAuthority.load(directory.resolve("factory"))
+            .issueCredentials(Identity.parse("viewer:caller"), List.of());
+
+    assertEquals(
+        403,
+        sendRequest(createChainContext(indirect, intermediate), "GET", "/status").statusCode());
+    Credentials direct = issueCredentials(AccessRole.VIEWER, "caller");
+    assertEquals(200, sendRequest(createChainContext(direct, root), "GET", "/status").statusCode());
+  }
+
+  @Test
+  void keepsItsAuthorityIfARenewalComesWithAnother() throws Exception {
+    issueCredentials(AccessRole.NODE, SERVER.toString()).save(directory.resolve("renewed"));
+    CertificateAuthority.createInMemory("test").saveCertificate(server.getNodeDirectory());
+    for (String name : List.of("key.pem", "certificate.pem")) {
+      Files.move(
+          directory.resolve("renewed", name),
+          server.getNodeDirectory().resolve(name),
+          StandardCopyOption.ATOMIC_MOVE);
+    }
+    server.getTlsProvider().orElseThrow().reloadIfModified();
+    assertEquals(
+        200,
+        sendRequest(issueCredentials(AccessRole.VIEWER, "caller"), "GET", "/status").statusCode());
+  }
+
+  @Test
   void closesALinkWhenItsCertificateExpires() throws Exception {
     KeyPair keys = CertificateAuthority.generateKeyPair();
     X509Certificate certificate =
@@ -408,6 +532,26 @@ class NodeContextTest {
   private Credentials issueCredentials(AccessRole role, String name) {
     return authority.issueCredentials(
         new Identity(role, name), role == AccessRole.NODE ? List.of("127.0.0.1") : List.of());
+  }
+
+  /** Returns a context that presents {@code issuer} after the client's own certificate. */
+  private SSLContext createChainContext(Credentials credentials, X509Certificate issuer)
+      throws Exception {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    store.setCertificateEntry("authority", authority.getCertificate());
+    store.setKeyEntry(
+        "client",
+        credentials.privateKey(),
+        new char[0],
+        new X509Certificate[] {credentials.certificate(), issuer});
+    var trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers.init(store);
+    var keyManagers = KeyManagerFactory.getInstance("SunX509");
+    keyManagers.init(store, new char[0]);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+    return context;
   }
 
   private LinkHello createHello() {

@@ -9,6 +9,8 @@
 **Fix.** Every 3 s of a stall, the queued readings of hubs that read reason codes are answered with 0x97. They stay queued, and may still
 commit. In the same case the healthy shard then took 88,887 backlog readings.
 
+Five later runs gave about 99,000 four times, and 3,665 once. The low run was not traced, so its cause is unknown.
+
 **Cost.** The hub sends those messages again.
 
 **Test.** `ReadingRetentionTest.answersAHubsMessagesThatWereQueuedBeforeTheirShardStalled`.

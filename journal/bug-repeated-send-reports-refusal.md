@@ -11,3 +11,5 @@
 **Cost.** A first attempt with `--issued-at` exits 3, and not 1, while there is no leader.
 
 **Test.** `OperatorClientTest.reportsNoRefusalOfAPossibleRepetitionThatReachedNoLeader`, `ExitStatusTest.exitsWithUnknownOutcomeIfARepetitionReachesNoLeader` and `SubmissionTest.neverReportsARefusalAfterALostResponse`.
+
+**Second attempt.** A model that tested this fix repeated an instruction after 1 s, while the first submission was still retrying, and got a refusal. The client now also counts its open submissions by id (`ApiConnectionTest.clientReportsNoRefusalWhileAnEarlierSubmissionIsUnresolved`).

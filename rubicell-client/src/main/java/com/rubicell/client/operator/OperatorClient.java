@@ -8,8 +8,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class OperatorClient {
   private static final Duration MAX_NEW_REQUEST_AGE = Duration.ofSeconds(5);
 
   private final ApiClient apiClient;
+  private final Map<String, Integer> openCountsById = new ConcurrentHashMap<>();
   private @Nullable OrderedSubmission lastSubmission;
 
   public OperatorClient(ApiClient apiClient) {
@@ -62,7 +65,8 @@ public final class OperatorClient {
   /**
    * Submits without blocking. Call it in the order of {@code issuedAt}. The future never fails. It
    * completes on the I/O thread, so a dependent action must not block. A request that was issued
-   * over 5 s ago is {@code REFUSED} only if no earlier submission of it can take effect.
+   * over 5 s ago, or whose id is still being submitted, is {@code REFUSED} only if no earlier
+   * submission of it can take effect.
    */
   public CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
     return submitJson(instruction.issuedAt(), instruction.toJson());
@@ -116,7 +120,10 @@ public final class OperatorClient {
 
   private synchronized CompletableFuture<InstructionResult> submitJson(
       Instant issuedAt, ObjectNode instruction) {
-    boolean mayBeRepetition = issuedAt.isBefore(Instant.now().minus(MAX_NEW_REQUEST_AGE));
+    String instructionId = instruction.path("instruction_id").asText();
+    boolean mayBeRepetition =
+        openCountsById.merge(instructionId, 1, Integer::sum) > 1
+            || issuedAt.isBefore(Instant.now().minus(MAX_NEW_REQUEST_AGE));
     var submission =
         new OrderedSubmission(
             instruction,
@@ -125,10 +132,20 @@ public final class OperatorClient {
             RESOLUTION_TIMEOUT);
     CompletableFuture<InstructionResult> result = submission.startAfter(lastSubmission);
     // An invalid id in `after` would make the next request invalid too.
-    if (Fields.isIdentifier(instruction.path("instruction_id").asText())) {
+    if (Fields.isIdentifier(instructionId)) {
       lastSubmission = submission;
     }
-    return mayBeRepetition ? result.thenApply(InstructionResult::assumeEarlierSubmission) : result;
+    return result
+        .thenApply(
+            outcome -> {
+              Integer otherCount =
+                  openCountsById.computeIfPresent(
+                      instructionId, (_, count) -> count == 1 ? null : count - 1);
+              return mayBeRepetition || otherCount != null
+                  ? outcome.assumeEarlierSubmission()
+                  : outcome;
+            })
+        .copy();
   }
 
   private ApiConnection getConnection(URI endpoint) {

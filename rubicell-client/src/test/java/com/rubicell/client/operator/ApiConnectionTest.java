@@ -25,6 +25,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -133,6 +134,32 @@ final class ApiConnectionTest {
         socket.setSoTimeout(200);
         assertThrows(SocketTimeoutException.class, socket.getInputStream()::readAllBytes);
       }
+    }
+  }
+
+  @Test
+  void clientReportsNoRefusalWhileAnEarlierSubmissionIsUnresolved() throws Exception {
+    int port = ((InetSocketAddress) listener.localAddress()).getPort();
+    try (var apiClient =
+        new ApiClient(List.of(URI.create("http://localhost:" + port)), Optional.empty())) {
+      var client = new OperatorClient(apiClient);
+      var cease =
+          OperatorInstruction.createCease("repeated", Instant.now().plusSeconds(60), List.of("*"));
+      var _ = client.submit(cease);
+      while (receivedBytes.isEmpty()) {
+        Thread.sleep(10);
+      }
+      listener.close().sync();
+      acceptedChannels.take().close().sync();
+      while (apiClient
+          .getConnection(apiClient.getEndpoints().getFirst().resolve("/v1/instructions"))
+          .connect()
+          .handle((_, failure) -> failure == null)
+          .get()) {
+        Thread.sleep(10);
+      }
+
+      assertEquals(InstructionResult.Status.UNRESOLVED, client.submit(cease).get().status());
     }
   }
 

@@ -96,8 +96,10 @@ public final class CsvReader {
 
   /** Returns whether the header of a valid file names {@code column}. */
   static boolean hasColumn(byte[] content, List<String> requiredColumns, String column) {
-    return CsvTable.findTable("", new String(content, UTF_8), requiredColumns).findColumn(column)
-        >= 0;
+    return CsvTable.findTable("", new String(content, UTF_8), requiredColumns)
+            .findColumns(column)
+            .length
+        > 0;
   }
 
   private static void checkSize(String sourceName, long byteCount) {

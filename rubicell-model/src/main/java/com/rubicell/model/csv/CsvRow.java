@@ -39,11 +39,12 @@ public final class CsvRow {
 
   /** Returns the value in Unicode NFKC without surrounding spaces; empty if it is absent. */
   public String getText(String column) {
-    int index = table.findColumn(column);
-    if (index < 0 || index >= record.size()) {
-      return "";
+    String text = "";
+    for (int index : table.findColumns(column)) {
+      if (text.isEmpty() && index < record.size()) {
+        text = record.get(index);
+      }
     }
-    String text = record.get(index);
     // Nearly every value is an id or an integer, which needs no normalization.
     return Fields.isIdentifier(text)
         ? text
@@ -167,10 +168,22 @@ public final class CsvRow {
             "unbalanced quotes: a quoted value continues into the next row; write a quote inside a value as \"\"");
       }
     }
-    if (!isBelowHeader()
-        && resemblesData(record.values(), requiredColumnCount)
-        && !table.isHeader(record)) {
+    if (table.isHeader(record)) {
+      return;
+    }
+    // Joined files may differ in their separators.
+    String[] fields =
+        record.size() >= requiredColumnCount
+            ? record.values()
+            : String.join(",", record.values())
+                .replace("\"", "")
+                .split("[,;\t]", MAX_EXAMINED_FIELD_COUNT);
+    if (!isBelowHeader() && resemblesData(fields, requiredColumnCount)) {
       throw new IllegalArgumentException("a row of data is above the header; move or remove it");
+    }
+    if (isBelowHeader() && table.isDifferentHeader(record, fields)) {
+      throw new IllegalArgumentException(
+          "a second header differs from the first; import each part by itself");
     }
   }
 
@@ -188,7 +201,11 @@ public final class CsvRow {
 
   private static boolean resemblesData(String[] fields, int requiredColumnCount) {
     return Arrays.stream(fields).filter(field -> !field.isBlank()).count() >= requiredColumnCount
-        && Arrays.stream(fields).filter(NUMBER.asMatchPredicate()).count() >= MIN_NUMBER_COUNT;
+        && Arrays.stream(fields)
+                .map(field -> Normalizer.normalize(field, Normalizer.Form.NFKC))
+                .filter(NUMBER.asMatchPredicate())
+                .count()
+            >= MIN_NUMBER_COUNT;
   }
 
   private Predicate<Pattern> createColumnSearch(String column) {

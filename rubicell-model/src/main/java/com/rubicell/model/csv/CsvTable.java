@@ -8,7 +8,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
@@ -26,12 +25,14 @@ final class CsvTable {
   private final String text;
   private final char separator;
   private final long headerRecordNumber;
+  private final List<String> requiredColumns;
   private final List<String> headerTexts;
   private final List<String> columnNames;
-  private final Map<String, Integer> columnIndexes = new HashMap<>();
+  private final Map<String, int[]> columnIndexes = new HashMap<>();
   private final Map<ColumnQuery, Boolean> queryResults = new HashMap<>();
 
-  private CsvTable(String text, char separator, CSVRecord header) {
+  private CsvTable(String text, char separator, CSVRecord header, List<String> requiredColumns) {
+    this.requiredColumns = requiredColumns;
     this.text = text;
     this.separator = separator;
     headerRecordNumber = header.getRecordNumber();
@@ -55,9 +56,8 @@ final class CsvTable {
         Iterator<CSVRecord> records =
             streamRecords(text, separator).limit(MAX_HEADER_ROW).iterator();
         while (records.hasNext()) {
-          CsvTable table = new CsvTable(text, separator, records.next());
-          List<String> missing =
-              requiredColumns.stream().filter(column -> table.findName(column).isEmpty()).toList();
+          CsvTable table = new CsvTable(text, separator, records.next(), requiredColumns);
+          List<String> missing = table.listMissingColumns(table.columnNames);
           if (missing.isEmpty()) {
             return table;
           }
@@ -122,20 +122,38 @@ final class CsvTable {
         .toList();
   }
 
-  /** Returns the index of {@code column}, or -1 if the header lacks it. */
-  int findColumn(String column) {
+  /**
+   * Returns the index of each alternative in {@code column}, such as "a or b", that the header has.
+   */
+  int[] findColumns(String column) {
     return columnIndexes.computeIfAbsent(
         column,
-        _ -> {
-          String name = findName(column).orElse(null);
-          if (name == null) {
-            return -1;
-          }
-          if (columnNames.indexOf(name) != columnNames.lastIndexOf(name)) {
-            throw new IllegalArgumentException("the header names " + column + " more than once");
-          }
-          return columnNames.indexOf(name);
-        });
+        _ ->
+            streamNames(column)
+                .filter(columnNames::contains)
+                .mapToInt(
+                    name -> {
+                      if (columnNames.indexOf(name) != columnNames.lastIndexOf(name)) {
+                        throw new IllegalArgumentException(
+                            "the header names " + column + " more than once");
+                      }
+                      return columnNames.indexOf(name);
+                    })
+                .toArray());
+  }
+
+  /**
+   * Returns whether {@code fields} of {@code record} name the required columns in another layout.
+   */
+  boolean isDifferentHeader(CSVRecord record, String[] fields) {
+    // A row of data has a field that starts with a digit, which saves normalizing it.
+    if (Arrays.stream(fields)
+        .anyMatch(field -> !field.isEmpty() && Character.isDigit(field.charAt(0)))) {
+      return false;
+    }
+    List<String> names = Arrays.stream(fields).map(CsvTable::normalizeName).toList();
+    return listMissingColumns(names).isEmpty()
+        && !record.stream().map(CsvTable::normalizeName).toList().equals(columnNames);
   }
 
   /** Returns whether any value in {@code column} matches; such a value resolves ambiguous ones. */
@@ -152,12 +170,14 @@ final class CsvTable {
     return countLines(text, (int) record.getCharacterPosition());
   }
 
-  /** Returns the first alternative in {@code column}, such as "a or b", that the header has. */
-  private Optional<String> findName(String column) {
-    return Arrays.stream(column.split(" or "))
-        .map(CsvTable::normalizeName)
-        .filter(columnNames::contains)
-        .findFirst();
+  private List<String> listMissingColumns(List<String> names) {
+    return requiredColumns.stream()
+        .filter(column -> streamNames(column).noneMatch(names::contains))
+        .toList();
+  }
+
+  private static Stream<String> streamNames(String column) {
+    return Arrays.stream(column.split(" or ")).map(CsvTable::normalizeName);
   }
 
   private static long countLines(String text, int lastCharacterIndex) {

@@ -59,6 +59,19 @@ final class CsvReaderTest {
   }
 
   @Test
+  void refusesDataAboveTheHeaderWithAnotherSeparatorOrGrouping() {
+    String secondFile = HEADER + ROW.replace("b-1", "b-2");
+    assertError(
+        () -> parseFleet((HEADER + ROW).replace(',', ';') + secondFile),
+        "line 2",
+        "above the header");
+    assertError(
+        () -> parseFleet("b-1,north,5\u00a0000,3\u00a0600,13\u00a0500\n" + secondFile),
+        "line 1",
+        "above the header");
+  }
+
+  @Test
   void refusesALastRowThatLacksFieldsAndItsLineEnd() {
     String text = HEADER.strip() + ",hub_id,reserve_wh\nb-1,north,5000,3600,1350";
     assertError(() -> parseFleet(text), "line 2", "truncated");

@@ -127,6 +127,28 @@ final class MarketCsvTest {
   }
 
   @Test
+  void refusesJoinedFilesWhoseColumnsDiffer() {
+    String file = PAIRS + "B,1970-01-01,2,1,1,2\nB,1970-01-01,2,-1,3,4\n";
+    assertEquals(1, CSV.parseBidOfferPrices("f", encode(file + file)).size());
+    assertError(
+        "line 4: a second header",
+        () ->
+            CSV.parseBidOfferPrices(
+                "f", encode(file + PAIRS.replace("bidPrice,offerPrice", "offerPrice,bidPrice"))));
+    assertError(
+        "line 4: a second header",
+        () -> CSV.parseBidOfferPrices("f", encode(file + file.replace(',', ';'))));
+    String json =
+        """
+        [{"ngcBMUnitName": "X", "settlementDate": "1970-01-01", "settlementPeriod": 2, "pairId": 1, "bid": 1, "offer": 2}]
+        """;
+    var csv = new MarketCsv("test", 1_800, 0, List.of("A"));
+    csv.parseBidOfferPrices(
+        "f", encode(json + json.replace("ngcBMUnitName", "nationalGridBmUnit").replace("X", "Y")));
+    assertEquals(List.of("X", "Y"), csv.listSkippedUnits());
+  }
+
+  @Test
   void refusesAYearOfMoreThanFourDigits() {
     String file = PRICES.strip() + ",createdDateTime\n1970-01-01,1,7,+999999999-01-01T00:00:00Z\n";
     assertError("line 2: createdDateTime", () -> CSV.parseSystemPrices("f", encode(file)));

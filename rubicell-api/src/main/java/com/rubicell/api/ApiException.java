@@ -2,6 +2,7 @@ package com.rubicell.api;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.security.Identity;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** An error that is answered as an RFC 9457 problem. */
@@ -18,6 +19,10 @@ public final class ApiException extends RuntimeException {
 
   public static ApiException createInvalid(String detail) {
     return new ApiException(400, "invalid", detail);
+  }
+
+  public static ApiException createRevoked(Identity caller) {
+    return new ApiException(403, "forbidden", "the certificate of " + caller + " is revoked");
   }
 
   public int getStatus() {

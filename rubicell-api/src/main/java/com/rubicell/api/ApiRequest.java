@@ -7,6 +7,8 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.rubicell.dispatch.request.CallerCertificate;
+import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
@@ -37,15 +39,34 @@ public final class ApiRequest {
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
               DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
+  private static final String CERTIFICATE_KEY = "certificate";
+
   private final RoutingContext routing;
   private final Context context;
   private final Thread httpThread = Thread.currentThread();
   private final Identity caller;
+  private final Optional<CallerCertificate> certificate;
 
   ApiRequest(RoutingContext routing, Identity caller) {
     this.routing = routing;
     this.context = routing.vertx().getOrCreateContext();
     this.caller = caller;
+    this.certificate = Optional.ofNullable(routing.get(CERTIFICATE_KEY));
+  }
+
+  /** Records the certificate that authenticated a request, which the leader checks again. */
+  public static void setCertificate(RoutingContext routing, CertificateSummary certificate) {
+    routing.put(
+        CERTIFICATE_KEY,
+        new CallerCertificate(
+            certificate.identity().toString(),
+            certificate.serialNumber().toString(16),
+            certificate.issueSecond()));
+  }
+
+  /** Returns the caller's certificate, which only a plaintext cluster lacks. */
+  public Optional<CallerCertificate> findCertificate() {
+    return certificate;
   }
 
   public Identity getCaller() {

@@ -12,12 +12,12 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
-import java.security.cert.X509Certificate;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -100,8 +100,6 @@ public final class ApiServer {
     var certificate =
         CertificateSummary.fromCertificate(
             Identity.getPeerCertificate(routing.request().sslSession()));
-    Identity caller = certificate.identity();
-    limits.checkRequestRate(caller);
     // Any other POST goes to the leader, and has its own form of refusal without one.
     boolean mayBypassLeader =
         endpoint.method().equals(HttpMethod.GET)
@@ -115,18 +113,34 @@ public final class ApiServer {
     }
     Optional<String> refusal = findRefusal(certificate);
     if (refusal.isPresent()) {
+      routing.addEndHandler(_ -> routing.request().connection().shutdown(1, TimeUnit.SECONDS));
       throw new ApiException(403, "forbidden", refusal.get());
     }
-    return caller;
+    // Only now, because a revoked certificate shares its identity with its replacement.
+    limits.checkRequestRate(certificate.identity());
+    ApiRequest.setCertificate(routing, certificate);
+    return certificate.identity();
   }
 
   void addConnection(HttpConnection connection) {
     if (node.getTlsProvider().isEmpty()) {
       return;
     }
-    X509Certificate certificate = Identity.getPeerCertificate(connection.sslSession());
-    Identity caller = Identity.fromCertificate(certificate);
-    certificates.put(connection, CertificateSummary.fromCertificate(certificate));
+    CertificateSummary certificate;
+    try {
+      certificate =
+          CertificateSummary.fromCertificate(Identity.getPeerCertificate(connection.sslSession()));
+    } catch (IllegalArgumentException e) {
+      closeConnection(connection, String.valueOf(e.getMessage()));
+      return;
+    }
+    Optional<String> refusal = findRefusal(certificate);
+    if (refusal.isPresent()) {
+      closeConnection(connection, refusal.get());
+      return;
+    }
+    Identity caller = certificate.identity();
+    certificates.put(connection, certificate);
     connection.closeHandler(
         _ -> {
           certificates.remove(connection);
@@ -143,12 +157,15 @@ public final class ApiServer {
             (connection, certificate) -> {
               Optional<String> refusal = findRefusal(certificate);
               if (refusal.isPresent()) {
-                LOGGER.warn(
-                    "closing a connection from {}: {}", connection.remoteAddress(), refusal.get());
-                certificates.remove(connection);
-                connection.close();
+                closeConnection(connection, refusal.get());
               }
             });
+  }
+
+  private void closeConnection(HttpConnection connection, String reason) {
+    LOGGER.warn("closing a connection from {}: {}", connection.remoteAddress(), reason);
+    certificates.remove(connection);
+    connection.close();
   }
 
   private Optional<String> findRefusal(CertificateSummary certificate) {

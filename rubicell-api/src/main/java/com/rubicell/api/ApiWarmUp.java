@@ -3,6 +3,7 @@ package com.rubicell.api;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.OutcomeFormatter;
 import com.rubicell.attestation.SigningKey;
+import com.rubicell.dispatch.request.CallerCertificate;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply;
@@ -183,10 +184,13 @@ public final class ApiWarmUp {
 
   /** Runs the codecs of a call to the leader and of its answer, without sending either. */
   private static void answerInMemory(
-      DispatchRequest.Submit submission, Consumer<DispatchReply.Outcome> callback) {
+      DispatchRequest.Submit submission,
+      Optional<CallerCertificate> certificate,
+      Consumer<DispatchReply> callback) {
     Digest digest =
         Digest.compute(
-            RecordCodec.of(DispatchCall.class).encode(new DispatchCall(1, 1, "", submission)));
+            RecordCodec.of(DispatchCall.class)
+                .encode(new DispatchCall(1, 1, "", submission, certificate, Optional.empty())));
     long startMillis = submission.instruction().issuedAtMillis();
     var accepted =
         new DispatchReply.Accepted(

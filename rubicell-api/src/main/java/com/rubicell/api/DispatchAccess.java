@@ -30,6 +30,12 @@ public final class DispatchAccess {
    */
   private static final int MAX_OPEN_QUERY_COUNT = 768;
 
+  /** Bounds the resends of a command that conflicting ones keep overtaking. */
+  private static final int MAX_TICKET_COUNT = 100;
+
+  /** The key of a request's ticket in its routing context. All its commands use that ticket. */
+  private static final String TICKET_KEY = "ticket";
+
   private final Environment environment;
   private final DispatchClient client;
 
@@ -80,15 +86,18 @@ public final class DispatchAccess {
     }
     openQueryCount++;
     openQueryCounts.put(caller, callerCount + 1);
-    client.sendQuery(
+    client.sendRequest(
         caller,
         query,
-        replyType,
+        request.findCertificate(),
+        Optional.empty(),
         reply -> {
           openQueryCount--;
           openQueryCounts.computeIfPresent(caller, (_, count) -> count == 1 ? null : count - 1);
-          if (reply.isPresent()) {
-            request.resume(() -> consumer.accept(reply.get()));
+          if (reply.orElse(null) instanceof DispatchReply.Revoked) {
+            request.sendProblem(ApiException.createRevoked(request.getCaller()));
+          } else if (reply.isPresent()) {
+            request.resume(() -> consumer.accept(replyType.cast(reply.get())));
           } else if (client.hasQuorum()) {
             request.sendProblem(
                 new ApiException(
@@ -196,15 +205,51 @@ public final class DispatchAccess {
       ApiRequest request,
       DispatchRequest.Command command,
       Consumer<DispatchReply.CommandResult> resultHandler) {
+    forwardCommand(request, command, 0, resultHandler);
+  }
+
+  /**
+   * Uses no new ticket for a caller that has stopped waiting, because it may have made later
+   * changes through another node.
+   */
+  private void forwardCommand(
+      ApiRequest request,
+      DispatchRequest.Command command,
+      int ticketCount,
+      Consumer<DispatchReply.CommandResult> resultHandler) {
+    DispatchReply.Ticket ticket = request.getRouting().get(TICKET_KEY, DispatchReply.Ticket.NONE);
+    Consumer<DispatchReply> replyHandler =
+        reply -> {
+          switch (reply) {
+            case DispatchReply.Revoked _ -> throw ApiException.createRevoked(request.getCaller());
+            case DispatchReply.Ticket _ when ticketCount == MAX_TICKET_COUNT ->
+                throw new ApiException(
+                    503,
+                    "overloaded",
+                    "conflicting changes overtook this one "
+                        + ticketCount
+                        + " times; repeat the request");
+            case DispatchReply.Ticket newTicket -> {
+              if (!request.getRouting().response().closed()) {
+                request.getRouting().put(TICKET_KEY, newTicket);
+                forwardCommand(request, command, ticketCount + 1, resultHandler);
+              }
+            }
+            default -> resultHandler.accept((DispatchReply.CommandResult) reply);
+          }
+        };
     environment.execute(
         () ->
-            client.sendCommand(
+            client.sendRequest(
+                "",
                 command,
-                result ->
+                request.findCertificate(),
+                Optional.of(ticket),
+                reply ->
                     request.resume(
                         () ->
-                            resultHandler.accept(
-                                result.orElseThrow(DispatchAccess::createNoQuorum)))));
+                            replyHandler.accept(
+                                reply.orElseThrow(DispatchAccess::createNoQuorum)))));
   }
 
   public static ApiException createRejection(String detail) {

@@ -673,7 +673,7 @@ components:
         type: {type: string}
         title: {type: string}
         status: {type: integer}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, forbidden, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
         detail: {type: string}
     OutcomeEvent:
       type: object

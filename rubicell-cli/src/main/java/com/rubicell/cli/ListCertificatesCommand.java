@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,14 +47,18 @@ final class ListCertificatesCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--expiring-days must be at least 1, but was " + expiringDays);
     }
-    var newestByIdentity = new HashMap<Identity, CertificateSummary>();
-    BinaryOperator<CertificateSummary> selectNewer =
-        BinaryOperator.maxBy(
-            Comparator.comparingLong(CertificateSummary::issueSecond)
-                .thenComparingLong(CertificateSummary::expirySecond));
-    for (CertificateSummary certificate : collectCertificates()) {
-      newestByIdentity.merge(certificate.identity(), certificate, selectNewer);
-    }
+    ClusterDirectory directory = cluster.open();
+    Map<Identity, CertificateSummary> newestByIdentity =
+        selectNewest(new CertificateInventory(directory).listCertificates());
+    // A renewal has the time of issue of the certificate that it replaces, and may expire earlier.
+    selectNewest(collectRenewals(directory))
+        .forEach(
+            (identity, renewal) ->
+                newestByIdentity.merge(
+                    identity,
+                    renewal,
+                    (issued, _) ->
+                        issued.issueSecond() > renewal.issueSecond() ? issued : renewal));
     long nowSecond = Instant.now().getEpochSecond();
     long windowSeconds =
         expiringDays == null ? Long.MAX_VALUE : Duration.ofDays(expiringDays).toSeconds();
@@ -69,11 +75,23 @@ final class ListCertificatesCommand implements Callable<Integer> {
     return expiringDays == null || selected.isEmpty() ? 0 : 1;
   }
 
-  /** An unreachable node can only make a device appear to expire earlier, so it is a warning. */
-  private List<CertificateSummary> collectCertificates() throws IOException {
-    ClusterDirectory directory = cluster.open();
+  private static Map<Identity, CertificateSummary> selectNewest(
+      List<CertificateSummary> certificates) {
+    return certificates.stream()
+        .collect(
+            Collectors.toMap(
+                CertificateSummary::identity,
+                certificate -> certificate,
+                BinaryOperator.maxBy(
+                    Comparator.comparingLong(CertificateSummary::issueSecond)
+                        .thenComparingLong(CertificateSummary::expirySecond)),
+                HashMap::new));
+  }
+
+  /** Warns of each unreachable node, whose devices then appear with their previous certificates. */
+  private List<CertificateSummary> collectRenewals(ClusterDirectory directory) {
     var inventory = new CertificateInventory(directory);
-    var certificates = new ArrayList<>(inventory.listCertificates());
+    var certificates = new ArrayList<CertificateSummary>();
     if (directory.isRenewalEnabled()) {
       for (NodeId node : directory.getTopology().getRenewalNodes()) {
         try {

@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,10 @@ final class CommandProcessor {
   private int importPostponementCount;
 
   private record Item(
-      NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {}
+      NodeId source,
+      DispatchRequest.Command command,
+      BooleanSupplier precondition,
+      Consumer<DispatchReply> responder) {}
 
   CommandProcessor(
       LeaderLog log,
@@ -92,9 +96,15 @@ final class CommandProcessor {
     this.settings = settings;
   }
 
+  /**
+   * {@code precondition} is evaluated at the command's turn, and has answered it if it is false.
+   */
   void addCommand(
-      NodeId source, DispatchRequest.Command command, Consumer<DispatchReply> responder) {
-    queue.add(new Item(source, command, responder));
+      NodeId source,
+      DispatchRequest.Command command,
+      BooleanSupplier precondition,
+      Consumer<DispatchReply> responder) {
+    queue.add(new Item(source, command, precondition, responder));
     processQueue();
   }
 
@@ -111,7 +121,7 @@ final class CommandProcessor {
           !(item.command() instanceof Append append) || append.entry() instanceof FleetImportPart;
       if (changesFleet && state.getImports().isFullyStaged() && !canPassImport(item)) {
         deferredItems.add(item);
-      } else {
+      } else if (item.precondition().getAsBoolean()) {
         runCommand(item, log.getTimeMillis());
       }
     }

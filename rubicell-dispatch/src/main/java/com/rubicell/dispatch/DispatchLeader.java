@@ -29,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -50,6 +51,7 @@ final class DispatchLeader {
   private final SubmissionQueue submissions;
   private final CommandProcessor commands;
   private final QueryProcessor queries;
+  private final CallPreconditions preconditions;
   private final ResplitPlanner resplits;
   private final FleetChangeStarter fleetChanges;
   private final Set<CallId> openCalls = new LinkedHashSet<>();
@@ -74,6 +76,7 @@ final class DispatchLeader {
     this.state = state;
     this.delivery = delivery;
     log = new LeaderLog(environment, journal);
+    preconditions = new CallPreconditions(state);
     var transfers = new PlannedTransfers(state);
     var splitter = new Splitter(state, parallelLoop);
     market = new MarketLeader(state.getMarket(), log::appendEntry);
@@ -134,24 +137,29 @@ final class DispatchLeader {
           }
           environment.send(source, new DispatchAnswer(call.requestId(), reply));
         };
+    BooleanSupplier precondition = () -> preconditions.admitCall(call, responder);
     log.awaitApplied(
         setupIndex,
         () -> {
           switch (call.request()) {
             case DispatchRequest.Submit submission ->
-                submissions.addSubmission(submission, responder);
+                submissions.addSubmission(submission, precondition, responder);
             // Any other answer to a part states what is committed, and needs no confirmation.
             case DispatchRequest.Append append when append.entry() instanceof FleetImportPart ->
-                commands.addCommand(source, append, confirmRejections(responder));
+                commands.addCommand(source, append, precondition, confirmRejections(responder));
             // A command may be answered without an entry, which a deposed leader must not do.
             case DispatchRequest.Command command ->
-                log.awaitCurrentState(() -> commands.addCommand(source, command, responder));
-            case DispatchRequest.Query query ->
+                log.awaitCurrentState(
+                    () -> commands.addCommand(source, command, precondition, responder));
+            case DispatchRequest.Query query -> {
+              if (precondition.getAsBoolean()) {
                 queries.addQuery(
                     call.queryCaller().isEmpty() ? source.toString() : call.queryCaller(),
                     query,
                     responder,
                     () -> openCalls.remove(callId));
+              }
+            }
           }
         });
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +56,12 @@ final class SubmissionQueue {
 
   private static final class Item {
     private final Submit submission;
+    private final BooleanSupplier precondition;
     private final Consumer<DispatchReply> responder;
     private boolean isProcessed;
 
-    Item(Submit submission, Consumer<DispatchReply> responder) {
+    Item(Submit submission, BooleanSupplier precondition, Consumer<DispatchReply> responder) {
+      this.precondition = precondition;
       this.submission = submission;
       this.responder = responder;
     }
@@ -88,7 +91,12 @@ final class SubmissionQueue {
     processItems(Math.ceilDiv(readyItems.size(), 4));
   }
 
-  void addSubmission(Submit submission, Consumer<DispatchReply> responder) {
+  /**
+   * {@code precondition} is evaluated before a new decision, and has answered the submission if it
+   * is false.
+   */
+  void addSubmission(
+      Submit submission, BooleanSupplier precondition, Consumer<DispatchReply> responder) {
     String instructionId = submission.instruction().instructionId();
     Set<String> awaitedIds = submission.collectPredecessorIds();
     if (processor.hasEntry(instructionId)) {
@@ -105,7 +113,8 @@ final class SubmissionQueue {
       return;
     }
     awaitedIds.removeIf(id -> readyIds.contains(instructionId) || isOrdered(id));
-    held.addSubmission(submission, awaitedIds, () -> addReadyItem(new Item(submission, responder)));
+    held.addSubmission(
+        submission, awaitedIds, () -> addReadyItem(new Item(submission, precondition, responder)));
     processItems();
   }
 
@@ -159,6 +168,9 @@ final class SubmissionQueue {
   private void processItem(Item item, Submit submission, long timeMillis) {
     item.isProcessed = true;
     readyIds.remove(item.getId());
+    if (!processor.hasEntry(item.getId()) && !item.precondition.getAsBoolean()) {
+      return;
+    }
     InstructionProcessor.Cost cost =
         processor.processSubmission(submission, timeMillis, item.responder);
     turnSetpointCount += cost.setpointCount();

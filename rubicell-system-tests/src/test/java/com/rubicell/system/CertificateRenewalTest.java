@@ -88,6 +88,24 @@ expired,north,5000,5000,10000
   }
 
   @Test
+  void listsARenewalThatExpiresBeforeItsPredecessor(@TempDir Path hub) throws Exception {
+    TestCluster.runCommand(
+            cluster,
+            "certificate",
+            "issue",
+            "--role=hub",
+            "--name=long-lived",
+            "--days=3650",
+            "--output",
+            hub)
+        .requireSuccess();
+    renewCertificate(hub, "/OU=hub/CN=long-lived").requireSuccess();
+    assertFails(
+        TestCluster.runCommand(cluster, "certificate", "list", "--role=hub", "--expiring-days=400"),
+        readCertificate(hub).serialNumber().toString(16));
+  }
+
+  @Test
   void refusesRetiredUnknownAndExpiredBatteries() throws Exception {
     assertFails(
         renewCertificate(issueCredentials("battery:unknown", VALIDITY), "/OU=battery/CN=unknown"),

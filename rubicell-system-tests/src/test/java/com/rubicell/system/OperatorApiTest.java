@@ -25,6 +25,7 @@ import com.rubicell.security.Identity;
 import com.rubicell.testkit.ExternalPrograms;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -40,10 +41,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -437,6 +440,78 @@ class OperatorApiTest {
           () -> apiContext.getRevocations().findRefusal(credentials.certificate()).isPresent());
       assertThrows(IOException.class, () -> viewer.getJson("/v1/regions"));
     }
+  }
+
+  @Test
+  void refusesEachNewConnectionOfARevokedCertificate() throws Exception {
+    Credentials credentials = issueCredentials(AccessRole.OPERATOR);
+    apiContext.getRevocations().revoke(credentials.certificate().getSerialNumber().toString(16));
+    try (var client = new ApiClient(operator.getEndpoints(), Optional.of(credentials))) {
+      for (int i = 0; i < 5; i++) {
+        assertThrows(IOException.class, () -> client.get("/v1/regions"));
+      }
+    }
+  }
+
+  @Test
+  void ignoresAChangeThatDirectlyFollowsItsCallersRevocation() throws Exception {
+    Credentials credentials = issueCredentials(AccessRole.ADMINISTRATOR);
+    try (Socket socket = openSocket(credentials)) {
+      String serialNumber = credentials.certificate().getSerialNumber().toString(16);
+      String requests =
+          formatPost("/v1/revocations", "{\"serial_number\":\"" + serialNumber + "\"}")
+              + formatPost("/v1/fleet/exclude", "{\"battery_ids\":[\"e1\"]}");
+      socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
+      waitUntil(
+          "the certificate is revoked",
+          () -> apiContext.getRevocations().findRefusal(credentials.certificate()).isPresent());
+    }
+    assertFirstBatteryStaysIncluded();
+  }
+
+  @Test
+  void ignoresAChangeThatItsCallerAbandonedWhileTheNodeWasPaused() throws Exception {
+    var resumption = new CompletableFuture<Boolean>();
+    try (SSLSocket socket = openSocket(issueCredentials(AccessRole.ADMINISTRATOR))) {
+      socket.startHandshake();
+      apiContext.getEventLoop().execute(resumption::join);
+      socket
+          .getOutputStream()
+          .write(
+              formatPost("/v1/fleet/exclude", "{\"battery_ids\":[\"e1\"]}")
+                  .getBytes(StandardCharsets.US_ASCII));
+      socket.shutdownOutput();
+      assertEquals(-1, socket.getInputStream().read());
+    } finally {
+      resumption.complete(true);
+    }
+    assertFirstBatteryStaysIncluded();
+  }
+
+  /** Commits other changes first, by which time one that was in flight would have committed. */
+  private static void assertFirstBatteryStaysIncluded() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      post(administrator, "/v1/fleet/include", "{\"battery_ids\":[\"e2\"]}", 200);
+    }
+    boolean isExcluded = operator.getJson("/v1/batteries/e1").get("excluded").asBoolean();
+    post(administrator, "/v1/fleet/include", "{\"battery_ids\":[\"e1\"]}", 200);
+    assertFalse(isExcluded);
+  }
+
+  private static SSLSocket openSocket(Credentials credentials) throws IOException {
+    var socket = (SSLSocket) credentials.createJdkContext().getSocketFactory().createSocket();
+    socket.setSoTimeout(60_000);
+    socket.connect(apiContext.getServiceAddress());
+    return socket;
+  }
+
+  private static String formatPost(String path, String body) {
+    return "POST "
+        + path
+        + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+        + body.length()
+        + "\r\n\r\n"
+        + body;
   }
 
   private static int fetchCommittedReadingCount() {

@@ -96,10 +96,12 @@ public final class ConsoleLogin {
   /** Returns the identity of the request's session, or throws {@link ApiException}. */
   Identity authenticateCaller(RoutingContext routing) {
     checkCsrfHeader(routing);
-    Identity identity =
+    CertificateSummary principal =
         sessions
-            .findIdentity(getSessionToken(routing))
+            .findPrincipal(getSessionToken(routing))
             .orElseThrow(() -> createLoginRequired("the session is missing, expired or revoked"));
+    ApiRequest.setCertificate(routing, principal);
+    Identity identity = principal.identity();
     String shownIdentity =
         Objects.requireNonNullElse(routing.request().getHeader(IDENTITY_HEADER), "");
     if (!shownIdentity.isEmpty() && !shownIdentity.equals(identity.toString())) {

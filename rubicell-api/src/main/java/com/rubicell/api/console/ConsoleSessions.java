@@ -2,7 +2,6 @@ package com.rubicell.api.console;
 
 import com.rubicell.protocol.Digest;
 import com.rubicell.security.CertificateSummary;
-import com.rubicell.security.Identity;
 import com.rubicell.security.Revocations;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -50,10 +49,10 @@ final class ConsoleSessions {
         .map(link -> addToken(sessions, link.principal(), SESSION_LIFETIME));
   }
 
-  synchronized Optional<Identity> findIdentity(String sessionToken) {
+  synchronized Optional<CertificateSummary> findPrincipal(String sessionToken) {
     return Optional.ofNullable(sessions.get(hashToken(sessionToken)))
         .filter(this::isValid)
-        .map(session -> session.principal().identity());
+        .map(Authorization::principal);
   }
 
   synchronized void endSession(String sessionToken) {

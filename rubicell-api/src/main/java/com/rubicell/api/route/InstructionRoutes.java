@@ -9,6 +9,7 @@ import com.rubicell.api.ApiRequest;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.attestation.SigningKey;
+import com.rubicell.dispatch.request.CallerCertificate;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
@@ -52,7 +53,9 @@ public final class InstructionRoutes {
   @FunctionalInterface
   public interface Submitter {
     void submitInstruction(
-        DispatchRequest.Submit submission, Consumer<DispatchReply.Outcome> callback);
+        DispatchRequest.Submit submission,
+        Optional<CallerCertificate> certificate,
+        Consumer<DispatchReply> callback);
   }
 
   /** Receives each refusal that has no journal entry, on the node thread. */
@@ -75,7 +78,13 @@ public final class InstructionRoutes {
       throws IOException {
     this(
         node.getEnvironment(),
-        client::submitInstruction,
+        (submission, certificate, callback) ->
+            client.sendRequest(
+                "",
+                submission,
+                certificate,
+                Optional.empty(),
+                reply -> callback.accept(reply.orElseThrow())),
         access,
         new OutcomeFormatter(
             node.getSettings().clusterId(),
@@ -217,6 +226,7 @@ public final class InstructionRoutes {
         () ->
             submitter.submitInstruction(
                 submission,
+                request.findCertificate(),
                 outcome ->
                     request.resume(
                         () -> {
@@ -231,13 +241,16 @@ public final class InstructionRoutes {
   }
 
   private ObjectNode recordOutcome(
-      ApiRequest request, String instructionId, DispatchReply.Outcome outcome) {
+      ApiRequest request, String instructionId, DispatchReply outcome) {
     if (outcome instanceof DispatchReply.Refused refused && !refused.reason().isFinal()) {
       environment.execute(
           () ->
               refusalListener.recordRefusal(instructionId, request.getCaller(), refused.reason()));
     }
-    ObjectNode answer = formatter.formatOutcome(instructionId, outcome);
+    ObjectNode answer =
+        outcome instanceof DispatchReply.Revoked
+            ? OutcomeFormatter.formatRevoked(instructionId, request.getCaller())
+            : formatter.formatOutcome(instructionId, (DispatchReply.Outcome) outcome);
     getAnswerCounter(answer.get("outcome").asText(), answer.path("reason").asText()).increment();
     return answer;
   }

@@ -12,6 +12,7 @@ import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.StatementDigest;
+import com.rubicell.security.Identity;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
@@ -77,6 +78,16 @@ public final class OutcomeFormatter {
                           "issued_at precedes the oldest retained outcome; look the id up in the journal")
                       .toProblem());
     };
+  }
+
+  /** Returns the answer to a submission whose caller the leader found to be revoked. */
+  static ObjectNode formatRevoked(String instructionId, Identity caller) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("instruction_id", instructionId)
+        .put("outcome", "refused")
+        .put("final", false)
+        .setAll(ApiException.createRevoked(caller).toProblem());
   }
 
   public static ObjectNode formatEvent(

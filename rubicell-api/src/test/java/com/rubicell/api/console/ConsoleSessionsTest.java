@@ -28,16 +28,16 @@ final class ConsoleSessionsTest {
     String session = startSession(PRINCIPAL);
     now = Instant.EPOCH.plus(ConsoleSessions.LINK_LIFETIME);
     assertEquals(Optional.empty(), sessions.startSession(link));
-    assertEquals(Optional.of(OPERATOR), sessions.findIdentity(session));
+    assertEquals(Optional.of(PRINCIPAL), sessions.findPrincipal(session));
     now = Instant.EPOCH.plus(ConsoleSessions.SESSION_LIFETIME);
-    assertEquals(Optional.empty(), sessions.findIdentity(session));
+    assertEquals(Optional.empty(), sessions.findPrincipal(session));
   }
 
   @Test
   void endsASessionWhenItsCertificateExpires() {
     String session = startSession(new CertificateSummary(OPERATOR, BigInteger.ONE, 0, 1));
     now = now.plusSeconds(1);
-    assertEquals(Optional.empty(), sessions.findIdentity(session));
+    assertEquals(Optional.empty(), sessions.findPrincipal(session));
   }
 
   @Test
@@ -49,7 +49,7 @@ final class ConsoleSessionsTest {
 
   @Test
   void distinguishesLinkTokensFromSessionTokens() {
-    assertEquals(Optional.empty(), sessions.findIdentity(sessions.createLinkToken(PRINCIPAL)));
+    assertEquals(Optional.empty(), sessions.findPrincipal(sessions.createLinkToken(PRINCIPAL)));
     assertEquals(Optional.empty(), sessions.startSession(startSession(PRINCIPAL)));
   }
 
@@ -63,9 +63,9 @@ final class ConsoleSessionsTest {
         Stream.generate(() -> startSession(viewer))
             .limit(ConsoleSessions.MAX_TOKENS_PER_IDENTITY + 1)
             .toList();
-    assertEquals(Optional.empty(), sessions.findIdentity(viewerSessions.get(0)));
-    assertEquals(Optional.of(viewer.identity()), sessions.findIdentity(viewerSessions.get(1)));
-    assertEquals(Optional.of(OPERATOR), sessions.findIdentity(operatorSession));
+    assertEquals(Optional.empty(), sessions.findPrincipal(viewerSessions.get(0)));
+    assertEquals(Optional.of(viewer), sessions.findPrincipal(viewerSessions.get(1)));
+    assertEquals(Optional.of(PRINCIPAL), sessions.findPrincipal(operatorSession));
   }
 
   private String startSession(CertificateSummary principal) {

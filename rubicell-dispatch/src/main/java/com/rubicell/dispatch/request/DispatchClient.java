@@ -78,6 +78,8 @@ public final class DispatchClient {
     private final long requestId;
     private final String queryCaller;
     private final DispatchRequest request;
+    private final Optional<CallerCertificate> certificate;
+    private final Optional<DispatchReply.Ticket> ticket;
     private final long startNanos;
     private final long timeoutNanos;
     private final Consumer<Optional<DispatchReply>> callback;
@@ -90,12 +92,16 @@ public final class DispatchClient {
         long requestId,
         String queryCaller,
         DispatchRequest request,
+        Optional<CallerCertificate> certificate,
+        Optional<DispatchReply.Ticket> ticket,
         long startNanos,
         long timeoutNanos,
         Consumer<Optional<DispatchReply>> callback) {
       this.requestId = requestId;
       this.queryCaller = queryCaller;
       this.request = request;
+      this.certificate = certificate;
+      this.ticket = ticket;
       this.startNanos = startNanos;
       this.timeoutNanos = timeoutNanos;
       this.callback = callback;
@@ -136,10 +142,11 @@ public final class DispatchClient {
 
   /** Submits an instruction. The callback may run before this method returns. */
   public void submitInstruction(DispatchRequest.Submit submission, Consumer<Outcome> callback) {
-    startCall(
+    sendRequest(
         "",
         submission,
-        submitTimeoutNanos,
+        Optional.empty(),
+        Optional.empty(),
         reply -> callback.accept((Outcome) reply.orElseThrow()));
   }
 
@@ -149,10 +156,11 @@ public final class DispatchClient {
    */
   public void sendCommand(
       DispatchRequest.Command command, Consumer<Optional<CommandResult>> callback) {
-    startCall(
+    sendRequest(
         "",
         command,
-        COMMAND_TIMEOUT_NANOS,
+        Optional.empty(),
+        Optional.empty(),
         reply -> callback.accept(reply.map(CommandResult.class::cast)));
   }
 
@@ -168,8 +176,12 @@ public final class DispatchClient {
       DispatchRequest.Query query,
       Class<R> replyType,
       Consumer<Optional<R>> callback) {
-    startCall(
-        caller, query, ANSWER_TIMEOUT_NANOS, reply -> callback.accept(reply.map(replyType::cast)));
+    sendRequest(
+        caller,
+        query,
+        Optional.empty(),
+        Optional.empty(),
+        reply -> callback.accept(reply.map(replyType::cast)));
   }
 
   /** Makes the client behave as if there were no quorum until {@code condition} holds. */
@@ -182,13 +194,32 @@ public final class DispatchClient {
     return elapsedNanos - lastReportNanos < QUORUM_TIMEOUT_NANOS;
   }
 
-  private void startCall(
+  /**
+   * Sends any request, with the parameters of a {@link DispatchCall}. With {@code certificate} or
+   * {@code ticket}, the reply may also be a {@link DispatchReply.Precondition}.
+   */
+  public void sendRequest(
       String queryCaller,
       DispatchRequest request,
-      long timeoutNanos,
+      Optional<CallerCertificate> certificate,
+      Optional<DispatchReply.Ticket> ticket,
       Consumer<Optional<DispatchReply>> callback) {
+    long timeoutNanos =
+        switch (request) {
+          case DispatchRequest.Submit _ -> submitTimeoutNanos;
+          case DispatchRequest.Command _ -> COMMAND_TIMEOUT_NANOS;
+          case DispatchRequest.Query _ -> ANSWER_TIMEOUT_NANOS;
+        };
     var call =
-        new Call(nextRequestId++, queryCaller, request, elapsedNanos, timeoutNanos, callback);
+        new Call(
+            nextRequestId++,
+            queryCaller,
+            request,
+            certificate,
+            ticket,
+            elapsedNanos,
+            timeoutNanos,
+            callback);
     // Other requests get a quarter of the limit, so that they cannot crowd out instructions. Only
     // the rate limit and the timeout bound ceases and cancellations.
     int maxCallCount =
@@ -224,7 +255,14 @@ public final class DispatchClient {
       call.lastSendTerm = leaderTerm;
       call.lastDestination = leader;
       environment.send(
-          leader, new DispatchCall(call.requestId, leaderTerm, call.queryCaller, call.request));
+          leader,
+          new DispatchCall(
+              call.requestId,
+              leaderTerm,
+              call.queryCaller,
+              call.request,
+              call.certificate,
+              call.ticket));
     }
   }
 

@@ -21,7 +21,8 @@ public sealed interface DispatchReply
         DispatchReply.Batteries,
         DispatchReply.Rulesets,
         MarketValues,
-        DispatchReply.Warnings {
+        DispatchReply.Warnings,
+        DispatchReply.Precondition {
 
   /** The answer to a submitted instruction. */
   sealed interface Outcome extends DispatchReply
@@ -75,6 +76,22 @@ public sealed interface DispatchReply
    */
   @Since(2)
   record Warnings(List<String> messages) implements DispatchReply {}
+
+  /** The answer to a caller's request that the leader did not run. */
+  @Since(3)
+  sealed interface Precondition extends DispatchReply permits Revoked, Ticket {}
+
+  /** The journal holds a revocation of the caller's certificate. */
+  record Revoked() implements Precondition {}
+
+  /**
+   * A position in the order of administrative changes, with which the command must be sent again.
+   * The leader runs no command after a conflicting one that had a later ticket.
+   */
+  record Ticket(long term, long number) implements Precondition {
+    /** Is valid in no term. */
+    public static final Ticket NONE = new Ticket(-1, 0);
+  }
 
   /** Why a command is invalid for one battery. */
   record BatteryError(String batteryId, String detail) {}

@@ -1,0 +1,14 @@
+# An abandoned administrative change undid a later one
+
+- **Found by:** a model that reproduced the known issues, and one that tested the Java client.
+- **Symptom:** an `include` was answered 503 on a delayed link, or timed out in a paused api node's socket. The administrator then excluded the battery through another
+  node. The `include` committed afterwards, and the battery was no longer excluded.
+- **Cause:** a command had no deadline or precondition.
+- **Fix:** the leader answers a caller's command with a ticket, a number that increases within its term. The api node sends the command again with the ticket, but only if
+  the HTTP request is still open. The leader runs no command after one that has a later ticket and the same subject: a battery, fleet imports, rulesets or market values.
+  It issues a new ticket instead, so concurrent callers see no error.
+- **Not chosen:** a deadline in the command. The api node would set it only after its pause, and it does not cover a node that is killed while its message is delayed.
+- **Limit:** the api node must see the caller's close or stream reset before the ticket arrives. A proxy that delivers an abandoned request late, and keeps its connection
+  open, makes it a new request.
+- **Cost:** one more round trip to the leader for each administrative request, whose first command is sent twice. Instructions need no ticket.
+- **Tests:** `CallPreconditionsTest`, `OperatorApiTest.ignoresAChangeThatItsCallerAbandonedWhileTheNodeWasPaused`.

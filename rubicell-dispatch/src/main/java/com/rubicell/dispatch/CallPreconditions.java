@@ -1,0 +1,92 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.dispatch.market.ImportPlan;
+import com.rubicell.dispatch.request.CallerCertificate;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.Ticket;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.DispatchRequest.Append;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
+import com.rubicell.protocol.RevocationList;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Decides whether a caller's request may run, at the moment when it would take effect. An api node
+ * cannot: its copy of the revocations may be late, and its messages may arrive after it has given
+ * up on them. An instance serves one leadership.
+ *
+ * <p>An api node uses a ticket only if the caller still waits after the ticket was issued. So a
+ * change that is requested after another was abandoned has a later ticket, and shuts that one out.
+ */
+final class CallPreconditions {
+  /** Subjects that share a bucket can only cause a needless resend. */
+  private static final int BUCKET_COUNT = 1 << 14;
+
+  private final DispatchState state;
+  private final RevocationList revocations = new RevocationList();
+  private final long[] lastTicketNumbers = new long[BUCKET_COUNT];
+  private int revocationCount;
+  private long ticketCount;
+
+  CallPreconditions(DispatchState state) {
+    this.state = state;
+  }
+
+  /** Returns whether {@code call} may run now. If not, {@code responder} receives the reason. */
+  boolean admitCall(DispatchCall call, Consumer<DispatchReply> responder) {
+    if (call.certificate().isPresent() && isRevoked(call.certificate().get())) {
+      responder.accept(new DispatchReply.Revoked());
+      return false;
+    }
+    if (call.ticket().isPresent() && !useTicket(call, call.ticket().get())) {
+      responder.accept(new Ticket(call.term(), ++ticketCount));
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isRevoked(CallerCertificate certificate) {
+    List<String> keys = state.getRegistry().getRevocationKeys();
+    while (revocationCount < keys.size()) {
+      revocations.addKey(keys.get(revocationCount++));
+    }
+    return revocationCount > 0
+        && revocations.isRevoked(
+            certificate.identity(),
+            new BigInteger(certificate.serialNumber(), 16),
+            certificate.issueSecond());
+  }
+
+  private boolean useTicket(DispatchCall call, Ticket ticket) {
+    int[] buckets =
+        listSubjects(call.request()).stream()
+            .mapToInt(subject -> Math.floorMod(subject.hashCode(), BUCKET_COUNT))
+            .toArray();
+    if (ticket.term() != call.term()
+        || Arrays.stream(buckets).anyMatch(bucket -> lastTicketNumbers[bucket] > ticket.number())) {
+      return false;
+    }
+    for (int bucket : buckets) {
+      lastTicketNumbers[bucket] = ticket.number();
+    }
+    return true;
+  }
+
+  /** A command can undo another only if they have a subject in common. */
+  private static List<String> listSubjects(DispatchRequest request) {
+    return switch (request) {
+      case DispatchRequest.ChangeBatteries change -> change.batteryIds();
+      case DispatchRequest.StagePartWithoutHubs _, Append(FleetImportPart _) ->
+          List.of("fleet import");
+      case Append(RulesetEntry _), Append(RulesetWithdrawal _) -> List.of("ruleset timeline");
+      case Append append when ImportPlan.isProposal(append.entry()) -> List.of("market values");
+      default -> List.of();
+    };
+  }
+}

@@ -1,0 +1,107 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import com.rubicell.dispatch.request.CallerCertificate;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.Accepted;
+import com.rubicell.dispatch.request.DispatchReply.Committed;
+import com.rubicell.dispatch.request.DispatchReply.Revoked;
+import com.rubicell.dispatch.request.DispatchReply.Ticket;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.DispatchRequest.BatteryAction;
+import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.model.dispatch.IdentityRevocation;
+import com.rubicell.model.dispatch.Revocation;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CallPreconditionsTest {
+  private static final String CALLER = "operator:former";
+  private static final CallerCertificate CERTIFICATE = new CallerCertificate(CALLER, "a1", 100);
+
+  private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
+
+  @Test
+  void refusesEveryRequestOfARevokedCertificateButNotOfItsReplacement() {
+    fixture.appendEntry(new IdentityRevocation("administrator:test", "operator", "former", 100));
+    fixture.restartReplica(fixture.awaitLeader());
+    Submit submission = createSubmission("late", Optional.empty());
+    for (DispatchRequest request :
+        List.of(
+            submission,
+            createChange(BatteryAction.RETIRE, "north-0"),
+            new DispatchRequest.ListRulesets())) {
+      assertInstanceOf(Revoked.class, fixture.awaitResult(startRequest(request, CERTIFICATE)));
+    }
+    assertEquals(List.of(), fixture.listEvents());
+    assertInstanceOf(
+        Accepted.class,
+        fixture.awaitResult(startRequest(submission, new CallerCertificate(CALLER, "b2", 101))));
+  }
+
+  @Test
+  void refusesAnInstructionThatWasHeldDuringTheRevocation() {
+    Submit accepted = createSubmission("accepted", Optional.empty());
+    fixture.awaitResult(startRequest(accepted, CERTIFICATE));
+    var heldReply = startRequest(createSubmission("held", Optional.of("absent")), CERTIFICATE);
+    fixture.runForMillis(100);
+    fixture.appendEntry(new Revocation("administrator:test", CERTIFICATE.serialNumber()));
+    assertInstanceOf(Revoked.class, fixture.awaitResult(heldReply));
+    assertInstanceOf(Accepted.class, fixture.awaitResult(startRequest(accepted, CERTIFICATE)));
+  }
+
+  @Test
+  void doesNotRunADelayedChangeAfterALaterConflictingOne() {
+    DispatchRequest inclusion = createChange(BatteryAction.INCLUDE, "north-0");
+    DispatchRequest unrelated = createChange(BatteryAction.EXCLUDE, "north-1");
+    DispatchRequest exclusion = createChange(BatteryAction.EXCLUDE, "north-0");
+    Ticket inclusionTicket = fetchTicket(inclusion);
+    Ticket unrelatedTicket = fetchTicket(unrelated);
+    assertInstanceOf(Committed.class, sendChange(exclusion, fetchTicket(exclusion)));
+
+    Ticket newTicket = assertInstanceOf(Ticket.class, sendChange(inclusion, inclusionTicket));
+    assertInstanceOf(Committed.class, sendChange(unrelated, unrelatedTicket));
+    assertEquals(2, fixture.listRegions().getFirst().excludedCount());
+    assertInstanceOf(Committed.class, sendChange(inclusion, newTicket));
+    assertEquals(1, fixture.listRegions().getFirst().excludedCount());
+  }
+
+  @Test
+  void replacesTheTicketOfAnEarlierTerm() {
+    DispatchRequest exclusion = createChange(BatteryAction.EXCLUDE, "north-0");
+    Ticket ticket = fetchTicket(exclusion);
+    fixture.restartReplica(fixture.awaitLeader());
+    assertInstanceOf(Ticket.class, sendChange(exclusion, ticket));
+    assertEquals(0, fixture.listRegions().getFirst().excludedCount());
+  }
+
+  private Submit createSubmission(String instructionId, Optional<String> afterId) {
+    return new Submit(CALLER, fixture.createRequest(instructionId, 5_000, "north"), afterId, 2_000);
+  }
+
+  private static DispatchRequest createChange(BatteryAction action, String batteryId) {
+    return new DispatchRequest.ChangeBatteries(CALLER, action, List.of(batteryId));
+  }
+
+  private CompletableFuture<DispatchReply> startRequest(
+      DispatchRequest request, CallerCertificate certificate) {
+    var reply = new CompletableFuture<Optional<DispatchReply>>();
+    fixture.client.sendRequest(
+        "", request, Optional.of(certificate), Optional.empty(), reply::complete);
+    return reply.thenApply(Optional::orElseThrow);
+  }
+
+  private Ticket fetchTicket(DispatchRequest change) {
+    return assertInstanceOf(Ticket.class, sendChange(change, Ticket.NONE));
+  }
+
+  private DispatchReply sendChange(DispatchRequest change, Ticket ticket) {
+    var reply = new CompletableFuture<Optional<DispatchReply>>();
+    fixture.client.sendRequest("", change, Optional.empty(), Optional.of(ticket), reply::complete);
+    return fixture.awaitResult(reply).orElseThrow();
+  }
+}

@@ -5,9 +5,12 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.configuration.Topology;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
+import com.rubicell.node.cluster.ClusterStatus;
 import com.rubicell.node.cluster.ConfigurationChecks;
+import com.rubicell.node.cluster.JournalChanges;
 import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.net.URI;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -51,19 +55,38 @@ public final class ClusterCommand {
       name = "update",
       description = "Write the host files again after cluster.toml was edited.")
   static final class Update implements Callable<Integer> {
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
+
     @Mixin private ClusterOption cluster = new ClusterOption();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       ClusterDirectory directory = cluster.open();
       ConfigurationChecks.checkUpdate(directory);
+      var changes = JournalChanges.computeChanges(directory, () -> fetchShardCount(directory));
       printWarnings(directory);
-      for (NodeId node : ClusterInitializer.writeHostFiles(directory)) {
+      changes.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+      for (NodeId node : ClusterInitializer.writeHostFiles(directory, changes.unusedReplicas())) {
         System.out.println("Created " + directory.getNodeDirectory(node));
       }
       System.out.println(
           "Wrote each host's cluster.toml under " + directory.root().resolve("hosts"));
       return 0;
+    }
+
+    private static OptionalInt fetchShardCount(ClusterDirectory directory)
+        throws IOException, InterruptedException {
+      long deadlineNanos = System.nanoTime() + QUERY_TIMEOUT.toNanos();
+      try (ApiClient client = directory.createApiClient(AccessRole.VIEWER)) {
+        while (System.nanoTime() - deadlineNanos < 0) {
+          try {
+            return OptionalInt.of(client.getJson("/v1/regions").required("shard_count").asInt());
+          } catch (IOException _) {
+            Thread.sleep(Duration.ofSeconds(1));
+          }
+        }
+      }
+      return OptionalInt.empty();
     }
   }
 
@@ -141,10 +164,26 @@ public final class ClusterCommand {
     @Override
     public Integer call() throws IOException {
       try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+        if (connection.usesClusterDirectory()) {
+          requireLeader(connection.openClusterDirectory(), client);
+        }
         client.postJson("/v1/shards", JsonNodeFactory.instance.objectNode().put("shard", shard));
       }
       System.out.println("Added shard " + shard);
       return 0;
+    }
+
+    /** The api node refuses a shard that {@code [hosts]} does not list. */
+    private void requireLeader(ClusterDirectory directory, ApiClient client) throws IOException {
+      List<NodeId> replicas =
+          directory.getTopology().getNodes(NodeRole.METERING).stream()
+              .filter(node -> node.shard() == shard)
+              .toList();
+      if (!replicas.isEmpty()
+          && ClusterStatus.fetchWithRetries(directory, client).findLeader(replicas).isEmpty()) {
+        throw new IOException(
+            "shard " + shard + " has no leader; wait until " + replicas + " are ready");
+      }
     }
   }
 

@@ -62,6 +62,10 @@ public final class ConnectionOptions {
         Optional.of(Credentials.load(credentialsDirectory)));
   }
 
+  boolean usesClusterDirectory() {
+    return apiOption == null;
+  }
+
   public ClusterDirectory openClusterDirectory() throws IOException {
     return cluster.open();
   }

@@ -4,8 +4,10 @@ import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.statement.StatementClient;
+import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
@@ -13,7 +15,6 @@ import com.rubicell.security.PrivateFiles;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -34,6 +35,9 @@ final class RotateKeyCommand implements Callable<Integer> {
   /** One seal may be in progress, and the files need time to reach the hosts. */
   private static final int MIN_SEAL_DISTANCE = 3;
 
+  /** The time in which settlers reload the files, which matters with very short periods. */
+  private static final int RELOAD_SECONDS = 2;
+
   /** The old key stays trusted until the first seal, so a larger number is taken for a mistake. */
   private static final Duration MAX_DELAY = Duration.ofDays(31);
 
@@ -47,7 +51,7 @@ final class RotateKeyCommand implements Callable<Integer> {
       names = "--first-seal",
       paramLabel = "NUMBER",
       description =
-          "The first seal that the new key signs (default: the third after the last published).")
+          "The first seal that the new key signs (default: the third after the last journaled).")
   private @Nullable Long requestedFirstSeal;
 
   @Override
@@ -57,7 +61,7 @@ final class RotateKeyCommand implements Callable<Integer> {
     if (settler.role() != NodeRole.SETTLER || !cluster.getTopology().contains(settler)) {
       throw new IllegalArgumentException(settler + " is not a settler of this cluster");
     }
-    long firstSeal = chooseFirstSeal(cluster.configuration().getSettings().periodSeconds());
+    long firstSeal = chooseFirstSeal(cluster.configuration().getSettings());
     TrustFile trustFile;
     try {
       trustFile =
@@ -66,7 +70,7 @@ final class RotateKeyCommand implements Callable<Integer> {
     } catch (AttestationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
-    Files.writeString(cluster.getTrustFile(), trustFile.format());
+    cluster.writeTrustFile(trustFile);
     for (NodeId node : cluster.getTopology().getNodes(NodeRole.SETTLER)) {
       PrivateFiles.write(
           cluster.getNodeDirectory(node).resolve(TrustFile.FILE_NAME), trustFile.format());
@@ -80,19 +84,30 @@ final class RotateKeyCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Lists the whole history only if no recent period has a statement. */
-  private static long findLastSeal(StatementClient client, int periodSeconds) throws IOException {
+  /**
+   * Returns an upper bound of the further seals that the leader journals at once after an outage.
+   * Lists the whole history only if no recent period has a statement.
+   */
+  private static long countOverdueSeals(StatementClient client, ClusterSettings settings)
+      throws IOException {
+    long currentPeriod = Instant.now().getEpochSecond() / settings.periodSeconds();
     List<StatementSummary> recent =
-        client.listStatements(
-            Instant.now().getEpochSecond() / periodSeconds - MIN_SEAL_DISTANCE, Long.MAX_VALUE);
-    return (recent.isEmpty() ? client.listStatements() : recent)
-        .stream().mapToLong(StatementSummary::seal).max().orElse(0);
+        client.listStatements(currentPeriod - MIN_SEAL_DISTANCE, Long.MAX_VALUE);
+    long lastPeriod =
+        (recent.isEmpty() ? client.listStatements() : recent)
+            .stream()
+                .mapToLong(StatementSummary::period)
+                .max()
+                .orElse(settings.settlementStartSecond() / settings.periodSeconds());
+    return Math.max(0, currentPeriod - lastPeriod) / SealCoordinator.MAX_PERIODS_PER_SEAL;
   }
 
-  private long chooseFirstSeal(int periodSeconds) throws IOException {
+  private long chooseFirstSeal(ClusterSettings settings) throws IOException {
+    int periodSeconds = settings.periodSeconds();
     try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
-      long lastSeal = findLastSeal(new StatementClient(apiClient), periodSeconds);
-      long minimum = lastSeal + MIN_SEAL_DISTANCE;
+      long overdueCount = countOverdueSeals(new StatementClient(apiClient), settings);
+      long lastSeal = apiClient.getJson("/v1/regions").required("last_seal").asLong();
+      long minimum = lastSeal + overdueCount + MIN_SEAL_DISTANCE + RELOAD_SECONDS / periodSeconds;
       long maximum = lastSeal + MAX_DELAY.toSeconds() / periodSeconds;
       if (requestedFirstSeal != null && requestedFirstSeal > maximum) {
         throw new IllegalArgumentException(

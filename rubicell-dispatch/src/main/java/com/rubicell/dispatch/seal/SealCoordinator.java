@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SealCoordinator implements StateMachine {
   /** Bounds the work of one seal during catch-up. */
-  static final int MAX_PERIODS_PER_SEAL = 48;
+  public static final int MAX_PERIODS_PER_SEAL = 48;
 
   private static final long POLL_INTERVAL_NANOS =
       TimeUnit.SECONDS.toNanos(1) / CutCollection.POLLS_PER_SECOND;

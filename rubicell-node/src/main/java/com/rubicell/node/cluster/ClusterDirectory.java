@@ -9,6 +9,7 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Credentials;
+import com.rubicell.security.PrivateFiles;
 import com.rubicell.transport.NodeContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -16,9 +17,14 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -71,17 +77,53 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
     return root.resolve("hosts").resolve(getTopology().getHost(node));
   }
 
+  /** Replaces the trust file atomically. */
+  public void writeTrustFile(TrustFile trustFile) throws IOException {
+    PrivateFiles.write(getTrustFile(), trustFile.format());
+    Files.setPosixFilePermissions(getTrustFile(), PosixFilePermissions.fromString("rw-r--r--"));
+  }
+
   /**
-   * Returns the newest copy of {@code relativePath} among all host directories, former hosts
-   * included.
+   * Returns the configuration that was last written for the hosts. Former hosts keep older ones,
+   * and a copy of this directory may have lost the modification times.
    */
-  Optional<Path> findNewestHostFile(Path relativePath) throws IOException {
-    try (Stream<Path> hostDirectories =
-        Files.list(Files.createDirectories(root.resolve("hosts")))) {
+  Optional<ClusterConfiguration> findAppliedConfiguration() throws IOException {
+    var configurationByHost = new LinkedHashMap<String, ClusterConfiguration>();
+    for (Path file : listHostFiles("hosts", ClusterConfiguration.FILE_NAME)) {
+      configurationByHost.put(
+          Objects.requireNonNull(file.getParent()).getFileName().toString(),
+          ClusterConfiguration.read(file));
+    }
+    return configurationByHost.values().stream()
+        .filter(candidate -> isOnAllHosts(candidate.getTopology(), configurationByHost))
+        .findFirst()
+        .or(() -> configurationByHost.values().stream().findFirst());
+  }
+
+  private static boolean isOnAllHosts(
+      Topology topology, Map<String, ClusterConfiguration> configurationByHost) {
+    Map<NodeId, String> hostByNode = mapNodesToHosts(topology);
+    return hostByNode.values().stream()
+        .distinct()
+        .flatMap(host -> Stream.ofNullable(configurationByHost.get(host)))
+        .allMatch(other -> mapNodesToHosts(other.getTopology()).equals(hostByNode));
+  }
+
+  private static Map<NodeId, String> mapNodesToHosts(Topology topology) {
+    return topology.getNodes().stream().collect(Collectors.toMap(node -> node, topology::getHost));
+  }
+
+  /** Returns each existing path {@code parentName/ANY/fileName}, newest first. */
+  List<Path> listHostFiles(String parentName, String fileName) throws IOException {
+    if (Files.notExists(root.resolve(parentName))) {
+      return List.of();
+    }
+    try (Stream<Path> hostDirectories = Files.list(root.resolve(parentName))) {
       return hostDirectories
-          .map(host -> host.resolve(relativePath))
+          .map(host -> host.resolve(fileName))
           .filter(Files::exists)
-          .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+          .sorted(Comparator.comparingLong(file -> -file.toFile().lastModified()))
+          .toList();
     }
   }
 

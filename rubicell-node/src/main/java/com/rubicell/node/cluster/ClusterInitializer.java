@@ -1,22 +1,21 @@
 package com.rubicell.node.cluster;
 
-import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
-import com.rubicell.attestation.TrustedKey;
 import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.configuration.Topology;
 import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +29,11 @@ public final class ClusterInitializer {
   private static final List<AccessRole> CLIENT_ROLES =
       List.of(AccessRole.OPERATOR, AccessRole.ADMINISTRATOR, AccessRole.VIEWER, AccessRole.AUDITOR);
   private static final String UNIT_FILE = "rubicell@.service";
+
+  /**
+   * Receives an outdated node directory, whose certificate may be revoked and whose disk is old.
+   */
+  private static final String FORMER_NODES_DIRECTORY = "former-nodes";
 
   private ClusterInitializer() {}
 
@@ -61,53 +65,47 @@ public final class ClusterInitializer {
           .issueCredentials(new Identity(role, role.getLabel()), List.of())
           .save(directory.getCredentialsDirectory(role));
     }
-    writeHostFiles(directory);
+    writeHostFiles(directory, List.of());
     PrivateFiles.write(root.resolve(ClusterConfiguration.FILE_NAME), configuration.format());
     return directory;
   }
 
   /**
-   * Writes each host's configuration, and a directory for each node that lacks one. Returns those
-   * nodes.
+   * Writes each host's configuration, and a directory for each node that is new on its host or
+   * lacks one. Returns those nodes. The configuration is written last, so a call that fails can be
+   * repeated.
    *
-   * <p>A journal is formatted only when the first directory of any of its replicas is written. A
-   * replica that moves to another host gets an empty disk and recovers from its peers.
+   * <p>A journal is formatted only in a replica's first directory, or if the replica is one of
+   * {@code unusedReplicas}. Any other that moves gets an empty disk and recovers from its peers.
    */
-  public static List<NodeId> writeHostFiles(ClusterDirectory directory) throws IOException {
-    ClusterSettings settings = directory.configuration().getSettings();
-    var authority = CertificateAuthority.load(directory.getAuthorityDirectory());
+  public static List<NodeId> writeHostFiles(ClusterDirectory directory, List<NodeId> unusedReplicas)
+      throws IOException {
+    Optional<Topology> previous =
+        directory.findAppliedConfiguration().map(ClusterConfiguration::getTopology);
     Path createdNodesFile = directory.getAuthorityDirectory().resolve("created-nodes.txt");
     Set<String> createdNodes =
         new TreeSet<>(
             Files.exists(createdNodesFile) ? Files.readAllLines(createdNodesFile) : List.of());
-    List<TrustedKey> trustedKeys =
-        new ArrayList<>(
-            Files.exists(directory.getTrustFile())
-                ? TrustFile.parse(Files.readString(directory.getTrustFile())).keys()
-                : List.of());
+    previous.ifPresent(
+        topology -> topology.getNodes().forEach(node -> createdNodes.add(node.toString())));
     List<NodeId> nodes = directory.getTopology().getNodes();
-    List<NodeId> newNodes =
-        nodes.stream().filter(node -> !Files.exists(directory.getNodeDirectory(node))).toList();
-    for (NodeId node : newNodes) {
+    var signingKeys = new NodeSigningKeys(directory);
+    List<NodeId> newNodes = new ArrayList<>();
+    for (NodeId node : nodes) {
       boolean isFirstDirectory = createdNodes.add(node.toString());
-      if (hasSigningKey(node)) {
-        writeSigningKey(directory, node, trustedKeys);
-      }
-      writeCredentials(directory, authority, node);
-      boolean sharesFewCores =
-          directory.getTopology().isLoopbackOnly() && JvmOptions.isSmallMachine();
-      Files.write(
-          directory.getNodeDirectory(node).resolve(JvmOptions.FILE_NAME),
-          JvmOptions.createOptions(node.role(), sharesFewCores));
-      if (isFirstDirectory
-          && (node.role() == NodeRole.DISPATCH || node.role() == NodeRole.METERING)) {
-        Replicas.format(directory.getDataDirectory(node), settings, node);
+      if (!JournalChanges.hasSameHost(
+              previous.orElse(directory.getTopology()), directory.getTopology(), node)
+          || !hasCredentials(directory, node)) {
+        writeNodeDirectory(
+            directory,
+            node,
+            previous,
+            signingKeys,
+            isFirstDirectory || unusedReplicas.contains(node));
+        newNodes.add(node);
       }
     }
-    PrivateFiles.write(createdNodesFile, String.join("\n", createdNodes) + "\n");
-    String trustFile =
-        new TrustFile(settings.clusterId(), settings.settlerCount() / 2 + 1, trustedKeys).format();
-    Files.writeString(directory.getTrustFile(), trustFile);
+    String trustFile = Files.readString(directory.getTrustFile());
     for (NodeId node : nodes) {
       writeCpuWeight(directory.getHostDirectory(node), node);
       if (hasSigningKey(node)) {
@@ -124,10 +122,57 @@ public final class ClusterInitializer {
         Files.copy(unit, hostDirectory.resolve(UNIT_FILE), StandardCopyOption.REPLACE_EXISTING);
       }
     }
+    PrivateFiles.write(createdNodesFile, String.join("\n", createdNodes) + "\n");
     if (directory.isRenewalEnabled()) {
       enableRenewal(directory);
     }
     return newNodes;
+  }
+
+  private static void writeNodeDirectory(
+      ClusterDirectory directory,
+      NodeId node,
+      Optional<Topology> previous,
+      NodeSigningKeys signingKeys,
+      boolean isNewMember)
+      throws IOException {
+    Path nodeDirectory = directory.getNodeDirectory(node);
+    if (hasCredentials(directory, node) || (isNewMember && Files.exists(nodeDirectory))) {
+      Path parent =
+          Files.createTempDirectory(
+              Files.createDirectories(directory.root().resolve(FORMER_NODES_DIRECTORY)),
+              directory.getTopology().getHost(node) + "-");
+      Files.move(nodeDirectory, parent.resolve(node.toString()));
+    }
+    Files.createDirectories(nodeDirectory);
+    if (hasSigningKey(node)) {
+      var formerDirectories = new ArrayList<Path>();
+      previous
+          .filter(topology -> topology.contains(node))
+          .map(topology -> directory.getHostDirectory(node).resolveSibling(topology.getHost(node)))
+          .ifPresent(host -> formerDirectories.add(host.resolve(node.toString())));
+      formerDirectories.addAll(directory.listHostFiles("hosts", node.toString()));
+      formerDirectories.addAll(directory.listHostFiles(FORMER_NODES_DIRECTORY, node.toString()));
+      signingKeys.writeKeys(node, formerDirectories);
+    }
+    boolean sharesFewCores =
+        directory.getTopology().isLoopbackOnly() && JvmOptions.isSmallMachine();
+    Files.write(
+        nodeDirectory.resolve(JvmOptions.FILE_NAME),
+        JvmOptions.createOptions(node.role(), sharesFewCores));
+    if (isNewMember && isReplica(node)) {
+      Replicas.format(
+          directory.getDataDirectory(node), directory.configuration().getSettings(), node);
+    }
+    writeCredentials(directory, CertificateAuthority.load(directory.getAuthorityDirectory()), node);
+  }
+
+  private static boolean hasCredentials(ClusterDirectory directory, NodeId node) {
+    return Files.exists(directory.getNodeDirectory(node).resolve(Credentials.AUTHORITY_FILE));
+  }
+
+  static boolean isReplica(NodeId node) {
+    return node.role() == NodeRole.DISPATCH || node.role() == NodeRole.METERING;
   }
 
   /**
@@ -187,20 +232,5 @@ public final class ClusterInitializer {
     authority
         .issueCredentials(Identity.forNode(node), listCertificateHosts(directory, node))
         .save(directory.getNodeDirectory(node));
-  }
-
-  /** A node that moves keeps its key, so that auditors' trust files stay valid. */
-  private static void writeSigningKey(
-      ClusterDirectory directory, NodeId node, List<TrustedKey> trustedKeys) throws IOException {
-    Optional<Path> previousFile =
-        directory.findNewestHostFile(Path.of(node.toString(), SigningKey.FILE_NAME));
-    Path keyFile = directory.getNodeDirectory(node).resolve(SigningKey.FILE_NAME);
-    if (previousFile.isPresent()) {
-      PrivateFiles.write(keyFile, Files.readString(previousFile.get()));
-    } else {
-      SigningKey key = SigningKey.generate(new SecureRandom());
-      PrivateFiles.write(keyFile, key.toPem());
-      trustedKeys.add(TrustedKey.createUnbounded(node, key.getVerificationKey()));
-    }
   }
 }

@@ -11,11 +11,9 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.settler.SettlerConfiguration;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -45,13 +43,8 @@ public final class ConfigurationChecks {
   /** Validates an edited configuration against the host files that were last written. */
   public static void checkUpdate(ClusterDirectory directory) throws IOException {
     checkRoleTables(directory.configuration());
-    Optional<Path> newestFile =
-        directory.findNewestHostFile(Path.of(ClusterConfiguration.FILE_NAME));
-    if (newestFile.isEmpty()) {
-      return;
-    }
     Map<String, Object> previousValues =
-        listFixedSettings(ClusterConfiguration.read(newestFile.get()));
+        listFixedSettings(directory.findAppliedConfiguration().orElse(directory.configuration()));
     listFixedSettings(directory.configuration())
         .forEach(
             (name, value) -> {

@@ -11,24 +11,37 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The trust file and the {@code signing-key*.pem} files in a settler's node directory. */
 public record KeyDirectory(NodeId settler, Path nodeDirectory) {
   public KeyRing loadKeys() throws IOException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(nodeDirectory, "signing-key*.pem")) {
-      var signingKeys = new ArrayList<SigningKey>();
-      for (Path file : files) {
-        signingKeys.add(TrustInputs.parseFile(file, SigningKey::parsePem));
-      }
+    try {
       return new KeyRing(
           settler,
           TrustInputs.readTrustFile(nodeDirectory.resolve(TrustFile.FILE_NAME)),
-          signingKeys);
+          List.copyOf(readSigningKeys(nodeDirectory).values()));
     } catch (AttestationException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  /** Returns the private keys in {@code directory}, which need not exist, by file name. */
+  public static Map<String, SigningKey> readSigningKeys(Path directory) throws IOException {
+    var keys = new TreeMap<String, SigningKey>();
+    if (Files.isDirectory(directory)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "signing-key*.pem")) {
+        for (Path file : files) {
+          keys.put(
+              file.getFileName().toString(), TrustInputs.parseFile(file, SigningKey::parsePem));
+        }
+      } catch (AttestationException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+    }
+    return keys;
   }
 
   /**

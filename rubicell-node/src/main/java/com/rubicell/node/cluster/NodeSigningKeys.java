@@ -1,0 +1,67 @@
+package com.rubicell.node.cluster;
+
+import com.rubicell.attestation.SigningKey;
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.attestation.TrustedKey;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.security.PrivateFiles;
+import com.rubicell.settler.signing.KeyDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Provides the signing keys of a settler's or api node's new directory. */
+final class NodeSigningKeys {
+  private final ClusterDirectory cluster;
+  private final List<TrustedKey> trustedKeys = new ArrayList<>();
+
+  NodeSigningKeys(ClusterDirectory cluster) throws IOException {
+    this.cluster = cluster;
+    if (Files.exists(cluster.getTrustFile())) {
+      trustedKeys.addAll(TrustFile.parse(Files.readString(cluster.getTrustFile())).keys());
+    }
+  }
+
+  /**
+   * A node that moves keeps its keys, so that auditors' trust files stay valid. They come from the
+   * first of {@code formerDirectories} that has its newest key.
+   */
+  void writeKeys(NodeId node, List<Path> formerDirectories) throws IOException {
+    List<TrustedKey> nodeKeys =
+        trustedKeys.stream().filter(key -> key.signer().equals(node)).toList();
+    Path outputDirectory = cluster.getNodeDirectory(node);
+    if (!nodeKeys.isEmpty()) {
+      for (Path directory : formerDirectories) {
+        Map<String, SigningKey> keys = KeyDirectory.readSigningKeys(directory);
+        if (keys.values().stream()
+            .anyMatch(key -> key.getVerificationKey().equals(nodeKeys.getLast().key()))) {
+          for (Map.Entry<String, SigningKey> file : keys.entrySet()) {
+            PrivateFiles.write(outputDirectory.resolve(file.getKey()), file.getValue().toPem());
+          }
+          return;
+        }
+      }
+      if (node.role() == NodeRole.SETTLER) {
+        throw new IOException(
+            cluster.root()
+                + " lacks the newest signing key of "
+                + node
+                + "; copy its signing-key*.pem files to "
+                + outputDirectory
+                + " or run 'rubicell statement rotate-key', and repeat the update");
+      }
+    }
+    SigningKey key = SigningKey.generate(new SecureRandom());
+    PrivateFiles.write(outputDirectory.resolve(SigningKey.FILE_NAME), key.toPem());
+    trustedKeys.add(TrustedKey.createUnbounded(node, key.getVerificationKey()));
+    ClusterSettings settings = cluster.configuration().getSettings();
+    cluster.writeTrustFile(
+        new TrustFile(settings.clusterId(), settings.settlerCount() / 2 + 1, trustedKeys));
+  }
+}

@@ -1,0 +1,185 @@
+package com.rubicell.node.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.attestation.SigningKey;
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.attestation.TrustedKey;
+import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.configuration.ConfigurationException;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.signing.KeyDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterInitializerTest {
+  private static final NodeId SETTLER = NodeId.parse("settler-2");
+  private static final NodeId REPLICA = NodeId.parse("dispatch-2");
+
+  private ClusterDirectory cluster;
+
+  @BeforeEach
+  void createCluster(@TempDir Path root) throws IOException {
+    cluster =
+        ClusterInitializer.createCluster(
+            root, new ClusterConfiguration(LocalTopology.createDocument(1, 1, 1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesASettlerWithItsRotatedKey(boolean deletesOldKey) throws IOException {
+    String trustFile = getKeyDirectory().addKey(readTrustFile(), 10).format();
+    Files.writeString(cluster.getTrustFile(), trustFile);
+    if (deletesOldKey) {
+      Files.delete(resolveKeyFile(SETTLER));
+    }
+
+    moveNodes("127.0.0.2", SETTLER);
+
+    assertTrue(getKeyDirectory().loadKeys().findSigningKey(10).isPresent());
+    assertEquals(deletesOldKey, getKeyDirectory().loadKeys().findSigningKey(9).isEmpty());
+    assertEquals(trustFile, Files.readString(cluster.getTrustFile()));
+  }
+
+  @Test
+  void refusesToMoveASettlerWhoseKeyIsLost() throws IOException {
+    Files.delete(resolveKeyFile(SETTLER));
+
+    var error = assertThrows(IOException.class, () -> moveNodes("127.0.0.2", SETTLER));
+
+    assertTrue(error.getMessage().contains("rotate-key"), error.getMessage());
+  }
+
+  @Test
+  void givesANodeThatMovesBackANewCertificateAndAnEmptyDisk() throws IOException {
+    Path certificateFile = cluster.getNodeDirectory(REPLICA).resolve("certificate.pem");
+    String oldCertificate = Files.readString(certificateFile);
+
+    moveNodes("127.0.0.2", REPLICA);
+    moveNodes(LocalTopology.HOST, REPLICA);
+
+    assertNotEquals(oldCertificate, Files.readString(certificateFile));
+    assertFalse(Files.exists(cluster.getDataDirectory(REPLICA)));
+  }
+
+  @Test
+  void completesAnUpdateThatFailed() throws IOException {
+    NodeId api = NodeId.parse("api-1");
+    assignHost("127.0.0.2", api);
+    assignHost("127.0.0.3", NodeId.parse("api-2"));
+    Path conflictingFile = Files.createFile(cluster.root().resolve("hosts/127.0.0.3"));
+    assertThrows(IOException.class, () -> ClusterInitializer.writeHostFiles(cluster, List.of()));
+    Files.delete(conflictingFile);
+
+    ClusterInitializer.writeHostFiles(cluster, List.of());
+
+    SigningKey key = SigningKey.parsePem(Files.readString(resolveKeyFile(api)));
+    assertTrue(
+        readTrustFile().keys().contains(TrustedKey.createUnbounded(api, key.getVerificationKey())));
+  }
+
+  @Test
+  void ignoresTheFileOfAFormerHostWhateverItsModificationTime() throws IOException {
+    moveNodes("127.0.0.2", REPLICA);
+    Path formerFile = cluster.getHostDirectory(REPLICA).resolve(ClusterConfiguration.FILE_NAME);
+    cluster =
+        new ClusterDirectory(
+            cluster.root(),
+            cluster
+                .configuration()
+                .edit(document -> document.withObjectProperty("cluster").put("epoch", 2)));
+    moveNodes("127.0.0.3", REPLICA);
+    Files.setLastModifiedTime(formerFile, FileTime.from(Instant.now().plusSeconds(60)));
+
+    ConfigurationChecks.checkUpdate(cluster);
+
+    assertEquals(List.of(), ClusterInitializer.writeHostFiles(cluster, List.of()));
+  }
+
+  @Test
+  void removesOnlyAShardThatIsKnownNotToBeInService() throws Exception {
+    moveNodes("127.0.0.2", listAddedReplicas());
+    assignHost("", listAddedReplicas());
+
+    assertEquals(
+        List.of(), JournalChanges.computeChanges(cluster, () -> OptionalInt.of(1)).warnings());
+    for (OptionalInt shardCount : List.of(OptionalInt.of(2), OptionalInt.empty())) {
+      assertThrows(
+          ConfigurationException.class,
+          () -> JournalChanges.computeChanges(cluster, () -> shardCount));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formatsAMovedShardUnlessItIsInService(boolean isInService) throws Exception {
+    moveNodes("127.0.0.2", listAddedReplicas());
+    assignHost("127.0.0.3", listAddedReplicas());
+
+    var changes = JournalChanges.computeChanges(cluster, () -> OptionalInt.of(isInService ? 2 : 1));
+    ClusterInitializer.writeHostFiles(cluster, changes.unusedReplicas());
+
+    assertEquals(isInService ? 1 : 0, changes.warnings().size());
+    for (NodeId replica : listAddedReplicas()) {
+      assertEquals(isInService, Files.notExists(cluster.getDataDirectory(replica)));
+    }
+  }
+
+  private NodeId[] listAddedReplicas() {
+    return cluster.configuration().getSettings().getMeteringReplicas(1).toArray(NodeId[]::new);
+  }
+
+  private void moveNodes(String host, NodeId... nodes) throws IOException {
+    assignHost(host, nodes);
+    ClusterInitializer.writeHostFiles(cluster, List.of());
+  }
+
+  /** An empty {@code host} removes the nodes. */
+  private void assignHost(String host, NodeId... nodes) {
+    var hostByNode = new TreeMap<NodeId, String>();
+    cluster
+        .getTopology()
+        .getNodes()
+        .forEach(node -> hostByNode.put(node, cluster.getTopology().getHost(node)));
+    List.of(nodes).forEach(node -> hostByNode.put(node, host));
+    hostByNode.values().removeIf(String::isEmpty);
+    ClusterConfiguration configuration =
+        cluster
+            .configuration()
+            .edit(
+                document -> {
+                  ObjectNode hosts = document.putObject("hosts");
+                  hostByNode.forEach(
+                      (node, name) -> hosts.withArrayProperty(name).add(node.toString()));
+                });
+    cluster = new ClusterDirectory(cluster.root(), configuration);
+  }
+
+  private KeyDirectory getKeyDirectory() {
+    return new KeyDirectory(SETTLER, cluster.getNodeDirectory(SETTLER));
+  }
+
+  private Path resolveKeyFile(NodeId node) {
+    return cluster.getNodeDirectory(node).resolve(SigningKey.FILE_NAME);
+  }
+
+  private TrustFile readTrustFile() throws IOException {
+    return TrustFile.parse(Files.readString(cluster.getTrustFile()));
+  }
+}

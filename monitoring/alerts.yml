@@ -156,6 +156,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write or check the archive"
           runbook: docs/monitoring.md#runbook
+      - alert: RubicellArchiveBehind
+        expr: rubicell_settler_complete_seal - rubicell_settler_archived_seal > 1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has published seals that it has not archived"
+          runbook: docs/monitoring.md#runbook
       - alert: RubicellArchiveRepaired
         expr: delta(rubicell_settler_archive_repaired_files[1h]) > 0
         labels:

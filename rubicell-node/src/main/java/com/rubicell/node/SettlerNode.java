@@ -21,6 +21,10 @@ public final class SettlerNode {
     var dispatchClient = new DispatchClient(environment, settings, leaderTracker);
     LinkHealthReporter.registerSource(context, leaderTracker::listLinkHealth);
     var _ = new RevocationFollower(environment, leaderTracker, context.getRevocations()::revoke);
-    Settler.startSettler(context, new JournalSubscriber(environment, settings), dispatchClient);
+    Settler.startSettler(
+        context,
+        new JournalSubscriber(environment, settings),
+        dispatchClient,
+        () -> leaderTracker.listLinkHealth().getFirst().roundTripMillis().isPresent());
   }
 }

@@ -83,6 +83,13 @@ final class CorrectionScheduler {
   private void startCorrection(ManifestId id) throws IOException {
     try {
       publications.put(id, task.publishRevision(id.sealNumber(), id.period()));
+      failures.computeIfPresent(
+          id,
+          (_, failure) ->
+              new Failure(
+                  describeCorrection(id) + " waits for the signatures of a majority",
+                  failure.timeNanos(),
+                  failure.retryDelayNanos()));
     } catch (IOException | RuntimeException e) {
       recordFailure(id, e);
       fetcher.fetchManifests(List.of(id));
@@ -104,14 +111,12 @@ final class CorrectionScheduler {
     }
   }
 
+  private static String describeCorrection(ManifestId id) {
+    return "the correction of period " + id.period() + " at seal " + id.sealNumber();
+  }
+
   private void recordFailure(ManifestId id, Exception cause) {
-    String message =
-        "the correction of period "
-            + id.period()
-            + " at seal "
-            + id.sealNumber()
-            + " failed: "
-            + cause.getMessage();
+    String message = describeCorrection(id) + " failed: " + cause.getMessage();
     Failure previous = failures.get(id);
     if (previous == null) {
       LOGGER.warn("{}; it will be retried", message, cause);

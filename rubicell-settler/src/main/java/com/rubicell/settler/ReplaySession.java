@@ -2,7 +2,11 @@ package com.rubicell.settler;
 
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
 import com.rubicell.verifier.replay.PreparedSeal;
@@ -20,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,6 +40,7 @@ final class ReplaySession implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplaySession.class);
   private static final long POLL_INTERVAL_MILLIS = 25;
+  private static final long MIN_SUCCESS_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long UNSEALED_REPLAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A seal with its publications in progress. */
@@ -55,6 +61,7 @@ final class ReplaySession implements AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("seal-sync").factory());
   private Optional<Future<?>> completion = Optional.empty();
   private MerkleFrontier frontier;
+  private long lastReceivedSeal;
   private int subscribedJournalCount;
   private long lastUnsealedReplayNanos = System.nanoTime();
 
@@ -84,26 +91,58 @@ final class ReplaySession implements AutoCloseable {
             manifest.map(SealManifest::cutIndexes).orElse(List.of()));
   }
 
-  /** Runs until it fails or is interrupted. Journals added later are discovered from the seals. */
-  void runSession(int initialJournalCount, Consumer<Entry> entryListener)
+  /**
+   * Runs until it fails or is interrupted. Journals added later are discovered from the seals.
+   *
+   * @param successHandler called once the session has lasted {@link #MIN_SUCCESS_NANOS}, if it has
+   *     completed a seal or none is waiting
+   */
+  void runSession(int initialJournalCount, Consumer<Entry> entryListener, Runnable successHandler)
       throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    long initialSealNumber = spool.getLastSealNumber();
     while (true) {
-      while (subscribedJournalCount
-          < Math.max(initialJournalCount, spool.getRequiredJournalCount())) {
-        feed.subscribeToJournal(subscribedJournalCount, spool.getNextIndex(subscribedJournalCount));
-        subscribedJournalCount++;
-      }
       completeFinishedSeals();
-      List<Entry> entries = feed.takeEntries();
-      for (Entry entry : entries) {
-        entryListener.accept(entry);
-        spool.appendEntry(entry);
-      }
-      if (!openNextSeal() && entries.isEmpty()) {
+      boolean hasEntries = receiveEntries(initialJournalCount, entryListener);
+      if (!openNextSeal() && !hasEntries) {
         replayUnsealedEntries();
         Thread.sleep(POLL_INTERVAL_MILLIS);
       }
+      if (System.nanoTime() - startNanos >= MIN_SUCCESS_NANOS
+          && (lastReceivedSeal <= initialSealNumber
+              || store.getCatalog().getLastCompleteSeal() > initialSealNumber)) {
+        successHandler.run();
+      }
     }
+  }
+
+  /** Passes entries to {@code entryListener} without replaying them, until {@code isFinished}. */
+  void followJournals(int journalCount, Consumer<Entry> entryListener, BooleanSupplier isFinished)
+      throws IOException, InterruptedException {
+    while (!isFinished.getAsBoolean()) {
+      if (!receiveEntries(journalCount, entryListener)) {
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  private boolean receiveEntries(int initialJournalCount, Consumer<Entry> entryListener)
+      throws IOException {
+    while (subscribedJournalCount
+        < Math.max(initialJournalCount, spool.getRequiredJournalCount())) {
+      feed.subscribeToJournal(subscribedJournalCount, spool.getNextIndex(subscribedJournalCount));
+      subscribedJournalCount++;
+    }
+    List<Entry> entries = feed.takeEntries();
+    for (Entry entry : entries) {
+      entryListener.accept(entry);
+      spool.appendEntry(entry);
+      if (entry.header().journalId() == JournalIds.DISPATCH
+          && entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
+        lastReceivedSeal = RecordCodec.of(Seal.class).decode(entry.payload()).number();
+      }
+    }
+    return !entries.isEmpty();
   }
 
   long getLastSealNumber() {

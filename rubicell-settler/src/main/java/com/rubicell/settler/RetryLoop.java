@@ -14,9 +14,6 @@ import org.slf4j.LoggerFactory;
 final class RetryLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetryLoop.class);
 
-  /** A failure is no longer reported once the next attempt has run this long. */
-  private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(60);
-
   /**
    * A failing replay downloads its entries again, so repeated failures must not load the replicas.
    */
@@ -28,12 +25,10 @@ final class RetryLoop {
     void run() throws IOException, InterruptedException;
   }
 
-  private record Failure(String message, long timeNanos) {}
-
   private final String name;
   private final Duration interval;
   private final Task task;
-  private volatile Optional<Failure> lastFailure = Optional.empty();
+  private volatile Optional<String> lastFailure = Optional.empty();
 
   RetryLoop(String name, Duration interval, Task task) {
     this.name = name;
@@ -53,10 +48,14 @@ final class RetryLoop {
         .start(this::repeatTask);
   }
 
+  /** Returns the last failure, until an attempt succeeds. */
   Optional<String> findFailure() {
-    return lastFailure
-        .filter(failure -> System.nanoTime() - failure.timeNanos() < FAILURE_TIMEOUT.toNanos())
-        .map(Failure::message);
+    return lastFailure;
+  }
+
+  /** Reports the success of a task that does not return while it works. */
+  void clearFailure() {
+    lastFailure = Optional.empty();
   }
 
   private void repeatTask() {
@@ -78,7 +77,7 @@ final class RetryLoop {
   private void attemptTask() throws InterruptedException {
     try {
       task.run();
-      lastFailure = Optional.empty();
+      clearFailure();
     } catch (IOException | RuntimeException e) {
       // The message of a FileSystemException can be only a path.
       String message =
@@ -88,7 +87,7 @@ final class RetryLoop {
       if (!Thread.currentThread().isInterrupted() && !findFailure().equals(Optional.of(message))) {
         LOGGER.warn("{} failed and will be retried", name, e);
       }
-      lastFailure = Optional.of(new Failure(message, System.nanoTime()));
+      lastFailure = Optional.of(message);
     }
   }
 }

@@ -12,6 +12,7 @@ import com.rubicell.settler.archive.Archive;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.Archiver;
 import com.rubicell.settler.archive.Catalog;
+import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.DiskReserve;
 import com.rubicell.settler.archive.FileCache;
 import com.rubicell.settler.archive.SealManifest.PublishedStatement;
@@ -36,13 +37,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One settler. Each of its tasks has a thread, so neither an unreachable archive nor a correction
  * delays a new period.
  */
 public final class Settler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Settler.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CORRECTION_POLL_INTERVAL = Duration.ofMillis(25);
   private static final int MAX_LISTED_PATH_COUNT = 10;
@@ -51,6 +57,8 @@ public final class Settler {
   private final Environment environment;
   private final JournalSubscriber subscriber;
   private final JournalWriter journalWriter;
+  private final SettlerClient peerClient;
+  private final Reachability reachability;
   private final KeyDirectory keyDirectory;
   private final Storage storage;
   private final SnapshotArchiver snapshots;
@@ -64,12 +72,23 @@ public final class Settler {
   private final PublicationDelays publicationDelays;
   private final Map<String, Supplier<Optional<String>>> failuresByTask = new TreeMap<>();
   private final Set<TrustedKey> announcedKeys = new HashSet<>();
+  private final RetryLoop replayLoop =
+      new RetryLoop("replay", RETRY_INTERVAL, this::replayJournals);
   private volatile KeyRing keyRing;
+  private volatile boolean hasLoadedManifests;
+
+  /** Whether this settler or a peer had archived a seal when this process started. */
+  private volatile boolean hadArchivedSeals;
+
   private volatile long lastSealAtReplayFailure;
   private long lastReportedSeal;
   private boolean hasRepeatedDigests;
 
-  private Settler(NodeContext context, JournalSubscriber subscriber, DispatchClient dispatchClient)
+  private Settler(
+      NodeContext context,
+      JournalSubscriber subscriber,
+      DispatchClient dispatchClient,
+      BooleanSupplier reachesDispatchMajority)
       throws IOException {
     this.context = context;
     this.environment = context.getEnvironment();
@@ -80,15 +99,19 @@ public final class Settler {
     Archive archive =
         context
             .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class)
-            .createArchive(Objects.requireNonNull(context.getNodeDirectory().getParent()));
+            .createSettlerArchive(
+                Objects.requireNonNull(context.getNodeDirectory().getParent()),
+                this::hasArchivedSeals);
     List<NodeId> peers =
         context.getSettings().getSettlers().stream()
             .filter(node -> !node.equals(context.getNodeId()))
             .toList();
-    var peerClient = new SettlerClient(environment, peers);
+    peerClient = new SettlerClient(environment, peers);
+    reachability = new Reachability(environment, peers, peerClient, reachesDispatchMajority);
     keyDirectory = new KeyDirectory(context.getNodeId(), context.getNodeDirectory());
     keyRing = keyDirectory.loadKeys();
     Path directory = context.getDataDirectory();
+    hadArchivedSeals = Archiver.readProgress(new DirectoryArchive(directory)) > 0;
     catalog = new Catalog(directory);
     int threadCount = configuration.getReplayThreadCount();
     var regenerator =
@@ -130,19 +153,23 @@ public final class Settler {
 
   /** Starts a settler that runs until {@code context} is closed. Call it on the node thread. */
   public static void startSettler(
-      NodeContext context, JournalSubscriber subscriber, DispatchClient dispatchClient)
+      NodeContext context,
+      JournalSubscriber subscriber,
+      DispatchClient dispatchClient,
+      BooleanSupplier reachesDispatchMajority)
       throws IOException {
-    var settler = new Settler(context, subscriber, dispatchClient);
+    var settler = new Settler(context, subscriber, dispatchClient, reachesDispatchMajority);
     QueryServer.startServer(context.getEnvironment(), settler.store, Thread::startVirtualThread);
     context.setStatusSource(settler::getStatus);
     settler.registerGauge("complete.seal", settler.catalog::getLastCompleteSeal);
     settler.registerGauge("archived.seal", settler.archiver::getLastArchivedSeal);
     settler.registerGauge(
         "disagreeing.peers", () -> settler.publisher.listDisagreeingPeers().size());
-    settler.startLoop("replay", settler::replayJournals);
+    settler.startLoop("replay", settler.replayLoop, settler.replayLoop::findFailure);
     settler.startCorrections();
     settler.startStorage();
-    settler.startLoop("keys", settler::reloadKeys);
+    var keyLoop = new RetryLoop("keys", RETRY_INTERVAL, settler::reloadKeys);
+    settler.startLoop("keys", keyLoop, () -> keyLoop.findFailure().or(settler::findMissingKey));
     settler.startLoop("report", settler::reportProgress);
   }
 
@@ -152,36 +179,38 @@ public final class Settler {
         new RetryLoop(
             "corrections",
             CORRECTION_POLL_INTERVAL,
-            deferUntilCaughtUp(corrections::publishCorrections));
+            deferUntil(store::isCaughtUp, corrections::publishCorrections));
     startLoop("corrections", loop, () -> loop.findFailure().or(corrections::findFailure));
   }
 
   private void startStorage() {
     registerGauge("archive.lost.files", () -> storage.writer().listLostPaths().size());
     registerGauge("archive.repaired.files", storage.writer()::getRepairCount);
-    startLoop("archive", deferUntilCaughtUp(storage::archiveAndEvict));
+    startLoop("archive", deferUntil(() -> hasLoadedManifests, storage::archiveAndEvict));
     startLoop(
         "restrictions", () -> restrictions.uploadRestrictions(archiver.getLastArchivedSeal()));
     startLoop("snapshots", () -> snapshots.archiveSnapshots(archiver.getLastArchivedSeal()));
     startLoop(
         "scrub",
-        deferUntilCaughtUp(
+        deferUntil(
+            () -> hasLoadedManifests,
             () ->
                 storage
                     .scrubber()
                     .checkArchive(archiveCheckBytesPerSecond * RETRY_INTERVAL.toSeconds())));
     startLoop(
         "prefetch",
-        deferUntilCaughtUp(
+        deferUntil(
+            store::isCaughtUp,
             () -> {
               storage.fetcher().fetchUnreadableManifests();
               storage.prefetcher().copyFiles(storage.reserve());
             }));
   }
 
-  private RetryLoop.Task deferUntilCaughtUp(RetryLoop.Task task) {
+  private static RetryLoop.Task deferUntil(BooleanSupplier condition, RetryLoop.Task task) {
     return () -> {
-      if (store.isCaughtUp()) {
+      if (condition.getAsBoolean()) {
         task.run();
       }
     };
@@ -227,39 +256,83 @@ public final class Settler {
     failuresByTask.forEach(
         (name, failure) ->
             failure.get().ifPresent(message -> details.put(name + "_failure", message)));
+    details.put("unreachable_settlers", reachability.listUnreachablePeers());
+    Optional<String> linkFailure = reachability.findFailure();
+    linkFailure.ifPresent(message -> details.put("link_failure", message));
+    if (hasLoadedManifests && !store.isCaughtUp()) {
+      details.put("catch_up_failure", "too few of the peers and the archive confirm the last seal");
+    }
+    boolean canSign = keyRing.findSigningKey(catalog.getLastCompleteSeal() + 1).isPresent();
     boolean isInMinority = disagreeingPeers.size() > context.getSettings().settlerCount() / 2;
     boolean isStuck =
         details.containsKey("replay_failure")
             && catalog.getLastCompleteSeal() == lastSealAtReplayFailure;
     return new NodeStatus(
-        storage.prefetcher().hasEssentialFiles() && !isInMinority && !isStuck, details);
+        storage.prefetcher().hasEssentialFiles()
+            && canSign
+            && linkFailure.isEmpty()
+            && !isInMinority
+            && !isStuck,
+        details);
   }
 
   private void replayJournals() throws IOException, InterruptedException {
-    catalog.loadLocalManifests();
-    storage.fetcher().fetchAllManifests();
-    store.markCaughtUp();
+    fetchManifests();
+    int journalCount = 1 + context.getSettings().meteringShardCount();
     try (var feed = new EntryFeed(environment, subscriber);
         var session = new ReplaySession(store, feed, publisher, journalWriter, publicationDelays)) {
-      session.runSession(
-          1 + context.getSettings().meteringShardCount(),
-          restrictions.createListener(session.getLastSealNumber()));
+      var listener = restrictions.createListener(session.getLastSealNumber());
+      if (store.isCaughtUp()) {
+        session.runSession(journalCount, listener, replayLoop::clearFailure);
+      } else {
+        // A settler without peers must still archive exclusions and revocations.
+        session.followJournals(journalCount, listener, reachability::reachesSettlerMajority);
+      }
     } finally {
       lastSealAtReplayFailure = catalog.getLastCompleteSeal();
       publisher.cancelPublications();
     }
   }
 
+  /**
+   * A majority includes a signer of each seal, unless its disks are empty. A source that does not
+   * answer shows nothing about what is published.
+   */
+  private void fetchManifests() throws IOException {
+    catalog.loadLocalManifests();
+    if (!store.isCaughtUp() && !hadArchivedSeals) {
+      try {
+        hadArchivedSeals = Archiver.readProgress(peerClient) > 0;
+      } catch (IOException e) {
+        LOGGER.debug("no peer reported an archived seal: {}", e.getMessage());
+      }
+    }
+    boolean reachedMajority = reachability.reachesSettlerMajority();
+    boolean isConfirmed = storage.fetcher().fetchAllManifests();
+    hasLoadedManifests = true;
+    if (reachedMajority
+        && reachability.reachesSettlerMajority()
+        && (isConfirmed || catalog.getLastCompleteSeal() > 0)) {
+      store.markCaughtUp();
+    }
+  }
+
+  private boolean hasArchivedSeals() {
+    return hadArchivedSeals || archiver.hasArchivedSeals();
+  }
+
   private void reloadKeys() throws IOException {
     keyRing = keyDirectory.loadKeys();
-    long nextSealNumber = catalog.getLastCompleteSeal() + 1;
-    if (store.isCaughtUp() && keyRing.findSigningKey(nextSealNumber).isEmpty()) {
-      throw new IOException(
-          "no signing key in "
-              + context.getNodeDirectory()
-              + " is trusted for seal "
-              + nextSealNumber);
-    }
+    keyDirectory.retainKeys(keyRing, hasLoadedManifests ? catalog.getFirstUnfinishedSeal() : 0);
+  }
+
+  private Optional<String> findMissingKey() {
+    return Stream.of(catalog.getLastCompleteSeal() + 1, catalog.getFirstUnfinishedSeal())
+        .filter(seal -> store.isCaughtUp() && keyRing.findSigningKey(seal).isEmpty())
+        .findFirst()
+        .map(
+            seal ->
+                "no signing key in " + context.getNodeDirectory() + " is trusted for seal " + seal);
   }
 
   /**

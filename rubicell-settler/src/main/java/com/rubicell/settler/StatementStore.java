@@ -86,11 +86,12 @@ final class StatementStore implements PublishedContent {
   @Override
   public Optional<BundleListing> findBundle(long period, int revision, boolean includesJournals)
       throws IOException {
-    for (StatementSummary statement : listStatements(period, period).statements()) {
+    for (StatementSummary statement : catalog.listStatements(period, period).statements()) {
       if (statement.revision() == revision) {
         return Optional.of(listBundle(statement, includesJournals));
       }
     }
+    requireCaughtUp();
     return Optional.empty();
   }
 

@@ -207,8 +207,32 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
       case API -> findOperatorRisk(lostReports, readyPeers);
       case GATEWAY -> findCapacityRisk(lostReports, readyPeers);
       case DISPATCH, METERING -> findLeadershipRisk(lostMembers, lostNodes, peers, requiredCount);
-      case SETTLER -> Optional.empty();
+      case SETTLER -> findPublicationRisk(group, peers, requiredCount);
     };
+  }
+
+  /** Requires a peer that reaches a majority, of which none is more than one seal behind. */
+  private Optional<String> findPublicationRisk(
+      List<NodeId> group, List<NodeId> peers, int majorityCount) {
+    long lastSeal = group.stream().mapToLong(this::getCompleteSeal).max().orElse(0);
+    List<NodeId> currentPeers =
+        peers.stream().filter(peer -> getCompleteSeal(peer) >= lastSeal - 1).toList();
+    for (NodeId peer : currentPeers) {
+      long unreachableCount =
+          getReport(peer)
+              .path("unreachable_settlers")
+              .valueStream()
+              .filter(name -> currentPeers.contains(NodeId.parse(name.asText())))
+              .count();
+      if (currentPeers.size() - unreachableCount >= majorityCount) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of("its peers are behind seal " + lastSeal + ", or cut off from each other");
+  }
+
+  private long getCompleteSeal(NodeId settler) {
+    return getReport(settler).path("complete_seal").asLong();
   }
 
   /**

@@ -44,6 +44,23 @@ class ClusterStatusTest {
     assertEquals(hasEmptyDisk, status.lacksRecoveryQuorum(node));
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, false, true", "7, false, false", "9, true, false"})
+  void aSettlerIsSafeToStopOnlyIfItsPeersCanPublish(
+      long peerSeal, boolean arePeersCutOff, boolean isSafe) {
+    Map<NodeId, JsonNode> reports = new TreeMap<>();
+    for (int index = 0; index < 3; index++) {
+      var report = JsonNodeFactory.instance.objectNode().put("ready", true);
+      report.put("complete_seal", index == 2 ? peerSeal : 9);
+      if (arePeersCutOff && index > 0) {
+        report.putArray("unreachable_settlers").add("settler-" + (3 - index));
+      }
+      reports.put(NodeId.parse("settler-" + index), report);
+    }
+    assertEquals(
+        isSafe, new ClusterStatus(reports).findStopRisk(NodeId.parse("settler-0")).isEmpty());
+  }
+
   @Test
   void aReplicaIsSafeToStopOnlyIfItsOwnShardKeepsAMajority() {
     var status =

@@ -3,7 +3,9 @@ package com.rubicell.settler.archive;
 import com.rubicell.configuration.ConfigurationException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ public record ArchiveConfiguration(
     @Nullable String prefix,
     @Nullable String credentialsFile) {
   public static final String TABLE_NAME = "archive";
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
   public ArchiveConfiguration {
     if (Stream.of(endpoint, region, bucket, prefix, credentialsFile).anyMatch(Objects::nonNull)) {
@@ -48,6 +51,17 @@ public record ArchiveConfiguration(
         Objects.requireNonNull(bucket),
         Objects.requireNonNullElse(prefix, ""),
         credentials);
+  }
+
+  /** Creates the client of a settler, for which a hung or unmounted archive is an outage. */
+  public Archive createSettlerArchive(Path baseDirectory, BooleanSupplier hasArchivedSeals) {
+    Archive archive = createArchive(baseDirectory);
+    if (archive instanceof DirectoryArchive mounted
+        && directory != null
+        && Path.of(directory).isAbsolute()) {
+      archive = new MountedArchive(mounted, hasArchivedSeals);
+    }
+    return new TimeoutArchive(archive, CALL_TIMEOUT);
   }
 
   /** Returns the directory that holds the archive unless a bucket does. */

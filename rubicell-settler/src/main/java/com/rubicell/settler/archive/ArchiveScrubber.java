@@ -40,8 +40,7 @@ public final class ArchiveScrubber {
   /** Reads {@code allowanceBytes} on average. A finished pass starts again after the next seal. */
   public void checkArchive(long allowanceBytes) throws IOException {
     for (StoredFile file : cache.takeFilesAbsentFromArchive()) {
-      if (!writer.isLost(file)
-          && catalog.findOwner(file.path()).filter(archiver::isArchived).isPresent()) {
+      if (catalog.findOwner(file.path()).filter(archiver::isArchived).isPresent()) {
         checkFile(file);
       }
     }
@@ -81,9 +80,12 @@ public final class ArchiveScrubber {
     }
   }
 
+  /** A lost file is retried separately, so that its errors hide no other file. */
   private void checkFile(StoredFile file) throws IOException {
-    creditBytes -= Math.max(MIN_OBJECT_BYTES, file.sizeBytes());
-    writer.writeFile(file, /* isRepair= */ true);
+    if (!writer.isLost(file)) {
+      creditBytes -= Math.max(MIN_OBJECT_BYTES, file.sizeBytes());
+      writer.writeFile(file, /* isRepair= */ true);
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package com.rubicell.settler.archive;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.settler.archive.ManifestFiles.EncodedManifest;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ public final class ArchiveWriter {
   private final Archive archive;
   private final Supplier<TrustFile> trustFile;
   private final Set<StoredFile> lostFiles = ConcurrentHashMap.newKeySet();
+  private final Set<ManifestId> refusedManifests = ConcurrentHashMap.newKeySet();
   private final AtomicLong repairCount = new AtomicLong();
 
   public ArchiveWriter(
@@ -48,7 +50,8 @@ public final class ArchiveWriter {
   public List<String> listLostPaths() {
     return Stream.concat(
             lostFiles.stream().map(StoredFile::path),
-            catalog.listUnreadableManifests().stream().map(ManifestId::formatPath))
+            Stream.concat(catalog.listUnreadableManifests().stream(), refusedManifests.stream())
+                .map(ManifestId::formatPath))
         .sorted()
         .toList();
   }
@@ -101,7 +104,7 @@ public final class ArchiveWriter {
    * can be lost only after the replicas have deleted its entries, so waiting would protect nothing.
    */
   boolean writeFile(StoredFile file, boolean isRepair) throws IOException {
-    if (!archive.hasIntactFile(file)) {
+    if (!hasIntactFile(file)) {
       try {
         archive.uploadAndVerify(file, cache.fetchFile(file));
       } catch (LostFileException e) {
@@ -109,6 +112,11 @@ public final class ArchiveWriter {
           LOGGER.error("the archive has lost {}: {}", file.path(), e.getMessage());
         }
         return false;
+      } catch (IOException e) {
+        if (isRepair) {
+          lostFiles.add(file);
+        }
+        throw e;
       }
       if (isRepair) {
         recordRepair(file.path());
@@ -126,7 +134,7 @@ public final class ArchiveWriter {
     ManifestId id = manifest.computeId();
     Optional<EncodedManifest> archived;
     try {
-      archived = ManifestFiles.readManifest(archive, id);
+      archived = readArchivedManifest(id);
     } catch (DamagedFileException _) {
       return false;
     }
@@ -149,13 +157,55 @@ public final class ArchiveWriter {
     return true;
   }
 
-  long findLastSealNumber() throws IOException {
-    return ManifestFiles.findLastSealNumber(archive);
+  /**
+   * An unreadable manifest up to {@code knownSealNumber}, which was archived, counts as present.
+   */
+  long findLastSealNumber(long knownSealNumber) throws IOException {
+    String lastKnownPath = ManifestId.forSeal(knownSealNumber).formatPath();
+    return ManifestFiles.findLastSealNumber(
+        path -> {
+          try {
+            return archive.openFile(path);
+          } catch (IOException e) {
+            if (path.compareTo(lastKnownPath) <= 0
+                && UnreadableObjects.isUnreadable(archive, path)) {
+              return Optional.of(InputStream.nullInputStream());
+            }
+            throw e;
+          }
+        });
+  }
+
+  private boolean hasIntactFile(StoredFile file) throws IOException {
+    try {
+      return archive.hasIntactFile(file);
+    } catch (IOException e) {
+      if (UnreadableObjects.isUnreadable(archive, file.path())) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private Optional<EncodedManifest> readArchivedManifest(ManifestId id) throws IOException {
+    try {
+      Optional<EncodedManifest> manifest = ManifestFiles.readManifest(archive, id);
+      refusedManifests.remove(id);
+      return manifest;
+    } catch (ManifestFiles.UnknownVersionException e) {
+      refusedManifests.add(id);
+      throw e;
+    } catch (IOException e) {
+      if (UnreadableObjects.isUnreadable(archive, id.formatPath())) {
+        throw new DamagedFileException(id.formatPath() + " is unreadable: " + e.getMessage());
+      }
+      throw e;
+    }
   }
 
   private boolean isDamaged(ManifestId id) throws IOException {
     try {
-      ManifestFiles.readManifest(archive, id);
+      readArchivedManifest(id);
       return false;
     } catch (DamagedFileException _) {
       return true;

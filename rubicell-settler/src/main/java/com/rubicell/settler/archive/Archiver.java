@@ -30,7 +30,7 @@ public final class Archiver {
   /**
    * The highest value of {@link #lastFullyArchivedSeal}, which falls if the archive loses seals.
    */
-  private long highestArchivedSeal;
+  private volatile long highestArchivedSeal;
 
   public Archiver(Path storeDirectory, Catalog catalog, ArchiveWriter writer) throws IOException {
     this.store = new DirectoryArchive(storeDirectory);
@@ -41,7 +41,7 @@ public final class Archiver {
   }
 
   /** Returns the last seal that the settler with {@code store} knows to be fully archived, or 0. */
-  static long readProgress(FileSource store) throws IOException {
+  public static long readProgress(FileSource store) throws IOException {
     try (InputStream input =
         store.openFile(PROGRESS_PATH).orElseGet(InputStream::nullInputStream)) {
       return Long.parseLong(new String(input.readAllBytes(), StandardCharsets.UTF_8));
@@ -59,6 +59,10 @@ public final class Archiver {
 
   public long getLastArchivedSeal() {
     return lastArchivedSeal;
+  }
+
+  public boolean hasArchivedSeals() {
+    return highestArchivedSeal > 0;
   }
 
   long getLastFullyArchivedSeal() {
@@ -82,7 +86,7 @@ public final class Archiver {
       // The process has just started, or the archive was replaced or unmounted.
       lastArchivedSeal = 0;
       archivedCorrections.clear();
-      long sealNumber = Math.min(writer.findLastSealNumber(), lastCompleteSeal);
+      long sealNumber = Math.min(writer.findLastSealNumber(highestArchivedSeal), lastCompleteSeal);
       lastFullyArchivedSeal = Math.clamp(sealNumber - 1, 0, lastFullyArchivedSeal);
       if (sealNumber > 0 && !isAbsent(ManifestId.forSeal(sealNumber))) {
         lastArchivedSeal = sealNumber;

@@ -140,6 +140,13 @@ public final class Catalog {
     return List.copyOf(pendingCorrections);
   }
 
+  /** Returns the first seal that is not complete, or has a pending correction. */
+  public synchronized long getFirstUnfinishedSeal() {
+    return pendingCorrections.isEmpty()
+        ? lastCompleteSeal + 1
+        : Math.min(lastCompleteSeal + 1, pendingCorrections.first().sealNumber());
+  }
+
   /** Returns the complete manifests of which this settler has no intact copy. */
   public synchronized List<ManifestId> listUnreadableManifests() {
     return List.copyOf(unreadableManifests);

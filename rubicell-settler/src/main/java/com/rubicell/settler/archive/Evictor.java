@@ -92,6 +92,9 @@ public final class Evictor {
                           && archiver.isArchived(id)
                           && cache.isEvictable(path))
               .flatMap(_ -> catalog.findReadableFile(path));
+      if (file.filter(writer::isLost).isPresent()) {
+        continue; // The scrubber retries its repair.
+      }
       if (file.isPresent() && writer.writeFile(file.get(), /* isRepair= */ true)) {
         cache.evictFile(file.get());
       }

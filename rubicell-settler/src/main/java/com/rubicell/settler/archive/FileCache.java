@@ -208,6 +208,10 @@ public final class FileCache {
         }
       }
     }
+    if (!isAbsentFromArchive && UnreadableObjects.isUnreadable(archive, file.path())) {
+      isAbsentFromArchive = true;
+      filesAbsentFromArchive.add(file);
+    }
     String message = "no intact copy of " + file.path() + " is available: " + failures;
     throw isAbsentFromArchive ? new LostFileException(message) : new IOException(message);
   }

@@ -30,8 +30,11 @@ public final class ManifestFetcher {
     this.trustFile = trustFile;
   }
 
-  /** Fetches every manifest that this settler lacks. One that exists nowhere is skipped. */
-  public void fetchAllManifests() throws IOException {
+  /**
+   * Fetches every manifest that this settler lacks. One that exists nowhere is skipped. Returns
+   * whether the archive or every peer confirmed that it has no later seal.
+   */
+  public boolean fetchAllManifests() throws IOException {
     var sources = new ArrayList<>(List.of(archive, peers));
     long lastArchivedSeal = 0;
     try {
@@ -46,6 +49,7 @@ public final class ManifestFetcher {
     }
     fetchManifests(catalog.listUnreadableManifests());
     fetchManifests(catalog.listPendingCorrections());
+    return !sources.isEmpty();
   }
 
   /** Fetches unreadable manifests: at once, and then after each seal. Used by one thread. */

@@ -32,6 +32,15 @@ public final class ManifestFiles {
    */
   record Document(int formatVersion, String sha256, ObjectNode manifest) {}
 
+  /** A manifest is from a later release, or its {@code format_version} is damaged. */
+  static final class UnknownVersionException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnknownVersionException(String message) {
+      super(message);
+    }
+  }
+
   private ManifestFiles() {}
 
   static EncodedManifest encodeManifest(Manifest manifest) throws IOException {
@@ -91,7 +100,7 @@ public final class ManifestFiles {
     } catch (IOException e) {
       throw new DamagedFileException(describeError(source, id, e.getMessage()));
     }
-    throw new IOException(
+    throw new UnknownVersionException(
         describeError(
             source,
             id,

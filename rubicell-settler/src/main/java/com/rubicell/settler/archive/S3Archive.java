@@ -22,7 +22,10 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class S3Archive implements Archive {
   private static final long CONNECT_TIMEOUT_MILLIS = 5_000;
-  private static final long IDLE_TIMEOUT_MILLIS = 30_000;
+
+  /** Longer than the timeout of a settler's call, which must expire first to mark the outage. */
+  private static final long IDLE_TIMEOUT_MILLIS = 35_000;
+
   private static final long PART_BYTES = 32 << 20;
 
   private static final int MAX_CONFLICT_COUNT = 10;

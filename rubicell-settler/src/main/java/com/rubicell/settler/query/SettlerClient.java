@@ -24,16 +24,18 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
 /**
  * Reads published statements and files from the settlers. Construct it on the node thread. Every
- * other method blocks, must not run on the node thread, and throws {@link IOException} if too few
- * settlers answer.
+ * query blocks, must not run on the node thread, and throws {@link IOException} if too few settlers
+ * answer.
  */
 public final class SettlerClient implements FileSource {
   private final Environment environment;
   private final List<NodeId> settlers;
   private final Map<Long, PendingQuery> pendingQueries = new HashMap<>();
+  private Consumer<NodeId> answerListener = _ -> {};
   private long nextRequestId;
 
   public SettlerClient(Environment environment, List<NodeId> settlers) {
@@ -42,6 +44,13 @@ public final class SettlerClient implements FileSource {
     // A random origin keeps a restarted node from accepting answers to its earlier process.
     this.nextRequestId = environment.getRandom().nextLong();
     environment.registerHandler(SettlerAnswer.class, Set.of(NodeRole.SETTLER), this::handleAnswer);
+  }
+
+  /** Queries every settler without waiting. Call it on the node thread, where the listener runs. */
+  public void sendProbe(Consumer<NodeId> listener) {
+    answerListener = listener;
+    var query = new SettlerQuery(nextRequestId++, new SettlerQuery.ListStatements(-1, -1));
+    settlers.forEach(settler -> environment.send(settler, query));
   }
 
   /** Returns the first page of the union of what the available settlers have published. */
@@ -148,6 +157,7 @@ public final class SettlerClient implements FileSource {
   }
 
   private void handleAnswer(NodeId source, SettlerAnswer answer) {
+    answerListener.accept(source);
     PendingQuery pendingQuery = pendingQueries.get(answer.requestId());
     if (pendingQuery != null) {
       pendingQuery.handleAnswer(source, answer.body());

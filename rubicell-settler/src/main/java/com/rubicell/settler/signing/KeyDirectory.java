@@ -3,6 +3,7 @@ package com.rubicell.settler.signing;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.attestation.TrustedKey;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.security.PrivateFiles;
 import com.rubicell.verifier.trust.TrustInputs;
@@ -11,20 +12,59 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.List;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The trust file and the {@code signing-key*.pem} files in a settler's node directory. */
 public record KeyDirectory(NodeId settler, Path nodeDirectory) {
+  private static final String RETAINED_DIRECTORY = "retained-keys";
+
   public KeyRing loadKeys() throws IOException {
     try {
       return new KeyRing(
           settler,
           TrustInputs.readTrustFile(nodeDirectory.resolve(TrustFile.FILE_NAME)),
-          List.copyOf(readSigningKeys(nodeDirectory).values()));
+          Stream.concat(
+                  readSigningKeys(nodeDirectory).values().stream(),
+                  readSigningKeys(nodeDirectory.resolve(RETAINED_DIRECTORY)).values().stream())
+              .toList());
     } catch (AttestationException e) {
       throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Keeps a copy of each retired key that is trusted for {@code firstUnfinishedSeal} or a later
+   * one, and deletes the other copies. A correction needs the key of the seal that made it due,
+   * however late it is computed.
+   */
+  public void retainKeys(KeyRing keyRing, long firstUnfinishedSeal) throws IOException {
+    var requiredKeys = new TreeMap<String, SigningKey>();
+    for (TrustedKey trusted : keyRing.trustFile().keys()) {
+      if (trusted.signer().equals(settler)
+          && trusted.lastSeal() >= firstUnfinishedSeal
+          && trusted.lastSeal() != TrustedKey.UNBOUNDED) {
+        keyRing
+            .findSigningKey(trusted.lastSeal())
+            .ifPresent(
+                key ->
+                    requiredKeys.put(
+                        "signing-key-"
+                            + HexFormat.of().formatHex(key.getVerificationKey().toBytes())
+                            + ".pem",
+                        key));
+      }
+    }
+    Path directory = nodeDirectory.resolve(RETAINED_DIRECTORY);
+    for (String name : readSigningKeys(directory).keySet()) {
+      if (requiredKeys.remove(name) == null) {
+        Files.delete(directory.resolve(name));
+      }
+    }
+    for (Map.Entry<String, SigningKey> file : requiredKeys.entrySet()) {
+      PrivateFiles.write(directory.resolve(file.getKey()), file.getValue().toPem());
     }
   }
 

@@ -1,0 +1,168 @@
+package com.rubicell.settler.archive;
+
+import static com.rubicell.settler.archive.TestStore.NO_PEERS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An archive of three seals whose reads fail or block. */
+class ArchiveErrorTest {
+  private static final String FIRST_MANIFEST = ManifestId.forSeal(1).formatPath();
+
+  private final FaultyArchive archive = new FaultyArchive();
+  @TempDir private Path directory;
+  private DirectoryArchive objects;
+  private TestStore store;
+  private StoredFile firstFile;
+  private StoredFile secondFile;
+
+  @BeforeEach
+  void archiveThreeSeals() throws IOException {
+    objects = new DirectoryArchive(directory.resolve("archive"));
+    store = new TestStore(directory.resolve("store"), archive, NO_PEERS);
+    firstFile = store.completeNextSeal(10);
+    secondFile = store.completeNextSeal(10);
+    store.completeNextSeal(10);
+    while (store.archiver.archiveNextSeal()) {
+      store.archiver.archiveCorrections();
+    }
+  }
+
+  @Test
+  void repairsAnUnreadableFileAndManifest() throws IOException {
+    archive.unreadablePaths.addAll(List.of(FIRST_MANIFEST, secondFile.path()));
+
+    store.checkWholeArchive();
+
+    assertEquals(Set.of(), archive.unreadablePaths);
+    assertEquals(2, store.storage.writer().getRepairCount());
+  }
+
+  @Test
+  void namesAnUnreadableFileThatWasEvicted() throws IOException {
+    store.evictAfterIdleTimeout();
+    archive.unreadablePaths.add(firstFile.path());
+
+    store.checkWholeArchive();
+
+    assertEquals(List.of(firstFile.path()), store.storage.writer().listLostPaths());
+  }
+
+  @Test
+  void namesAndKeepsAFileWhoseRepairFailsAndEvictsTheOthers() throws IOException {
+    archive.unreadablePaths.add(firstFile.path());
+    archive.isReadOnly = true;
+    assertThrows(IOException.class, store::evictAfterIdleTimeout);
+
+    store.evictAfterIdleTimeout();
+
+    assertEquals(List.of(firstFile.path()), store.storage.writer().listLostPaths());
+    assertTrue(store.hasIntactCopy(firstFile));
+    assertFalse(store.hasIntactCopy(secondFile));
+  }
+
+  @Test
+  void archivesAfterARestartDespiteAnUnreadableManifest() throws IOException {
+    archive.unreadablePaths.add(FIRST_MANIFEST);
+    var restarted = new TestStore(store.directory, archive, NO_PEERS);
+    restarted.completeNextSeal(10);
+
+    restarted.archiveAllSeals();
+
+    assertEquals(4, restarted.archiver.getLastArchivedSeal());
+  }
+
+  @Test
+  void doesNotTakeAnOutageForDamage() throws IOException {
+    store.evictAfterIdleTimeout();
+    archive.isUnavailable = true;
+
+    assertThrows(IOException.class, store::checkWholeArchive);
+
+    var error = assertThrows(IOException.class, () -> store.cache.fetchFile(firstFile));
+    assertFalse(error instanceof LostFileException);
+    assertEquals(List.of(), store.storage.writer().listLostPaths());
+    assertEquals(0, store.storage.writer().getRepairCount());
+  }
+
+  @Test
+  void namesAManifestOfAnUnknownVersion() throws IOException {
+    Path file = objects.resolvePath(FIRST_MANIFEST);
+    Files.writeString(
+        file, Files.readString(file).replace("\"format_version\":2", "\"format_version\":3"));
+
+    assertThrows(IOException.class, store::checkWholeArchive);
+
+    assertEquals(List.of(FIRST_MANIFEST), store.storage.writer().listLostPaths());
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void failsWithoutFurtherCallsWhileTheArchiveHangs() throws Exception {
+    var limited = new TimeoutArchive(archive, Duration.ofMillis(200));
+    archive.readPermission = new CompletableFuture<>();
+
+    assertThrows(IOException.class, () -> limited.hasIntactFile(firstFile));
+    assertThrows(IOException.class, () -> limited.hasFile("later"));
+    assertFalse(archive.requestedPaths.contains("later"));
+
+    archive.readPermission.complete(true);
+    while (true) {
+      try {
+        assertTrue(limited.hasIntactFile(firstFile));
+        return;
+      } catch (IOException _) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private final class FaultyArchive implements Archive {
+    final Set<String> unreadablePaths = new HashSet<>();
+    final Set<String> requestedPaths = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Boolean> readPermission = CompletableFuture.completedFuture(true);
+    boolean isUnavailable;
+    boolean isReadOnly;
+
+    @Override
+    public Optional<InputStream> openFile(String path) throws IOException {
+      requestedPaths.add(path);
+      readPermission.join();
+      if (isUnavailable || unreadablePaths.contains(path)) {
+        throw new IOException("cannot read " + path);
+      }
+      return objects.openFile(path);
+    }
+
+    @Override
+    public void uploadFile(String path, Path source) throws IOException {
+      if (isReadOnly) {
+        throw new IOException("cannot write " + path);
+      }
+      objects.uploadFile(path, source);
+      unreadablePaths.remove(path);
+    }
+
+    @Override
+    public boolean createFile(String path, byte[] content) throws IOException {
+      return objects.createFile(path, content);
+    }
+  }
+}

@@ -41,8 +41,15 @@ final class Installations {
     if (Files.exists(file)) {
       readFile(file);
     }
-    if (isNewData || !timeMillisByNode.containsKey(localNode)) {
-      long timeMillis = Math.max(System.currentTimeMillis(), getTimeMillis(localNode) + 1);
+    if (!timeMillisByNode.containsKey(localNode) || (isNewData && !hasStartedOnData(file))) {
+      // Format version 1 has no file, but the first start in a directory has always created its
+      // lock.
+      Path lockFile = nodeDirectory.resolve(NodeContext.LOCK_FILE);
+      long startMillis = System.currentTimeMillis();
+      if (Files.notExists(file) && Files.exists(lockFile)) {
+        startMillis = Math.min(startMillis, Files.getLastModifiedTime(lockFile).toMillis());
+      }
+      long timeMillis = Math.max(startMillis, getTimeMillis(localNode) + 1);
       timeMillisByNode.clear(); // The other lines may be about another cluster.
       timeMillisByNode.put(localNode, timeMillis);
       writeFile();
@@ -66,6 +73,14 @@ final class Installations {
             }
           });
     }
+  }
+
+  /** A replica marks its data only once its peers have accepted it, which may never happen. */
+  private boolean hasStartedOnData(Path file) throws IOException {
+    Path dataDirectory = nodeDirectory.resolve(NodeContext.DATA_DIRECTORY);
+    return Files.exists(dataDirectory.resolve(ClusterMarker.JOURNAL_DIRECTORY))
+        && PrivateFiles.readChangeTime(dataDirectory).compareTo(Files.getLastModifiedTime(file))
+            < 0;
   }
 
   private void readFile(Path file) throws IOException {

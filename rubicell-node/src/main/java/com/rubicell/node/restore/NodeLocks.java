@@ -17,6 +17,9 @@ import java.util.List;
 final class NodeLocks implements AutoCloseable {
   private final List<FileChannel> channels = new ArrayList<>();
 
+  /** Deleted at the end, because a lock file dates the first start of its node. */
+  private final List<Path> createdFiles = new ArrayList<>();
+
   /** Fails if a node is running. Unless {@code createsFiles}, skips nodes that have never run. */
   void acquireLocks(ClusterDirectory cluster, boolean createsFiles) throws IOException {
     for (NodeId node : cluster.getTopology().getNodes()) {
@@ -31,9 +34,14 @@ final class NodeLocks implements AutoCloseable {
   }
 
   private boolean tryLock(Path file) throws IOException {
+    boolean isNewFile = Files.notExists(file);
     channels.add(FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     try {
-      return channels.getLast().tryLock() != null;
+      boolean isLocked = channels.getLast().tryLock() != null;
+      if (isLocked && isNewFile) {
+        createdFiles.add(file);
+      }
+      return isLocked;
     } catch (OverlappingFileLockException _) {
       return false;
     }
@@ -41,6 +49,9 @@ final class NodeLocks implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    for (Path file : createdFiles) {
+      Files.deleteIfExists(file);
+    }
     for (FileChannel channel : channels) {
       channel.close();
     }

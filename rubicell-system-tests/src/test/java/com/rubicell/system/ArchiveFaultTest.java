@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,8 +70,9 @@ class ArchiveFaultTest {
     settlers = cluster.getSettings().getSettlers();
     fixture.enrolLateBattery();
     futurePeriod =
-        Instant.now().plus(Duration.ofHours(1)).getEpochSecond() / SettlingCluster.PERIOD_SECONDS;
-    fixture.uploadLateReading(futurePeriod);
+        Instant.now().plus(Duration.ofHours(2)).truncatedTo(ChronoUnit.HOURS).getEpochSecond()
+            / SettlingCluster.PERIOD_SECONDS;
+    fixture.importPrices(futurePeriod, "100", "south");
     fixture.startFleet();
     firstStatement = fixture.dispatchAndWaitForDelivery();
   }
@@ -139,7 +141,7 @@ class ArchiveFaultTest {
         assertTrue(
             seals.anyMatch(
                 seal ->
-                    Files.exists(seal.resolve("journal-1-period-" + futurePeriod + ".payloads"))));
+                    Files.exists(seal.resolve("journal-0-period-" + futurePeriod + ".payloads"))));
       }
     }
     disconnectArchive();

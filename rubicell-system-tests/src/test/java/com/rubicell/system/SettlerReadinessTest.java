@@ -88,8 +88,10 @@ class SettlerReadinessTest {
       cluster.startNode(settler);
     }
     for (NodeId settler : emptySettlers) {
-      fixture.waitForStatus(settler, "uptime_s", seconds -> seconds.asLong() >= 8);
+      fixture.waitForStatus(settler, "complete_seal", JsonNode::isNumber);
     }
+    // Longer than two attempts to fetch manifests, after which a wrong answer would be given.
+    Thread.sleep(Duration.ofSeconds(16));
 
     assertEquals(503, fixture.apiClient.get("/v1/statements").status());
     assertFalse(cluster.fetchStatus(emptySettlers).isReady(SETTLER));

@@ -616,6 +616,8 @@ class StatementPublicationTest {
         "end_frontier",
         new MerkleFrontier(treeSize, Collections.nCopies(Long.bitCount(treeSize), Digest.ZERO))
             .format());
+    // With another list of files, the settler cannot repair this manifest from the archive.
+    manifest.withArrayProperty("files").add(manifest.path("files").get(0));
     mapper.writeValue(
         file.toFile(),
         document.put("sha256", Digest.compute(mapper.writeValueAsBytes(manifest)).toHex()));

@@ -1,0 +1,24 @@
+# A new shard whose hosts were corrected never started
+
+## Found
+
+A model that tested the operator's tools found it. All three replicas stayed `recovering`, and `add-shard` accepted the
+shard.
+
+## Cause
+
+Only a replica's first directory was formatted, whether or not it had ever run.
+
+## Fix
+
+If an update moves the majority of a shard that the cluster reports as not in service, it formats those replicas. For
+any other journal it warns and names `restore`: a refusal would block a restore onto new hosts. `add-shard` requires a
+leader, unless it is given `--api`.
+
+## Cost
+
+Such an update waits up to 30 s for an api node.
+
+## Test
+
+`ClusterInitializerTest.formatsAMovedShardUnlessItIsInService`, which covers the new class.

@@ -1,0 +1,25 @@
+# A rotation during a catch-up invalidated published statements
+
+## Found
+
+A model that tested the operator's tools found it. While two settlers replayed 45 missed seals, `rotate-key` chose a
+first seal that they signed with the old key before they reloaded. `verify` then rejected those statements.
+
+## Cause
+
+The command added three to the last published seal, and assumed that three seals take three periods.
+
+## Fix
+
+It counts from the dispatch journal's last seal, and adds the seals that can be overdue after an outage.
+
+Not fixed: if an administrator copies the files to a separate host only after the first seal, that settler has signed
+with a key that the new trust file excludes.
+
+## Cost
+
+The command needs a dispatch leader.
+
+## Test
+
+`RotateKeyCommandTest`.

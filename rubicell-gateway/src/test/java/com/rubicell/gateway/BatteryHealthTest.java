@@ -13,6 +13,7 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,19 @@ class BatteryHealthTest {
     sendReports(61, 0, 0);
 
     assertNotEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+  }
+
+  @Test
+  void liveSecondsThatAnotherDeviceHasTakenAreAConflict() {
+    var clone = new JsonClient(fixture, fixture.startSecondGateway(), Optional.empty());
+    clone.sendPacket(JsonClient.createConnect("battery:b1").build());
+    clone.expectPacket("CONNACK", 0, "");
+    for (int count = 0; count < 8; count++) {
+      clone.sendReport(formatReading(0, fixture.getSecond(), 50));
+      sendReports(1, 0, 40);
+    }
+
+    assertEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
   }
 
   @Test

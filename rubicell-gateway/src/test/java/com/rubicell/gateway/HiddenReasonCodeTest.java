@@ -4,6 +4,7 @@ import static com.rubicell.gateway.JsonClient.formatReading;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,18 @@ class HiddenReasonCodeTest {
     }
     hub.sendSubscribe();
     assertUnattachedReadingIsWithheld(hub);
+  }
+
+  /** MQTT.js sends no attachment until its resends are answered. */
+  @Test
+  void answersABlockedHubWithItsOwnClientIdWhoseSlotsAreUnknown() {
+    JsonClient hub = connectHub("publisher");
+    hub.resendMessage("report", reading);
+    hub.runSeconds(20);
+    List<Integer> reasonCodes = hub.takeReasonCodes();
+    KnownIssue.expectFailure(
+        "an MQTT.js hub with its own client id stays blocked if no gateway knows its slots",
+        () -> assertEquals(List.of(0x87), reasonCodes));
   }
 
   @Test

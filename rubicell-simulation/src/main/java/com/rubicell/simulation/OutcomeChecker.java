@@ -33,6 +33,7 @@ final class OutcomeChecker {
   private final Map<String, Decision> decisionById = new HashMap<>();
   private final Set<Digest> unforwardedDigests = new HashSet<>();
   private final Map<Integer, Long> lastIssuedMillisByRegion = new HashMap<>();
+  private boolean hasRestoreCease;
 
   OutcomeChecker(CommittedJournals journals) {
     journals.addDispatchListener(
@@ -42,8 +43,12 @@ final class OutcomeChecker {
             recordDecision(
                 instruction.instructionId(),
                 new Decision(header, instruction.requestDigest(), null));
-            // No operator requests the restore's cease.
-            if (!instruction.caller().equals(ClusterRestorer.CALLER)) {
+            // No operator requests the restore's cease. A run has at most one restore.
+            if (!hasRestoreCease
+                && instruction.caller().equals(ClusterRestorer.CALLER)
+                && Arrays.stream(instruction.totalWatts()).allMatch(watts -> watts == 0)) {
+              hasRestoreCease = true;
+            } else {
               checkInstruction(header, instruction, payload instanceof SpanInstruction);
             }
           } else if (payload instanceof Cancellation cancellation) {

@@ -270,9 +270,9 @@ final class ScheduleChecker {
 
   /**
    * Returns whether the points describe the level from {@code timeMillis} on: each of its own
-   * points in order, and others only on its segments. They may end early only if they fill a
-   * setpoint. If another span was adjacent, the last point may instead hold the level's last power
-   * for a short time past its end.
+   * points in order, and others only on the segments of a level that varies. They may end early
+   * only if they fill a setpoint. If another span was adjacent, the last point may instead hold the
+   * level's last power for a short time past its end.
    */
   private static boolean isRemainderOfLevel(
       ModelSpan span, long startMillis, int[] offsetsMillis, long[] watts, long timeMillis) {
@@ -286,6 +286,7 @@ final class ScheduleChecker {
         || startMillis + offsetsMillis[1] <= timeMillis) {
       return false;
     }
+    boolean isConstant = Arrays.stream(span.levelWatts).distinct().count() == 1;
     int last = watts.length - 1;
     long overlapMillis = startMillis + offsetsMillis[last] - span.instruction.getEndMillis();
     for (int point = 0; point < (overlapMillis > 0 ? last : watts.length); point++) {
@@ -305,8 +306,9 @@ final class ScheduleChecker {
       double errorWatts =
           (double) (watts[point] - span.levelWatts[next - 1])
               - fraction * (double) (span.levelWatts[next] - span.levelWatts[next - 1]);
-      // A point inside a segment is rounded to a watt at most twice.
-      if (Math.abs(errorWatts) >= (fraction == 0 ? 1 : 2)) {
+      // A point inside a ramp is rounded to a watt at most twice. Any other point is exact.
+      boolean isInsideRamp = fraction != 0 && span.levelWatts[next] != span.levelWatts[next - 1];
+      if (Math.abs(errorWatts) >= (isInsideRamp ? 2 : 1) || (fraction != 0 && isConstant)) {
         return false;
       }
     }

@@ -14,6 +14,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -23,6 +24,17 @@ import org.junit.jupiter.api.Test;
 class SplitterTest {
   @Test
   void sumsExactlyWithinEveryBatteryLimit() {
+    assertRandomSplitsAreValid(/* assumesResplit= */ true);
+  }
+
+  @Test
+  void fitsEveryBatterysEnergyWithoutAResplit() {
+    KnownIssue.expectFailure(
+        "a ramp through 0 W fits each battery's energy only after its re-split",
+        () -> assertRandomSplitsAreValid(/* assumesResplit= */ false));
+  }
+
+  private static void assertRandomSplitsAreValid(boolean assumesResplit) {
     int feasibleCount = 0;
     for (int seed = 0; seed < 2_000; seed++) {
       var random = new SplittableRandom(seed);
@@ -42,7 +54,7 @@ class SplitterTest {
               .splitInstruction(new int[] {0, 1, 2}, profile)
           instanceof Splitter.Feasible(List<RegionSplit> splits)) {
         feasibleCount++;
-        assertValidSplit(fleet, profile, splits, "seed " + seed);
+        assertValidSplit(fleet, profile, splits, assumesResplit, "seed " + seed);
       }
     }
     assertTrue(feasibleCount > 500 && feasibleCount < 2_000, "feasibleCount is " + feasibleCount);
@@ -65,7 +77,7 @@ class SplitterTest {
               new int[] {0, random.nextInt(1, 7_200_000)},
               random.longs(2, -300_000, 300_000).toArray());
       List<RegionSplit> splits = splitFeasible(state, profile);
-      assertValidSplit(fleet, profile, splits, "round " + round);
+      assertValidSplit(fleet, profile, splits, /* assumesResplit= */ true, "round " + round);
       var restored = new DispatchState(DispatchFixture.SETTINGS);
       restored.restoreSnapshot(state.captureSnapshot());
       List<RegionSplit> expected = splitFeasible(restored, profile);
@@ -103,7 +115,12 @@ class SplitterTest {
       var profile =
           new Profile(timeMillis, new int[] {0, durationMillis}, new long[] {watts, watts});
       var result = (Splitter.Feasible) splitter.splitInstruction(new int[] {0, 1, 2}, profile);
-      assertValidSplit(state.getFleet(), profile, result.regions(), "round " + round);
+      assertValidSplit(
+          state.getFleet(),
+          profile,
+          result.regions(),
+          /* assumesResplit= */ false,
+          "round " + round);
     }
   }
 
@@ -115,7 +132,11 @@ class SplitterTest {
   }
 
   private static void assertValidSplit(
-      Fleet fleet, Profile profile, List<RegionSplit> splits, String context) {
+      Fleet fleet,
+      Profile profile,
+      List<RegionSplit> splits,
+      boolean assumesResplit,
+      String context) {
     splits.forEach(split -> assertArrayEquals(split.levelWatts(), split.sumSetpoints(), context));
     long[] totalWatts = new long[profile.watts().length];
     for (int index = 0; index < fleet.getBatteryCount(); index++) {
@@ -142,7 +163,8 @@ class SplitterTest {
                 : (profile.offsetsMillis()[point] - profile.offsetsMillis()[point - 1]) / 3.6e6;
         double previousHours = hours;
         // In a ramp of 10 s or more, a re-split makes every battery pass 0 W when the level does.
-        if (hours >= 10 / 3600.0
+        if (assumesResplit
+            && hours >= 10 / 3600.0
             && profile.watts()[point] * Long.signum(profile.watts()[point - 1]) < 0) {
           hours *=
               (double) profile.watts()[point]

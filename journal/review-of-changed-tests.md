@@ -1,0 +1,33 @@
+# Review of changed tests
+
+A model that wrote none of the changes compared the tests, checkers and docs of `da58602` and `a762e83`.
+No Spin model, golden vector or stored fixture was modified.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `SplitterTest` assumes a re-split where a ramp passes 0 W | Looser. The instruction's own entry no longer fits each battery's energy. | The old assertion is the expected failure `fitsEveryBatterysEnergyWithoutAResplit`. |
+| `HiddenReasonCodeTest` answers a blocked hub only with the default client id of MQTT.js | Looser. A hub with its own id stays blocked if no gateway knows its slots. | The old answer is the expected failure `answersABlockedHubWithItsOwnClientIdWhoseSlotsAreUnknown`. |
+| `BatteryHealthTest` no longer expects a conflict after an early clock | Right, but it was the only assertion of a conflict from seconds that are taken. | A clone on a second gateway tests that. |
+| `OutcomeChecker` exempts any instruction of the restore's caller | Looser | It exempts one instruction, of 0 W. |
+| `ScheduleChecker` allows extra points within 2 W | Needed for ramps, looser elsewhere | Flat segments are exact, and a constant level has no extra point. |
+| Seeded bugs | The same faults, but `setpoints-before-commit` no longer compiled. | Repaired. It and the other two changed ones are caught. |
+| `GatewayReportTest`, `ReadingRetentionTest` and `HiddenReasonCodeTest` wait 30 to 35 s more for a DISCONNECT, and an invalid message without readings gets a PUBACK | They follow the changed protocol. | None |
+| `ArchiveFaultTest` gets its future-period file from prices | A changed workload, because a gateway holds early readings. It no longer has such a file of a metering shard, which older data may hold. | None |
+| `StatementPublicationTest` forges a manifest's file list too | A changed fault, so that the archive cannot repair it. Same assertions. | None |
+| `StoredFormatTest` leaves out authority markers | As strict: format 1 has none, and format 2 is added. | None |
+| `BatteryClientTest` advances in 10 ms steps | The same durations and assertions | None |
+| `BatteryHealthTest` (time records), `ReadingRetentionTest` (rating change) | They had required the bugs. | None |
+| `FleetModel`, `DisasterRecovery`, `ClusterRestorerTest`, `ConformanceTest`, line ends in CSV tests, and changed signatures | As strict | None |
+| `SetpointChecker`, `ClockStep`, `ForeignLogTest`, `NodeIdentityTest`, `MeteringSystemTest`, and tests of the vectors | Stricter | None |
+
+## Promises that became narrower
+
+- An MQTT.js hub with its own client id needs Request Problem Information to recover after every gateway has restarted.
+- Without that property, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.
+- An early reading is committed only after its second, so a client without that property is not told to resend after 5 s.
+- An id is remembered for "normally" 24 hours after its last span, not "at least". The 1.7 GB limit already existed.
+- Journal time tolerates one wrong host, and follows a step only of most hosts, not of most replicas.
+- After 100 ms in the queue, a cease may pass earlier instructions.
+- `net_pence` saturates at 64 bits.
+- Three contradictions were settled for the narrower statement: a final refusal binds the content rather than the id, an acceptance
+  stops only what it displaced, and a reading may be journaled twice after every replica has lost an interval file.

@@ -8,6 +8,8 @@
 
 **Fix.** A gateway also reports which batteries its sums cover, and the parts of those that came online in the last 8 s. The leader subtracts each duplicate, also for `shortfall_w`.
 
+**Failed attempt.** The first version kept the previous gateway's value for up to 6 s, which a model that tested it noticed. A gateway now also lists batteries whose status is overdue, and they count last.
+
 **Rejected without trying.** Not counting a new session for some seconds would show a shortfall that does not exist.
 
 **Cost.** 12 bytes a second for each such battery, and a bitmap for each region whose batteries change.

@@ -54,6 +54,9 @@ final class SubmissionQueue {
   private long turnSetpointCount;
   private long turnLevelCount;
 
+  /** The levels that expedited stops have projected, until their pauses end. */
+  private long expeditedLevelCount;
+
   private static final class Item {
     private final Submit submission;
     private final BooleanSupplier precondition;
@@ -145,11 +148,12 @@ final class SubmissionQueue {
     if (!log.canAppend()
         || submission.collectPredecessorIds().stream().anyMatch(readyIds::contains)
         || (submission.instruction() instanceof CancellationRequest request
-            && readyIds.contains(request.targetId()))) {
+            && (readyIds.contains(request.targetId()) || expeditedLevelCount >= LEVELS_PER_TURN))) {
       log.schedule(RETRY_DELAY_NANOS, () -> expediteStop(stop));
       return;
     }
     // An overtake of the last instruction of equal issue time makes all of them out of order.
+    // An id is decided at its first copy.
     List<String> precedingIds = new ArrayList<>(submission.precedingIds());
     readyItems.stream()
         .takeWhile(item -> !item.equals(stop))
@@ -158,11 +162,19 @@ final class SubmissionQueue {
                 !item.submission.isStop()
                     && item.submission.instruction().issuedAtMillis()
                         == submission.instruction().issuedAtMillis())
+        .map(Item::getId)
+        .distinct()
+        .filter(id -> !processor.hasEntry(id))
         .reduce((_, last) -> last)
-        .ifPresent(item -> precedingIds.add(item.getId()));
+        .ifPresent(precedingIds::add);
     readyItems.remove(stop);
+    long earlierLevelCount = turnLevelCount;
     processItem(
         stop, submission.withPredecessors(submission.afterId(), precedingIds), log.getTimeMillis());
+    long levelCount = turnLevelCount - earlierLevelCount;
+    expeditedLevelCount += levelCount;
+    log.schedule(
+        expeditedLevelCount * PAUSE_NANOS_PER_LEVEL, () -> expeditedLevelCount -= levelCount);
   }
 
   private void processItem(Item item, Submit submission, long timeMillis) {

@@ -56,6 +56,29 @@ class MinimumSetpointTest {
     assertDeliverableWattsAfter(10_000, 40_000);
   }
 
+  @Test
+  void lowStepFitsTheEnergyOfEachBattery() {
+    IntStream.range(0, 10).forEach(i -> cluster.connectBattery("north-" + i, 1_500));
+    cluster.runForMillis(3_000);
+    int stepMillis = 16 * 3_600_000;
+    cluster.requireAccepted(
+        new InstructionRequest(
+            "steps",
+            fixture.getNowMillis(),
+            List.of("north"),
+            0,
+            Optional.empty(),
+            new int[] {0, stepMillis, stepMillis, stepMillis + 1_800_000},
+            new long[] {500, 500, 2_000, 2_000}));
+    cluster.runForMillis(1_000);
+    KnownIssue.expectFailure(
+        "a gathered low step drains its batteries before the peak",
+        () ->
+            assertTrue(
+                IntStream.range(0, 10)
+                    .allMatch(i -> 16 * cluster.sumPowerWatts("north-" + i) <= 1_500)));
+  }
+
   private void assertDeliverableWattsAfter(long delayMillis, long expectedWatts) {
     cluster.runForMillis(delayMillis);
     assertEquals(

@@ -3,7 +3,9 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +57,22 @@ class MissedStopTest {
     instructForOneSecond(1_000);
     fixture.runForMillis(3_500);
     assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void stopsBatteryThatWasMovedWhileItWasDisconnected() {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.importRows(
+        List.of(new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING)), true);
+    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
+    fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 200);
+    fixture.disconnectBattery("north-0");
+    fixture.runForMillis(500);
+    fixture.connectInverter("north-0", inverter);
+    fixture.runForMillis(3_000);
+    KnownIssue.expectFailure(
+        "a battery that is moved while disconnected runs until its lease ends",
+        () -> assertEquals(0, fixture.sumPowerWatts("north")));
   }
 
   private void startWithLateConfirmation() {

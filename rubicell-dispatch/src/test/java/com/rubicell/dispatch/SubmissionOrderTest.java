@@ -1,11 +1,14 @@
 package com.rubicell.dispatch;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.dispatch.query.EventStore;
+import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -13,6 +16,8 @@ import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
@@ -156,6 +161,76 @@ class SubmissionOrderTest {
             Duration.ofMillis(500)));
     awaitIndex(outcome);
     assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(passed));
+  }
+
+  @Test
+  void refusesAPassedInstructionBetweenTwoCopiesOfAnother() {
+    DispatchClient second = cluster.startClient(NodeId.of(NodeRole.API, 1));
+    var _ = startSubmission(createInstruction("other", "south"), "first", 500);
+    var passed = startSubmission(createInstruction("passed", "north"), "first", 500);
+    second.submitInstruction(
+        new DispatchRequest.Submit(
+            "operator:test", createInstruction("other", "south"), Optional.of("first"), 500),
+        _ -> {});
+    cluster.runForMillis(5);
+    runOverloaded(1);
+    cluster.client.submitInstruction(
+        new DispatchRequest.Submit(
+            "operator:test",
+            fixture.createCease("first", issuedAtMillis, "south"),
+            Optional.empty()),
+        _ -> {});
+    runOverloaded(5);
+    cluster.client.submitInstruction(
+        new DispatchRequest.Submit("operator:test", createCease("stop"), Optional.empty()),
+        _ -> {});
+    runOverloaded(150);
+    assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(passed));
+  }
+
+  @Test
+  void expeditedCancellationsPauseBetweenTurns() {
+    for (int index = 0; index < 500; index++) {
+      cluster.requireAccepted(
+          new InstructionRequest(
+              "b" + index,
+              fixture.getNowMillis(),
+              List.of("north", "south"),
+              0,
+              Optional.of(issuedAtMillis + (index + 10) * 60_000L),
+              new int[] {0, 60_000},
+              new long[] {1_000, 1_000}));
+    }
+    for (int index = 0; index < 200; index++) {
+      cluster.client.submitInstruction(
+          new DispatchRequest.Submit(
+              "operator:test",
+              new CancellationRequest("c" + index, fixture.getNowMillis(), "b" + index),
+              Optional.empty()),
+          _ -> {});
+    }
+    runOverloaded(200);
+    var times =
+        cluster.listEvents().stream()
+            .filter(status -> status.event() instanceof DispatchEvent.CancellationAccepted)
+            .mapToLong(DispatchReply.EventStatus::timeMillis)
+            .summaryStatistics();
+    assertEquals(200, times.getCount());
+    assertTrue(times.getMax() - times.getMin() >= 5, times::toString);
+  }
+
+  private void runOverloaded(int durationMillis) {
+    var journal = cluster.awaitLeader().journal();
+    var filler = new BatteryExclusion("x".repeat(20_000), false, new int[0]);
+    var _ =
+        cluster.simulation.tryRunUntil(
+            () -> {
+              while (journal.getAdmission() == Admission.OPEN) {
+                journal.append(filler.getType(), filler.getHeaderPeriod(), filler.encode());
+              }
+              return false;
+            },
+            Duration.ofMillis(durationMillis));
   }
 
   private InstructionRequest createInstruction(String id, String regionId) {

@@ -12,7 +12,9 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -204,6 +206,22 @@ class UnsentInstructionTest {
                         ? IntStream.of(instructions.getFirst().regionIndexes())
                         : IntStream.empty())
             .toArray());
+  }
+
+  @Test
+  void reportsSetpointsThatWereSentLateWithoutAResplit() {
+    fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+    fixture.requireAccepted(request);
+    fixture.runForMillis(4_500);
+    assertEquals(0, fixture.sumPowerWatts(""));
+    fixture.simulation.getNetwork().unblockAllLinks();
+    fixture.runForMillis(20_000);
+    KnownIssue.expectFailure(
+        "setpoints that are sent late without a re-split get no event",
+        () ->
+            assertInstanceOf(
+                DispatchEvent.InstructionsPartlyUnsent.class,
+                fixture.listEvents().getLast().event()));
   }
 
   private void connectInverters() {

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.SimulatedNetwork.MessageFilter;
 import java.time.Duration;
 import java.util.List;
@@ -61,14 +60,10 @@ class ReadingRetentionTest {
     setRating(3000);
 
     battery.runSeconds(1);
-    KnownIssue.expectFailure(
-        "a battery keeps a setpoint above its lowered rating, and those readings are refused",
-        () ->
-            assertEquals(
-                Optional.of(0L),
-                battery
-                    .findEvent("renewal")
-                    .map(renewal -> renewal.get("hold_until_ms").asLong())));
+
+    assertEquals(
+        Optional.of(0L),
+        battery.findEvent("renewal").map(renewal -> renewal.get("hold_until_ms").asLong()));
   }
 
   @Test

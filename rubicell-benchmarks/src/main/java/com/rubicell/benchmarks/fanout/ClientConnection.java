@@ -1,6 +1,5 @@
 package com.rubicell.benchmarks.fanout;
 
-import java.nio.ByteBuffer;
 import com.rubicell.client.battery.GatewayConnector;
 import com.rubicell.model.battery.PayloadWriter;
 import com.rubicell.model.battery.ProtocolLimits;
@@ -13,6 +12,7 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

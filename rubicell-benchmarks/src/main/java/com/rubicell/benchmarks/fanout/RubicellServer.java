@@ -78,7 +78,7 @@ final class RubicellServer implements FanOutServer {
                 OperatorInstruction.createConstant(
                     "round-" + round,
                     Instant.ofEpochMilli(System.currentTimeMillis()),
-List.of("*"),
+                    List.of("*"),
                     BigDecimal.ZERO,
                     (long) watts * batteryCount,
                     60))

@@ -211,10 +211,16 @@ public final class WearBenchmark {
   private int[] splitSparsely(long watts, long timeMillis, int stepMillis) {
     state.getWear().sampleNextRegion(state.getFleet(), state.getSchedule(), timeMillis);
     var level = new Profile(timeMillis, new int[] {0, HALF_HOUR_MILLIS}, new long[] {watts, watts});
+    var accepted = Schedule.Level.createCandidate(0, level, level.getSpan());
     RegionSplit split =
-        splitter.splitLevel(0, Long.MAX_VALUE, level, Splitter.Cause.NEW_LEVEL, timeMillis);
+        splitter
+            .splitLevel(accepted, Long.MAX_VALUE, 0, Splitter.Cause.NEW_LEVEL, timeMillis)
+            .split();
     if (stepMillis >= Rotation.INTERVAL_MILLIS) {
-      split = splitter.splitLevel(0, Long.MAX_VALUE, level, Splitter.Cause.ROTATION, timeMillis);
+      split =
+          splitter
+              .splitLevel(accepted, Long.MAX_VALUE, 0, Splitter.Cause.ROTATION, timeMillis)
+              .split();
     }
     state.getSchedule().setAssignment(new Schedule.Assignment(1, 1, 1, timeMillis, level, split));
     return split.decodeSetpoints(0);

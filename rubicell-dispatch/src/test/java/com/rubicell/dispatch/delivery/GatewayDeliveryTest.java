@@ -408,6 +408,17 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void meteredPowerPrefersTheGatewayThatGetsTheBatterysReports() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(12_000);
+    battery.session = null;
+    battery.connectTo(cluster.gateways.get(1));
+    cluster.submitInstruction(0, -1000);
+    cluster.runForMillis(3000);
+    assertEquals(-9_955, getTelemetry().meteredWatts());
+  }
+
+  @Test
   void meteredPowerOmitsGatewayThatHasStoppedReporting() {
     cluster.runForMillis(1000);
     cluster.gateways.get(0).environment.crash();

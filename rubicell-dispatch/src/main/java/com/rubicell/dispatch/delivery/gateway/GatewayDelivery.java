@@ -338,8 +338,10 @@ public final class GatewayDelivery implements EnrolmentView {
     var updatedIndexes = new BitSet();
     for (BatteryEnrolment enrolment : changes.enrolments()) {
       BatterySession session = findSession(enrolment.batteryIndex());
-      updatedIndexes.set(
-          enrolment.batteryIndex(), session != null && session.updateEnrolment(enrolment));
+      if (session != null && session.updateEnrolment(enrolment)) {
+        updatedIndexes.set(enrolment.batteryIndex());
+        sender.enforceRating(session);
+      }
     }
     changes
         .batteryIndexes()

@@ -93,12 +93,17 @@ final class LeaseRenewer {
 
   /** Stops the confirmed setpoint, and every superseded one that the battery has not answered. */
   void revokeLeases(BatterySession session) {
+    revokeLeasesBelow(session, session.region.getLatestIndex());
+  }
+
+  /** Stops the confirmed setpoint, and the unconfirmed ones below {@code endIndex}. */
+  void revokeLeasesBelow(BatterySession session, long endIndex) {
     if (session.appliedIndex != 0) {
       sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);
       session.appliedIndex = 0;
       session.monitor.recordInterruption();
     }
-    for (long index : session.drainUnconfirmedIndexes(session.region.getLatestIndex())) {
+    for (long index : session.drainUnconfirmedIndexes(endIndex)) {
       sink.sendRenewal(session, createRenewal(session, index, 0), true);
     }
   }

@@ -14,12 +14,15 @@ final class ScanTotals {
   /** A gateway stops counting a battery that has left after 5 s of silence and one scan. */
   private static final int OVERLAP_MILLIS = 8000;
 
+  private static final int OVERDUE_MILLIS = 1500;
+
   long meteredWatts;
   int reportingBatteryCount;
 
   private final IntArrayList limitedOffsets = new IntArrayList();
   private final ByteArrayOutputStream limits = new ByteArrayOutputStream();
   private final BitSet steadyOffsets = new BitSet();
+  private final BitSet overdueRows = new BitSet();
   private final IntArrayList recentOffsets = new IntArrayList();
   private final IntArrayList recentMeteredWatts = new IntArrayList();
   private final IntArrayList recentDeliveredWatts = new IntArrayList();
@@ -49,7 +52,9 @@ final class ScanTotals {
       outputWatts = session.meteredWatts;
     }
     deliveredWatts += outputWatts;
-    if (inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
+    boolean isOverdue = inputMillis - session.statusMillis > OVERDUE_MILLIS;
+    if (isOverdue || inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
+      overdueRows.set(recentOffsets.size(), isOverdue);
       recentOffsets.add(session.offset);
       recentMeteredWatts.add(hasReading ? session.meteredWatts : GatewayReport.Coverage.NO_READING);
       recentDeliveredWatts.add(outputWatts);
@@ -78,7 +83,8 @@ final class ScanTotals {
         PackedBitmap.encode(steadyOffsets),
         recentOffsets.toIntArray(),
         recentMeteredWatts.toIntArray(),
-        recentDeliveredWatts.toIntArray());
+        recentDeliveredWatts.toIntArray(),
+        overdueRows.toByteArray());
   }
 
   boolean hasSameCoverage(ScanTotals other) {

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.gateway;
 
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,11 @@ final class SentSetpoint {
     return hasPower()
         && journalTimeMillis - sentMillis > MAX_AGE_MILLIS
         && hasPointBetween(journalTimeMillis, journalTimeMillis + RESEND_LEAD_MILLIS);
+  }
+
+  boolean exceedsRating(BatteryEnrolment enrolment, long journalTimeMillis) {
+    int watts = computeWatts(journalTimeMillis);
+    return watts > enrolment.maxDischargeWatts() || -watts > enrolment.maxChargeWatts();
   }
 
   boolean hasKeptPowerOf(long setpointIndex) {

@@ -112,6 +112,16 @@ final class SetpointSender {
     }
   }
 
+  /** Stops a setpoint above a lowered rating, whose readings would be refused, until a re-split. */
+  void enforceRating(BatterySession session) {
+    if (session.sent.exceedsRating(
+        session.getEnrolment(), clock.getJournalTimeMillis(clock.getNowMillis()))) {
+      session.recordAttemptsAsUnconfirmed();
+      leases.revokeLeasesBelow(session, Long.MAX_VALUE);
+      scheduleSlice();
+    }
+  }
+
   void handleConfirmation(
       BatterySession session,
       long setpointIndex,

@@ -28,17 +28,23 @@ final class TelemetryMerger {
     var countedOffsets = new BitSet();
     coverages.forEach(coverage -> countedOffsets.or(coverage.steadyOffsets()));
     long duplicateWatts = 0;
-    for (GatewayFeed.RegionCoverage coverage : coverages) {
-      GatewayReport.Coverage report = coverage.report();
-      for (int row = 0; row < report.recentOffsets().length; row++) {
-        if (countedOffsets.get(report.recentOffsets()[row])) {
-          duplicateWatts += report.deliveredWatts()[row];
-          if (report.meteredWatts()[row] != GatewayReport.Coverage.NO_READING) {
-            meteredWatts -= report.meteredWatts()[row];
-            batteryCount--;
+    for (boolean isOverdue : new boolean[] {false, true}) {
+      for (GatewayFeed.RegionCoverage coverage : coverages) {
+        GatewayReport.Coverage report = coverage.report();
+        BitSet overdueRows = BitSet.valueOf(report.overdueRows());
+        for (int row = 0; row < report.recentOffsets().length; row++) {
+          if (overdueRows.get(row) != isOverdue) {
+            continue;
           }
+          if (countedOffsets.get(report.recentOffsets()[row])) {
+            duplicateWatts += report.deliveredWatts()[row];
+            if (report.meteredWatts()[row] != GatewayReport.Coverage.NO_READING) {
+              meteredWatts -= report.meteredWatts()[row];
+              batteryCount--;
+            }
+          }
+          countedOffsets.set(report.recentOffsets()[row]);
         }
-        countedOffsets.set(report.recentOffsets()[row]);
       }
     }
     // The trim uses only ratios of the output's other sums.

@@ -57,16 +57,18 @@ public record GatewayReport(
   /**
    * The batteries in a region's summary.
    *
-   * @param steadyOffsets a {@link PackedBitmap} of those that no previous gateway can still count
+   * @param steadyOffsets a {@link PackedBitmap} of those that no other gateway is likely to count
    * @param recentOffsets the others, whose parts of the sums follow in the same order
    * @param meteredWatts {@link #NO_READING} for a battery without a recent reading
+   * @param overdueRows a bitmap of the rows whose status is overdue, which may have left
    */
   public record Coverage(
       int regionIndex,
       byte[] steadyOffsets,
       int[] recentOffsets,
       int[] meteredWatts,
-      int[] deliveredWatts) {
+      int[] deliveredWatts,
+      byte[] overdueRows) {
     public static final int NO_READING = Integer.MIN_VALUE;
   }
 

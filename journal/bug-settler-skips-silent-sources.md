@@ -3,7 +3,7 @@
 ## Found
 
 A model that tested the operator's tools found it. After an upgrade, a settler that started before its peers computed a
-seal that they had published in the old layout, disagreed with them, and never became ready. Two settlers on empty disks
+seal that they had published in the old layout, disagreed with them, and never became ready. By the code, two settlers on empty disks
 also answered listings during an archive outage.
 
 ## Cause
@@ -25,3 +25,4 @@ settler have been down since its start.
 
 `SettlerReadinessTest.doesNotListStatementsFromTwoEmptyDisks`. The upgrade case needs the previous release, and is not
 in the suite.
+The test's final form was not run against the old code.

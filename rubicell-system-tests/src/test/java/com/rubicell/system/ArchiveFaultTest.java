@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,9 +69,12 @@ class ArchiveFaultTest {
     settlers = cluster.getSettings().getSettlers();
     fixture.enrolLateBattery();
     futurePeriod =
-        Instant.now().plus(Duration.ofHours(2)).truncatedTo(ChronoUnit.HOURS).getEpochSecond()
-            / SettlingCluster.PERIOD_SECONDS;
-    fixture.importPrices(futurePeriod, "100", "south");
+        Instant.now().plus(Duration.ofHours(1)).getEpochSecond() / SettlingCluster.PERIOD_SECONDS;
+    // A gateway journals a reading of the future only if its own clock has reached that second.
+    NodeId gateway = NodeId.parse("gateway-0");
+    cluster.offsetWallClock(gateway, 3_700_000);
+    fixture.uploadLateReading(futurePeriod);
+    cluster.healNode(gateway);
     fixture.startFleet();
     firstStatement = fixture.dispatchAndWaitForDelivery();
   }
@@ -141,7 +143,7 @@ class ArchiveFaultTest {
         assertTrue(
             seals.anyMatch(
                 seal ->
-                    Files.exists(seal.resolve("journal-0-period-" + futurePeriod + ".payloads"))));
+                    Files.exists(seal.resolve("journal-1-period-" + futurePeriod + ".payloads"))));
       }
     }
     disconnectArchive();

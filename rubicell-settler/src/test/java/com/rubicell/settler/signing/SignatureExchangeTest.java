@@ -9,6 +9,7 @@ import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.settler.signing.SignatureExchange.VerifiedSignature;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.NetworkConditions;
 import com.rubicell.testkit.Simulation;
 import java.security.SecureRandom;
@@ -100,6 +101,19 @@ class SignatureExchangeTest {
   }
 
   @Test
+  void doesNotCountASignatureThatOnlyAnOutdatedTrustFileAccepts() {
+    settlers.get(0).outdatedTrustFile = Optional.of(trustFile);
+    SigningKey newKey = SigningKey.generate(new SecureRandom());
+    trustFile =
+        trustFile.rotateKey(NODES.get(0), newKey.getVerificationKey(), SUBJECT.sealNumber());
+    submitAndRun(0, CORRECT);
+    submitAndRun(1, CORRECT);
+    KnownIssue.expectFailure(
+        "a settler that gets a rotation late publishes with its retired key",
+        () -> assertCompletionCounts(0, 0, 0));
+  }
+
+  @Test
   void requiresAMajorityWhateverTheThreshold() {
     trustFile = new TrustFile("test", 1, trustFile.keys());
     submitAndRun(0, CORRECT);
@@ -135,6 +149,7 @@ class SignatureExchangeTest {
     final Set<NodeId> disagreeingPeers = new TreeSet<>();
     final List<SigningKey> signingKeys = new ArrayList<>();
     final SignatureExchange exchange;
+    Optional<TrustFile> outdatedTrustFile = Optional.empty();
 
     Participant(NodeId node) {
       signingKeys.add(KEYS.get(node.index()));
@@ -142,7 +157,7 @@ class SignatureExchangeTest {
           new SignatureExchange(
               simulation.startNode(node),
               NODES.stream().filter(peer -> !peer.equals(node)).toList(),
-              () -> new KeyRing(node, trustFile, signingKeys),
+              () -> new KeyRing(node, outdatedTrustFile.orElse(trustFile), signingKeys),
               this);
     }
 

@@ -134,13 +134,11 @@ public final class ApiServer {
       closeConnection(connection, String.valueOf(e.getMessage()));
       return;
     }
-    Optional<String> refusal = findRefusal(certificate);
-    if (refusal.isPresent()) {
-      closeConnection(connection, refusal.get());
-      return;
-    }
     Identity caller = certificate.identity();
     certificates.put(connection, certificate);
+    if (findRefusal(certificate).isPresent()) {
+      return; // It is not counted, and closes after its first 403 or at the next check.
+    }
     connection.closeHandler(
         _ -> {
           certificates.remove(connection);

@@ -443,13 +443,23 @@ class OperatorApiTest {
   }
 
   @Test
-  void refusesEachNewConnectionOfARevokedCertificate() throws Exception {
-    Credentials credentials = issueCredentials(AccessRole.OPERATOR);
+  void doesNotCountARevokedCertificateAgainstItsIdentity() throws Exception {
+    Credentials credentials =
+        CertificateAuthority.load(cluster.getDirectory().getAuthorityDirectory())
+            .issueCredentials(Identity.parse("operator:leaked"), List.of());
     apiContext.getRevocations().revoke(credentials.certificate().getSerialNumber().toString(16));
     try (var client = new ApiClient(operator.getEndpoints(), Optional.of(credentials))) {
-      for (int i = 0; i < 5; i++) {
-        assertThrows(IOException.class, () -> client.get("/v1/regions"));
-      }
+      waitUntil(
+          "it is refused",
+          () -> {
+            try {
+              return client.get("/v1/regions").status() == 403;
+            } catch (IOException e) {
+              return false; // The periodic check closed the connection first.
+            }
+          });
+      String status = apiContext.getEventLoop().submit(apiContext::getStatus).get().toString();
+      assertFalse(status.contains("operator:leaked"), status);
     }
   }
 
@@ -480,6 +490,8 @@ class OperatorApiTest {
           .write(
               formatPost("/v1/fleet/exclude", "{\"battery_ids\":[\"e1\"]}")
                   .getBytes(StandardCharsets.US_ASCII));
+      // The HTTP thread answers this alone, and has read the change by then.
+      operator.get("/v1/openapi.yaml").requireSuccess();
       socket.shutdownOutput();
       assertEquals(-1, socket.getInputStream().read());
     } finally {

@@ -16,6 +16,7 @@ A reading is early only by both journal time and the gateway's clock, and never 
 | Release a reading when its second begins | The connection from before a restart can stay open, and a hub's does. |
 
 **Cost.** A battery that is ahead waits for its PUBACKs, or resends as backlog. Backlog of the last two seconds waits up to 2 s. If a
-battery is offline in a second for which it also keeps an early value, the one that it sends first still stands.
+battery is offline in a second for which it also keeps an early value, the one that it sends first still stands. So does a value over 15 s
+early that [has blocked its client](bug-early-reading-blocked-client.md).
 
 **Tests.** `EarlyReadingTest`, and `BatteryHealthTest.earlyClockUsesUpNoSecond`, which replaces a test that expected the conflict.

@@ -12,8 +12,7 @@ any DISCONNECT. There is a third answer. The gateway withholds the PUBACK, sends
 holding the readings. `MessageResponder` makes that choice for every cause.
 
 MQTT.js does nothing until its resend is answered, so it needs an answer. It gets 0x87 if it sets Request Problem Information or has its
-default client id. For any other client id, the gateway attaches the batteries of that client's previous connection after 5 s, and commits
-the message.
+default client id. Any other client id is [probed](bug-withheld-resend-blocked-mqttjs-hub.md).
 
 | Rejected option | Why |
 |---|---|
@@ -21,10 +20,10 @@ the message.
 | Recognise MQTT.js by Clean Start, or by its answer to a PUBREL | Paho can set Clean Start too, and both answer with a plain PUBCOMP. |
 | Journal each hub's slots | A new entry type that hubs could write at will, and a commit before each attachment. |
 
-**Cost.** An MQTT.js hub with its own client id and without Request Problem Information stays blocked if every gateway has restarted, or if
-its resend names a battery that has left it. It keeps its readings, and a DISCONNECT names the property to set. Resuming slots trusts the
-newest table that a reachable gateway has. That is the wrong one if the hub renumbered on a gateway that died at once, or that reached no
-other gateway.
+**Failed attempt.** The first fix attached the batteries of the client's previous connection. It
+[counted readings for other batteries](bug-resumed-slots-credited-another-battery.md), and was removed.
+
+**Cost.** A withheld message stays in the library's window.
 
 **Tests.** `HubResendTest.holdsAResendUntilALateSubscriberAttachesItsSlots`, `HiddenReasonCodeTest`, and `MeteringSystemTest` with Paho and
 three configurations of MQTT.js.

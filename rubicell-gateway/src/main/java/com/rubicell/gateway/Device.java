@@ -123,19 +123,6 @@ final class Device {
     }
   }
 
-  /**
-   * Starts, at most once, to attach the battery that had a free slot on the previous connection.
-   */
-  void resumeSlot(int slot) {
-    String batteryId =
-        slotHistory == null || findBatteryId(slot) != null
-            ? null
-            : slotHistory.takePreviousBatteryId(slot);
-    if (batteryId != null) {
-      requestAttachment(slot, batteryId);
-    }
-  }
-
   void detachSlot(int slot) {
     if (slot < sessions.length) {
       BatterySession session = sessions[slot];

@@ -80,6 +80,7 @@ final class DeviceConnection extends MqttConnection {
   private @Nullable Device device;
   private CommandWriter commands = new CommandWriter(PayloadFormat.BINARY);
 
+  private LibraryProbe probe = LibraryProbe.NOT_SENT;
   private Set<String> topicFilters = Set.of();
   private int subscribedTopics;
   private int maxCommandBytes;
@@ -121,13 +122,25 @@ final class DeviceConnection extends MqttConnection {
 
   /**
    * After a reconnection, MQTT.js resends one message at a time and does nothing else until each is
-   * answered, so it cannot attach. It passes reason codes on. Only its client id distinguishes it
-   * from a Paho hub that subscribes late, and would delete the readings.
+   * answered, so it cannot attach. It passes reason codes on. Its default client id or the {@link
+   * LibraryProbe} distinguishes it from a Paho hub that subscribes late.
    */
   boolean isBlockedOnResend() {
-    return getDevice().isHub
-        && subscribedTopics == 0
-        && (checksReasonCodes || MQTT_JS_DEFAULT_CLIENT_ID.matcher(getClientId()).matches());
+    return isUnsubscribedHub()
+        && (checksReasonCodes
+            || probe == LibraryProbe.PING_IGNORED
+            || MQTT_JS_DEFAULT_CLIENT_ID.matcher(getClientId()).matches());
+  }
+
+  /** Starts the {@link LibraryProbe}, at most once, if the client may be blocked on a resend. */
+  void probeLibrary() {
+    if (probe == LibraryProbe.NOT_SENT
+        && isUnsubscribedHub()
+        && request != null
+        && !request.clientId().isEmpty()) {
+      probe = LibraryProbe.SENT;
+      LibraryProbe.createPackets().forEach(this::sendPacket);
+    }
   }
 
   /** Returns the time of the last received packet. */
@@ -360,6 +373,7 @@ final class DeviceConnection extends MqttConnection {
       case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message, connected);
       case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
       case PINGREQ -> sendPacket(MqttMessage.PINGRESP);
+      case PINGRESP, PUBCOMP -> probe = probe.applyResponse(message.fixedHeader().messageType());
       case DISCONNECT -> closeConnection();
       default ->
           throw new MqttProtocolException(
@@ -505,6 +519,10 @@ final class DeviceConnection extends MqttConnection {
       }
     }
     return subscribed;
+  }
+
+  private boolean isUnsubscribedHub() {
+    return getDevice().isHub && subscribedTopics == 0;
   }
 
   private boolean isSubscriber() {

@@ -6,19 +6,26 @@ import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.Since;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The slots that each MQTT client of a hub used last. Every gateway keeps a copy in memory, because
- * a hub resends its messages to any of them.
+ * a hub resends its messages to any of them. Concurrent connections may share a client id, so a
+ * client has one table for each disjoint set of batteries. A table may be stale: it can make a
+ * resend ambiguous, but never selects its battery.
  */
 public final class HubSlotTables {
   private static final long MAX_TOTAL_BYTES = 64 << 20;
+  private static final int MAX_TABLES_PER_CLIENT = 16;
 
   /** One MQTT client of a hub. {@code clientId} is empty if CONNECT had none. */
   public record HubClient(String hubId, String clientId) {}
@@ -35,7 +42,15 @@ public final class HubSlotTables {
   @Since(3)
   @MessageId(262)
   public record SlotTable(HubClient client, long connectMillis, List<SlotAssignment> assignments)
-      implements Message {}
+      implements Message {
+    boolean containsBattery(String batteryId) {
+      return streamBatteryIds().anyMatch(batteryId::equals);
+    }
+
+    private Stream<String> streamBatteryIds() {
+      return assignments.stream().map(SlotAssignment::batteryId);
+    }
+  }
 
   /** Asks another gateway for its {@link SlotTable} of {@code client}, if it has one. */
   @Since(3)
@@ -46,7 +61,7 @@ public final class HubSlotTables {
   private final Supplier<List<NodeId>> gatewaySource;
 
   /** Ordered from the least to the most recently stored. */
-  private final SequencedMap<HubClient, SlotTable> tableByClient = new LinkedHashMap<>();
+  private final SequencedMap<HubClient, List<SlotTable>> tablesByClient = new LinkedHashMap<>();
 
   private long totalBytes;
 
@@ -58,25 +73,26 @@ public final class HubSlotTables {
     environment.registerHandler(
         SlotTableRequest.class,
         Set.of(NodeRole.GATEWAY),
-        (peer, request) -> {
-          SlotTable table = findTable(request.client());
-          if (table != null) {
-            environment.send(peer, table);
-          }
-        });
+        (peer, request) ->
+            listTables(request.client()).forEach(table -> environment.send(peer, table)));
   }
 
-  @Nullable SlotTable findTable(HubClient client) {
-    return tableByClient.get(client);
+  /** Returns the table of {@code client} that has {@code batteryId}, or else its newest one. */
+  @Nullable SlotTable findTable(HubClient client, String batteryId) {
+    return listTables(client).stream()
+        .max(
+            Comparator.comparing((SlotTable table) -> table.containsBattery(batteryId))
+                .thenComparingLong(SlotTable::connectMillis))
+        .orElse(null);
   }
 
   void requestTable(HubClient client) {
     sendToPeers(new SlotTableRequest(client));
   }
 
+  /** A half-open connection's table may be obsolete. Its replacement is then sent instead. */
   void publishTable(SlotTable table) {
-    storeTable(table);
-    sendToPeers(table);
+    sendToPeers(storeTable(table));
   }
 
   private void sendToPeers(Message message) {
@@ -87,19 +103,42 @@ public final class HubSlotTables {
     }
   }
 
-  private void storeTable(SlotTable table) {
-    SlotTable previous = findTable(table.client());
-    if (previous != null && previous.connectMillis() > table.connectMillis()) {
-      return;
-    }
-    tableByClient.putLast(table.client(), table);
-    totalBytes += estimateBytes(table) - (previous == null ? 0 : estimateBytes(previous));
-    while (totalBytes > MAX_TOTAL_BYTES) {
-      totalBytes -= estimateBytes(tableByClient.pollFirstEntry().getValue());
-    }
+  private List<SlotTable> listTables(HubClient client) {
+    return tablesByClient.getOrDefault(client, List.of());
   }
 
-  private static long estimateBytes(SlotTable table) {
-    return 256 + 2L * table.client().clientId().length() + 96L * table.assignments().size();
+  /**
+   * Replaces the tables that share a battery with {@code table}, and returns it. If one of them is
+   * newer, returns that and changes nothing.
+   */
+  private SlotTable storeTable(SlotTable table) {
+    Set<String> batteryIds = table.streamBatteryIds().collect(Collectors.toSet());
+    List<SlotTable> previousTables = listTables(table.client());
+    List<SlotTable> tables = new ArrayList<>();
+    for (SlotTable previous : previousTables) {
+      if (previous.streamBatteryIds().noneMatch(batteryIds::contains)) {
+        tables.add(previous);
+      } else if (previous.connectMillis() > table.connectMillis()) {
+        return previous;
+      }
+    }
+    if (tables.size() == MAX_TABLES_PER_CLIENT) {
+      tables.removeFirst();
+    }
+    tables.add(table);
+    tablesByClient.putLast(table.client(), tables);
+    totalBytes += estimateBytes(tables) - estimateBytes(previousTables);
+    while (totalBytes > MAX_TOTAL_BYTES) {
+      totalBytes -= estimateBytes(tablesByClient.pollFirstEntry().getValue());
+    }
+    return table;
+  }
+
+  private static long estimateBytes(List<SlotTable> tables) {
+    return tables.stream()
+        .mapToLong(
+            table ->
+                256 + 2L * table.client().clientId().length() + 96L * table.assignments().size())
+        .sum();
   }
 }

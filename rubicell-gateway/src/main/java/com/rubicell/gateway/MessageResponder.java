@@ -30,6 +30,18 @@ final class MessageResponder {
   /** Closing a socket with unread input resets it, which discards the PUBACKs in transit. */
   private static final int CLOSE_DELAY_MILLIS = 1000;
 
+  /** Paho's default limit on unacknowledged messages. */
+  private static final int CLIENT_WINDOW_SIZE = 20;
+
+  /** Twice the interval between live reports. */
+  private static final int MISSED_REPORT_MILLIS = 2000;
+
+  /** A client that sends other packets, but no QoS 1 message for this long, waits for a PUBACK. */
+  private static final int FULL_WINDOW_TIMEOUT_MILLIS = 5000;
+
+  /** The most held resends of a hub that do not count against Receive Maximum. */
+  private static final int MAX_EXEMPT_RESEND_COUNT = 4096;
+
   private final Gateway gateway;
   private final DeviceConnection connection;
   private final IntSet unansweredPacketIds = new IntArraySet();
@@ -40,6 +52,10 @@ final class MessageResponder {
   private final Int2ObjectMap<Rejection> withheldRejections = new Int2ObjectArrayMap<>();
   private @Nullable MqttProtocolException exceededLimit;
   private long lastMessageMillis;
+  private boolean hasFilledWindow;
+
+  /** Whether the client has exceeded CLIENT_WINDOW_SIZE after its initial burst of resends. */
+  private boolean hasLargeWindow;
 
   MessageResponder(Gateway gateway, DeviceConnection connection) {
     this.gateway = gateway;
@@ -58,7 +74,8 @@ final class MessageResponder {
       throw new MqttProtocolException(
           Disconnect.PROTOCOL_ERROR, "packet id " + packetId + " is in use");
     }
-    if (!isDraining() && unansweredPacketIds.size() == MAX_UNACKNOWLEDGED_COUNT) {
+    if (!isDraining()
+        && unansweredPacketIds.size() - countExemptResends() >= MAX_UNACKNOWLEDGED_COUNT) {
       enforceLimit(
           new MqttProtocolException(
               Disconnect.RECEIVE_MAXIMUM_EXCEEDED,
@@ -71,6 +88,8 @@ final class MessageResponder {
       return false;
     }
     unansweredPacketIds.add(packetId);
+    hasLargeWindow |=
+        unansweredPacketIds.size() > CLIENT_WINDOW_SIZE && !withheldRejections.isEmpty();
     lastMessageMillis = gateway.getTickMillis();
     return true;
   }
@@ -150,6 +169,25 @@ final class MessageResponder {
     if (!rejection.equals(withheldRejections.put(packetId, rejection))) {
       sendError(rejection);
     }
+    if (rejection.code() == PubAck.NOT_AUTHORIZED && unansweredPacketIds.size() == 1) {
+      connection.probeLibrary();
+    }
+  }
+
+  /**
+   * Returns whether a client that accepts no rejection has had to wait for a PUBACK on this
+   * connection. Until MQTT.js has subscribed, its window is one message.
+   */
+  boolean detectFullWindow() {
+    boolean isWaiting =
+        connection.getInputMillis() - lastMessageMillis >= FULL_WINDOW_TIMEOUT_MILLIS
+            || (unansweredPacketIds.size() == 1 && connection.getDevice().findSubscriber() == null);
+    boolean hasStoppedAtWindowSize =
+        !hasLargeWindow
+            && unansweredPacketIds.size() >= CLIENT_WINDOW_SIZE
+            && gateway.getTickMillis() - lastMessageMillis >= MISSED_REPORT_MILLIS;
+    hasFilledWindow |= hasStoppedAtWindowSize || (isWaiting && !withheldRejections.isEmpty());
+    return hasFilledWindow && !connection.checksReasonCodes();
   }
 
   boolean isWithheld(int packetId) {
@@ -162,15 +200,31 @@ final class MessageResponder {
         || (rejection.code() == PubAck.NOT_AUTHORIZED && connection.isBlockedOnResend());
   }
 
-  /** A new connection lets Paho send the messages that wait behind a window of withheld ones. */
+  /**
+   * A new connection lets Paho send the messages that wait behind a window of withheld ones. Early
+   * readings need none, because they are committed when the window is full.
+   */
   void checkBlocked(long nowMillis) {
-    if (!withheldRejections.isEmpty() && nowMillis - lastMessageMillis >= BLOCKED_TIMEOUT_MILLIS) {
-      Rejection first = withheldRejections.values().iterator().next();
-      disconnect(
-          new Rejection(
-              first.code(),
-              first.reason() + "; set Request Problem Information to get this in a PUBACK"));
+    if (withheldRejections.isEmpty() || nowMillis - lastMessageMillis < BLOCKED_TIMEOUT_MILLIS) {
+      return;
     }
+    for (Rejection rejection : withheldRejections.values()) {
+      if (!rejection.equals(ReadingSubmitter.EARLY)) {
+        disconnect(
+            new Rejection(
+                rejection.code(),
+                rejection.reason() + "; set Request Problem Information to get this in a PUBACK"));
+        return;
+      }
+    }
+  }
+
+  /** Paho resends its whole queue in order, so resends that stay held would exclude all others. */
+  private int countExemptResends() {
+    SlotHistory history = connection.getDevice().slotHistory;
+    return history == null || connection.checksReasonCodes()
+        ? 0
+        : Math.min(history.pendingResendCount, MAX_EXEMPT_RESEND_COUNT);
   }
 
   private void rejectMessage(int packetId, Rejection rejection) {

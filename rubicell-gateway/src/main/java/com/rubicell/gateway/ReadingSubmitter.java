@@ -63,7 +63,10 @@ final class ReadingSubmitter implements UploadListener {
   /** A battery with a correct clock has reported a second this long after that second began. */
   private static final int LIVE_REPORT_DELAY_SECONDS = 3;
 
-  private static final Rejection EARLY =
+  /** Up to this lead, the held messages of a battery fit into Paho's default window of 20. */
+  private static final int MAX_SHORT_LEAD_SECONDS = 15;
+
+  static final Rejection EARLY =
       new Rejection(
           PubAck.QUOTA_EXCEEDED,
           "a reading's second is ahead of the cluster's time; retry under credit");
@@ -103,6 +106,7 @@ final class ReadingSubmitter implements UploadListener {
   private boolean isResend;
   private boolean isRetry;
   private long oldestSecond;
+  private long newestSecond;
   private long journalSecond;
 
   ReadingSubmitter(Gateway gateway) {
@@ -120,6 +124,7 @@ final class ReadingSubmitter implements UploadListener {
     held = null;
     attachedSlots.clear();
     oldestSecond = Long.MAX_VALUE;
+    newestSecond = Long.MIN_VALUE;
     journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     readings.clear();
     slotByRow.clear();
@@ -139,13 +144,18 @@ final class ReadingSubmitter implements UploadListener {
       return;
     }
     SlotHistory history = getSource().getDevice().slotHistory;
+    isResend |=
+        history != null
+            && isLive
+            && !getSource().checksReasonCodes()
+            && history.isQueuedReading(second);
     if (isResend && history != null && !attachedSlots.get(slot)) {
       if (!history.isLoaded()) {
         holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
         return;
       }
       // A hub that reads reason codes sends the reading again under its present slot.
-      if (history.isAmbiguous(slot, second)
+      if (history.detectAmbiguity(slot, second)
           || (getSource().checksReasonCodes() && !history.hasPreviousSlots())) {
         holdMessage().rejection = AMBIGUOUS_SLOT;
         return;
@@ -155,6 +165,7 @@ final class ReadingSubmitter implements UploadListener {
         session.getEnrolment().batteryIndex(), second, energyJoules, instructionIndex);
     slotByRow.add(slot);
     oldestSecond = Math.min(oldestSecond, second);
+    newestSecond = Math.max(newestSecond, second);
     if (isLive) {
       gateway.clocks.recordReading(getSource(), session, second, journalSecond);
     }
@@ -319,10 +330,6 @@ final class ReadingSubmitter implements UploadListener {
               PubAck.NOT_AUTHORIZED, "a reading names slot " + slot + ", which is not attached");
     }
     isResend |= !isRetry && !attachedSlots.get(slot);
-    if (message.isOverdue && isResend && device.findSubscriber() == null) {
-      // The hub's library may do nothing until this message is answered.
-      device.resumeSlot(slot);
-    }
     if (device.isAttaching(slot)) {
       message.waitStartMillis = gateway.getTickMillis();
     } else if (!device.isHub || getSource().isBlockedOnResend()) {
@@ -354,8 +361,14 @@ final class ReadingSubmitter implements UploadListener {
   private void scheduleRetry(HeldMessage message) {
     int readingCount = message.readings.getReadingCount();
     Rejection rejection = Objects.requireNonNull(message.timeoutRejection);
+    // MQTT.js would wait for the timeout of each resend in turn before it subscribes.
+    boolean skipsHold =
+        rejection.equals(EARLY)
+            && hasLongLead()
+            && message.connection.checksReasonCodes()
+            && message.connection.getDevice().findSubscriber() == null;
     if (!message.isOverdue
-        && gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS
+        && (skipsHold || gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS)
         && !isCutOff()) {
       if (message.packetId == NO_PACKET_ID
           || message.connection.responder.acceptsRejection(rejection)) {
@@ -382,15 +395,27 @@ final class ReadingSubmitter implements UploadListener {
   /**
    * Returns the last second whose reading may be journaled. The first committed value of a second
    * stands, so one from a clock that was ahead must wait until the on-time value has arrived.
-   * Either of the cluster's clocks may be behind, and both are while journal time stands still.
+   * Either of the cluster's clocks may be behind, and both are while journal time stands still. A
+   * client that is blocked by the wait, and accepts no rejection, needs the commit at once.
    */
   private long computeLastDueSecond() {
     if (!gateway.delivery.isJournalTimeAdvancing()
         && gateway.getTickMillis() - journalTimeAdvancedMillis >= MIN_STANDSTILL_MILLIS) {
       return Long.MAX_VALUE;
     }
-    long nowSecond = Math.max(journalSecond, gateway.getWallClockMillis() / 1000);
-    return isLive && !isResend ? nowSecond : nowSecond - LIVE_REPORT_DELAY_SECONDS;
+    if (hasLongLead() && getSource().responder.detectFullWindow()) {
+      return Long.MAX_VALUE;
+    }
+    return getCurrentSecond() - (isLive && !isResend ? 0 : LIVE_REPORT_DELAY_SECONDS);
+  }
+
+  private boolean hasLongLead() {
+    return newestSecond > journalSecond
+        && newestSecond > getCurrentSecond() + MAX_SHORT_LEAD_SECONDS;
+  }
+
+  private long getCurrentSecond() {
+    return Math.max(journalSecond, gateway.getWallClockMillis() / 1000);
   }
 
   private void abandonReadings(HeldMessage message, Rejection rejection) {

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the slots of a hub's connection with those of its previous one. A reading names only a
@@ -32,10 +31,12 @@ final class SlotHistory {
   private final Int2ObjectMap<SlotAssignment> currentBySlot = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<SlotAssignment> previousBySlot = new Int2ObjectOpenHashMap<>();
   private final Set<String> previousBatteryIds = new HashSet<>();
-  private final BitSet resumedSlots = new BitSet(0);
+
+  /** The slots that got another battery on this connection. */
+  private final BitSet reassignedSlots = new BitSet(0);
+
   private boolean isLoading;
   private boolean isLoaded;
-  private boolean hasReassignments;
   private boolean isPublishScheduled;
   private long publishMillis;
 
@@ -49,7 +50,7 @@ final class SlotHistory {
   }
 
   void recordAttachment(int slot, String batteryId) {
-    startLoading();
+    startLoading(batteryId);
     SlotAssignment replaced = currentBySlot.getOrDefault(slot, previousBySlot.get(slot));
     long reassignmentSecond = NOT_REASSIGNED;
     if (replaced != null && replaced.batteryId().equals(batteryId)) {
@@ -57,7 +58,7 @@ final class SlotHistory {
     } else if (replaced != null
         && (currentBySlot.containsKey(slot) || isPreviousTableOwn(batteryId))) {
       reassignmentSecond = gateway.delivery.getJournalTimeMillis() / 1000;
-      hasReassignments = true;
+      reassignedSlots.set(slot);
     }
     var assignment = new SlotAssignment(slot, batteryId, reassignmentSecond);
     if (!assignment.equals(currentBySlot.put(slot, assignment))) {
@@ -70,27 +71,30 @@ final class SlotHistory {
     return isLoaded;
   }
 
-  /** Returns, once, the previous connection's battery of a slot that this one has not used. */
-  @Nullable String takePreviousBatteryId(int slot) {
-    startLoading();
-    SlotAssignment previous = previousBySlot.get(slot);
-    if (previous == null
-        || client.clientId().isEmpty()
-        || currentBySlot.containsKey(slot)
-        || resumedSlots.get(slot)) {
-      return null;
-    }
-    resumedSlots.set(slot);
-    return previous.batteryId();
-  }
-
   boolean hasPreviousSlots() {
     return !previousBySlot.isEmpty();
   }
 
-  /** Returns whether a resent reading of an attached slot may be another battery's. */
-  boolean isAmbiguous(int slot, long second) {
-    return second <= currentBySlot.get(slot).reassignmentSecond();
+  /**
+   * Returns whether a resent reading of an attached slot may be another battery's. An early one
+   * extends the slot's mark, so that it is also ambiguous on later connections.
+   */
+  boolean detectAmbiguity(int slot, long second) {
+    SlotAssignment assignment = currentBySlot.get(slot);
+    if (reassignedSlots.get(slot) && second > assignment.reassignmentSecond()) {
+      currentBySlot.put(slot, new SlotAssignment(slot, assignment.batteryId(), second));
+      schedulePublication();
+      return true;
+    }
+    return second <= assignment.reassignmentSecond();
+  }
+
+  /**
+   * Returns whether a live reading follows a pending resend and is older than this connection. Paho
+   * sends the messages that it queued while offline without the DUP flag.
+   */
+  boolean isQueuedReading(long second) {
+    return pendingResendCount > 0 && second < connectMillis / 1000;
   }
 
   /**
@@ -98,9 +102,10 @@ final class SlotHistory {
    * pending, the client has no message left that uses earlier slots.
    */
   void recordNewMessage() {
-    if (pendingResendCount == 0 && (!isLoaded || hasReassignments || hasPreviousSlots())) {
+    if (pendingResendCount == 0
+        && (!isLoaded || !reassignedSlots.isEmpty() || hasPreviousSlots())) {
       isLoaded = true;
-      hasReassignments = false;
+      reassignedSlots.clear();
       previousBySlot.clear();
       previousBatteryIds.clear();
       currentBySlot.replaceAll(
@@ -120,25 +125,26 @@ final class SlotHistory {
     return !client.clientId().isEmpty() || previousBatteryIds.contains(batteryId);
   }
 
-  private void startLoading() {
+  private void startLoading(String firstBatteryId) {
     if (isLoaded || isLoading) {
       return;
     }
     isLoading = true;
-    if (gateway.slotTables.findTable(client) != null) {
-      finishLoading();
+    SlotTable table = gateway.slotTables.findTable(client, firstBatteryId);
+    if (table != null && table.containsBattery(firstBatteryId)) {
+      finishLoading(firstBatteryId);
     } else {
       gateway.slotTables.requestTable(client);
-      gateway.scheduleTask(LOAD_DELAY_MILLIS, this::finishLoading);
+      gateway.scheduleTask(LOAD_DELAY_MILLIS, () -> finishLoading(firstBatteryId));
     }
   }
 
-  private void finishLoading() {
+  private void finishLoading(String firstBatteryId) {
     if (isLoaded) {
       return;
     }
     isLoaded = true;
-    SlotTable previous = gateway.slotTables.findTable(client);
+    SlotTable previous = gateway.slotTables.findTable(client, firstBatteryId);
     if (previous != null) {
       for (SlotAssignment assignment : previous.assignments()) {
         previousBySlot.put(assignment.slot(), assignment);

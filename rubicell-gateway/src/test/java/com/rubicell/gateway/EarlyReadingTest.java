@@ -3,8 +3,10 @@ package com.rubicell.gateway;
 import static com.rubicell.gateway.JsonClient.formatReading;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.testkit.KnownIssue;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,62 @@ class EarlyReadingTest {
 
     battery.runSeconds(1);
     assertEquals(List.of(0), battery.takeReasonCodes());
+  }
+
+  @Test
+  void commitsReadingsWithALongLeadOnlyOnceTheyFillPahosWindow() {
+    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+    for (int offset = 0; offset < 20; offset++) {
+      assertEquals(0, countCommittedReadings());
+      battery.sendReport(formatReading(0, second + 3600 + offset, 3000));
+      battery.runSeconds(1);
+    }
+
+    battery.runSeconds(3);
+    assertEquals(Collections.nCopies(20, 0), battery.takeReasonCodes());
+    assertEquals(20, countCommittedReadings());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAReadingWithALongLeadIfItsClientWaitsForThePuback(boolean isSubscribed) {
+    JsonClient battery = JsonClient.connectPublisher(fixture, "battery:b1");
+    if (isSubscribed) {
+      battery.sendSubscribe();
+    }
+
+    battery.resendMessage("report", formatReading(0, second + 3600, 3000));
+
+    battery.runSeconds(8);
+    assertEquals(List.of(0), battery.takeReasonCodes());
+    assertEquals(1, countCommittedReadings());
+  }
+
+  @Test
+  void returnsAResendWithALongLeadAtOnceToAnUnsubscribedReaderOfReasonCodes() {
+    var battery = new JsonClient(fixture, Optional.empty());
+    battery.sendConnect("battery:b1", /* readsReasonCodes= */ true);
+    battery.expectPacket("CONNACK", 0, "");
+
+    battery.resendMessage("report", formatReading(0, second + 3600, 3000));
+
+    battery.runSeconds(1);
+    assertEquals(List.of(0x97), battery.takeReasonCodes());
+  }
+
+  @Test
+  void commitsTheOnTimeReadingAfterAnEarlyOneHasBlockedItsClient() {
+    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+    battery.sendReport(formatReading(0, second + 30, 0));
+    battery.runSeconds((int) (second + 31 - fixture.getSecond()));
+    long initialCount = countCommittedReadings();
+
+    battery.sendReport(formatReading(0, second + 30, 3000));
+
+    battery.runSeconds(1);
+    KnownIssue.expectFailure(
+        "an early reading that blocks its client is committed, and displaces the on-time value",
+        () -> assertEquals(List.of(0L, 1L), List.of(initialCount, countCommittedReadings())));
   }
 
   private long countCommittedReadings() {

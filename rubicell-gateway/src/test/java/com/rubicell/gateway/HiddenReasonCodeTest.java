@@ -4,7 +4,6 @@ import static com.rubicell.gateway.JsonClient.formatReading;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -43,11 +42,23 @@ class HiddenReasonCodeTest {
   void answersABlockedHubWithItsOwnClientIdWhoseSlotsAreUnknown() {
     JsonClient hub = connectHub("publisher");
     hub.resendMessage("report", reading);
+    hub.answerProbe(/* answersPing= */ false);
+    hub.runSeconds(2);
+    assertEquals(List.of(0x87), hub.takeReasonCodes());
+
+    hub.resendMessage("report", reading);
+    hub.runSeconds(1);
+    assertEquals(List.of(0x87), hub.takeReasonCodes());
+  }
+
+  @Test
+  void withholdsTheAnswerFromAHubThatAnswersTheProbeAsPaho() {
+    JsonClient hub = connectHub("publisher");
+    hub.resendMessage("report", reading);
+    hub.answerProbe(/* answersPing= */ true);
     hub.runSeconds(20);
-    List<Integer> reasonCodes = hub.takeReasonCodes();
-    KnownIssue.expectFailure(
-        "an MQTT.js hub with its own client id stays blocked if no gateway knows its slots",
-        () -> assertEquals(List.of(0x87), reasonCodes));
+    assertTrue(hub.isOpen());
+    assertEquals(List.of(), hub.takeReasonCodes());
   }
 
   @Test

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A hub without Request Problem Information, whose library resends on each new connection. */
 class HubResendTest {
   private final GatewayFixture fixture = new GatewayFixture();
-  private final String report =
+  private String report =
       List.of(
               formatReading(0, fixture.getSecond() - 9, 1),
               formatReading(1, fixture.getSecond() - 9, 2))
@@ -37,17 +37,79 @@ class HubResendTest {
   }
 
   @Test
-  void resumesThePreviousSlotsOfAHubThatWaitsForItsResends() {
+  void attachesNoBatteryThatTheHubDidNotName() {
     runConnection("b2", "b3");
+    long initialCount = countCommittedReadings();
     JsonClient hub = connectHub();
 
     hub.resendMessage("report", report);
 
-    hub.expectPacket("PUBACK", 0, "");
-    attachBatteries(hub, "b2", "b3");
+    hub.runSeconds(20);
+    assertEquals(List.of(), hub.takeReasonCodes());
+    assertEquals(initialCount, countCommittedReadings());
+  }
+
+  @Test
+  void restartedGatewayIgnoresTheSlotsOfAHalfOpenConnection() {
+    JsonClient halfOpen = connectHub();
+    attachBatteries(halfOpen, "b3", "b2");
+    gateway = fixture.startSecondGateway();
+    halfOpen.runSeconds(2);
+    runConnection("b2", "b3");
+    halfOpen.runSeconds(1);
+
+    gateway = fixture.startSecondGateway();
+    halfOpen.runSeconds(20);
+
+    assertTrue(halfOpen.isOpen());
+    reconnectHub("b2", "b3").expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void countsNoEarlyResendForTheBatteryThatTookItsSlot() {
+    runConnection("b2", "b3");
+    report = formatReading(0, fixture.getSecond() + 4, 1);
+
+    assertResendIsWithheld("b3", "b2");
+    assertResendIsWithheld("b3", "b2");
+  }
+
+  @Test
+  void countsNoQueuedMessageBehindAResendForTheBatteryThatTookItsSlot() {
+    runConnection("b2", "b3");
+    JsonClient hub = reconnectHub("b3", "b2");
+
     hub.sendReport(report);
-    hub.expectPacket("PUBACK", 0, "");
-    assertEquals(2, gateway.getUploader().getStatistics().duplicateCount());
+
+    hub.runSeconds(8);
+    assertEquals(List.of(), hub.takeReasonCodes());
+  }
+
+  @Test
+  void detectsARenumberingIfAllQueuedMessagesFollowTheAttachments() {
+    runConnection("b2", "b3");
+    JsonClient hub = connectHub();
+    attachBatteries(hub, "b3", "b2");
+
+    hub.sendReport(report);
+
+    hub.runSeconds(8);
+    KnownIssue.expectFailure(
+        "a queued message without the DUP flag counts for the battery that took its slot",
+        () -> assertEquals(List.of(), hub.takeReasonCodes()));
+  }
+
+  @Test
+  void takesAMessageBehindMoreHeldResendsThanReceiveMaximum() {
+    assertEquals(List.of(0), reportBehindHeldResends(300));
+  }
+
+  @Test
+  void takesAMessageBehindAnyNumberOfHeldResends() {
+    List<Integer> reasonCodes = reportBehindHeldResends(4400);
+    KnownIssue.expectFailure(
+        "4,352 resends for a battery that has moved exclude all later messages of a Paho hub",
+        () -> assertEquals(List.of(0), reasonCodes));
   }
 
   @Test
@@ -151,7 +213,7 @@ class HubResendTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"first, second", "'', ''"})
+  @CsvSource({"first, second", "'', ''", "hub, hub"})
   void doesNotCompareTheSlotsOfTwoClientsOfAHub(String firstId, String secondId) {
     fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
     clientId = firstId;
@@ -197,6 +259,18 @@ class HubResendTest {
 
     hub.runSeconds(8);
     assertEquals(List.of(0x87), hub.takeReasonCodes());
+  }
+
+  private List<Integer> reportBehindHeldResends(int resendCount) {
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    JsonClient hub = connectHub();
+    for (int count = 0; count < resendCount; count++) {
+      hub.resendMessage("report", report);
+    }
+    hub.sendReport(formatReading(1, fixture.getSecond() - 1, 1));
+    attachBatteries(hub, "b2", "b3");
+    hub.runSeconds(8);
+    return hub.takeReasonCodes();
   }
 
   private void assertResendIsWithheld(String... batteryIds) {

@@ -18,6 +18,7 @@ import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
@@ -88,7 +89,7 @@ final class JsonClient {
     sendConnect(userName, userName.startsWith("hub:"));
   }
 
-  private void sendConnect(String userName, boolean readsReasonCodes) {
+  void sendConnect(String userName, boolean readsReasonCodes) {
     var properties = new MqttProperties();
     if (readsReasonCodes) {
       properties.add(
@@ -128,6 +129,17 @@ final class JsonClient {
     byte[] packet = encodePublish("v1/json/" + topicKind, json);
     packet[0] |= 0x08;
     sendBytes(packet);
+  }
+
+  /** Waits for the {@link LibraryProbe}. Paho answers its PINGREQ, and MQTT.js does not. */
+  void answerProbe(boolean answersPing) {
+    awaitEvent("PINGREQ");
+    awaitEvent("PUBREL");
+    if (answersPing) {
+      sendPacket(MqttMessage.PINGRESP);
+    }
+    byte[] pubcomp = {0x70, 2, 0, 1};
+    sendBytes(pubcomp);
   }
 
   void reusePacketId() {
@@ -265,6 +277,10 @@ final class JsonClient {
       assertTrue(message.decoderResult().isSuccess(), message.decoderResult()::toString);
       if (message instanceof MqttPublishMessage publish) {
         addRecords(publish);
+      } else if (message.fixedHeader().messageType() == MqttMessageType.PINGREQ
+          || message.fixedHeader().messageType() == MqttMessageType.PUBREL) {
+        addPacket(
+            message.fixedHeader().messageType().name(), (byte) 0, MqttProperties.NO_PROPERTIES);
       } else if (message.variableHeader() instanceof MqttConnAckVariableHeader header) {
         addPacket("CONNACK", header.connectReturnCode().byteValue(), header.properties());
       } else if (message.variableHeader() instanceof MqttPubReplyMessageVariableHeader header) {

@@ -35,6 +35,7 @@ final class ChainCheck {
    * The hash of entry {@code index}, which is 0 if the logs have no readable index in common.
    *
    * @param committed the sender's last committed entry
+   * @param isRecovering whether the sender may lack entries that committed before it started
    */
   @MessageId(31)
   record ChainSample(
@@ -42,10 +43,31 @@ final class ChainCheck {
       boolean isEmpty,
       long index,
       Digest hash,
-      @Since(3) Optional<EntryBoundary> committed)
+      @Since(3) Optional<EntryBoundary> committed,
+      @Since(3) boolean isRecovering)
       implements Message {}
 
-  private record Comparison(ChainSample sample, boolean matches) {}
+  private enum Result {
+    /** Both logs hold the sampled entry. */
+    SHARED_ENTRY,
+    /** The sample proves nothing, and the {@link LogOrigin} needs no proof. */
+    COMPATIBLE,
+    /**
+     * A recovering peer's log ends before this one starts. Either it lags, or this one is foreign.
+     */
+    LAGGING,
+    MISMATCH;
+
+    boolean isMatch() {
+      return this == SHARED_ENTRY || this == COMPATIBLE;
+    }
+  }
+
+  private record Comparison(ChainSample sample, Result result) {
+    boolean hasVerifiedEntries() {
+      return sample.isVerified() && !sample.isEmpty();
+    }
+  }
 
   private final ReplicaState state;
   private final Map<NodeId, Comparison> comparisons = new TreeMap<>();
@@ -106,37 +128,41 @@ final class ChainCheck {
             state.log.getLastIndex() == 0,
             index,
             hash,
-            Optional.of(state.log.getCommitBoundary())));
+            Optional.of(state.log.getCommitBoundary()),
+            state.getRole() == ReplicaRole.RECOVERING));
   }
 
   private void handleSample(NodeId peer, ChainSample sample) {
     if (sample.index() == 0) {
-      addComparison(peer, new Comparison(sample, isMatch(sample, Optional.empty())));
+      addComparison(peer, new Comparison(sample, compareSample(sample, Optional.empty())));
     } else {
       readHash(
           sample.index(),
-          hash -> addComparison(peer, new Comparison(sample, isMatch(sample, hash))));
+          hash -> addComparison(peer, new Comparison(sample, compareSample(sample, hash))));
     }
   }
 
   /** {@code ownHash} is that of this log's entry at the sample's index, if it is readable. */
-  private boolean isMatch(ChainSample sample, Optional<Digest> ownHash) {
+  private Result compareSample(ChainSample sample, Optional<Digest> ownHash) {
     EntryBoundary own = state.log.getCommitBoundary();
     EntryBoundary other = sample.committed().orElseThrow();
     if (own.contradictsEntry(other.index(), other.term(), other.timeMillis())) {
-      return false;
+      return Result.MISMATCH;
     }
     if (ownHash.equals(Optional.of(sample.hash()))) {
-      return true;
+      return Result.SHARED_ENTRY;
     }
-    if (ownHash.isPresent() && sample.index() <= Math.min(own.index(), other.index())) {
-      return false;
+    if (origin == LogOrigin.UNKNOWN
+        || (ownHash.isPresent() && sample.index() <= Math.min(own.index(), other.index()))) {
+      return Result.MISMATCH;
     }
-    return switch (origin) {
-      case UNKNOWN -> false;
-      case PRESUMED -> own.index() <= other.index();
-      case MARKED -> true;
-    };
+    // Only a gap after a peer's committed entries can make the peer discard them.
+    if (origin == LogOrigin.MARKED
+        || sample.isEmpty()
+        || other.index() >= Math.min(own.index(), state.log.getFirstIndex() - 1)) {
+      return Result.COMPATIBLE;
+    }
+    return sample.isRecovering() ? Result.LAGGING : Result.MISMATCH;
   }
 
   private void readHash(long index, Consumer<Optional<Digest>> callback) {
@@ -162,12 +188,10 @@ final class ChainCheck {
     }
     List<NodeId> differingPeers =
         comparisons.entrySet().stream()
-            .filter(entry -> !entry.getValue().matches())
+            .filter(entry -> !entry.getValue().result().isMatch())
             .map(Map.Entry::getKey)
             .toList();
-    boolean hasMajority = 1 + comparisons.size() - differingPeers.size() >= state.getMajority();
-    if ((comparison.matches() && comparison.sample().isVerified() && !comparison.sample().isEmpty())
-        || (hasMajority && (origin == LogOrigin.MARKED || !mayBeContradicted()))) {
+    if (comparison.result().isMatch() && comparison.hasVerifiedEntries()) {
       finish();
     } else if (state.replicas.size() - differingPeers.size() < state.getMajority()) {
       throw new IllegalStateException(
@@ -176,14 +200,30 @@ final class ChainCheck {
               + " shares no entry with those of "
               + differingPeers
               + ", so it may belong to another cluster; if theirs are right, move this node's data directory aside");
+    } else if (hasMajority() && (origin == LogOrigin.MARKED || !mayBeContradicted())) {
+      finish();
     }
+  }
+
+  /** Lagging peers count once another peer shares an entry with this log. */
+  private boolean hasMajority() {
+    long sharedCount = countResults(Result.SHARED_ENTRY);
+    long laggingCount = sharedCount > 0 ? countResults(Result.LAGGING) : 0;
+    return 1 + sharedCount + laggingCount + countResults(Result.COMPATIBLE) >= state.getMajority();
+  }
+
+  private long countResults(Result result) {
+    return comparisons.values().stream()
+        .filter(comparison -> comparison.result() == result)
+        .count();
   }
 
   private boolean mayBeContradicted() {
     return (comparisons.size() < state.replicas.size() - 1 && probeCount < OBJECTION_PROBE_COUNT)
         || comparisons.values().stream()
             .anyMatch(
-                comparison -> comparison.sample().isVerified() && !comparison.sample().isEmpty());
+                comparison ->
+                    comparison.hasVerifiedEntries() && comparison.result() == Result.MISMATCH);
   }
 
   private void finish() {

@@ -87,6 +87,25 @@ class ForeignLogTest {
     assertEquals(1, failures.size());
   }
 
+  @Test
+  void emptyPeersDoNotVerifyAnUnmarkedLogThatRecoveredPeersLack() {
+    production.commitEntries(5);
+    production.runForMillis(1_000);
+    production
+        .replicas
+        .subList(1, 3)
+        .forEach(replica -> replica.restartWith(new SimulatedDisk(production.simulation)));
+    SimulatedReplica foreign = production.replicas.getFirst();
+    foreign.origin = Optional.of(LogOrigin.PRESUMED);
+    foreign.restartWith(createRehearsalDisk(300, 0));
+    foreign
+        .getEnvironment()
+        .setExceptionHandler(failure -> assertTrue(failure.toString().contains("shares no entry")));
+    production.runForMillis(10_000);
+    assertEquals(Optional.of(LogOrigin.PRESUMED), foreign.origin);
+    assertEquals(1, production.replicas.getLast().getStatus().firstIndex());
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"PRESUMED", "MARKED"})
   void oldDiskCatchesUpAlthoughItsPeersHaveDeletedAllItsEntries(LogOrigin origin) {

@@ -5,6 +5,8 @@ import static com.rubicell.consensus.RemoteClock.JITTER_MILLIS;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,6 +14,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * periods early nor makes batteries mislabel their readings.
  *
  * <p>Each peer's last sample is extrapolated with the local monotonic clock. Those of silent peers
- * count only while fewer than two peers are heard. Network delay only makes a sample early.
+ * count only while one host has at least half of the other samples. Network delay only makes a
+ * sample early.
  *
  * <p>A local time is <em>confirmed</em> while it agrees with journal time. A replica that starts
  * ahead of every confirmed peer takes their time, so a majority that restarts cannot impose a step
@@ -55,13 +60,12 @@ final class JournalClock {
   /** An older sample shows the rate of this replica's monotonic clock, and not the peer's time. */
   private static final long MAX_SAMPLE_AGE_MILLIS = 2000;
 
-  /** The fewest samples of which one wrong clock is never the median. */
-  private static final int MIN_SAMPLE_COUNT = 3;
-
   final HostClocks hosts = new HostClocks();
   private final Environment environment;
   private final Map<Integer, RemoteClock> clocksByPeer = new TreeMap<>();
   private final Set<Integer> confirmedPeers = new TreeSet<>();
+  private IntFunction<String> peerHostResolver = Integer::toString;
+  private String ownHost = "";
   private boolean hasRecovered;
 
   /** When the first peer was heard, and so this node's port was open. */
@@ -78,6 +82,13 @@ final class JournalClock {
     slewedUntilMillis = getMonotonicMillis();
     connectedMillis = slewedUntilMillis;
     localOffsetMillis = environment.getWallClockMillis() - slewedUntilMillis;
+  }
+
+  /** Names each node's host. A peer's number is its index in {@code replicas}. */
+  void setHostResolver(Function<NodeId, String> resolver, List<NodeId> replicas) {
+    hosts.setHostResolver(resolver);
+    peerHostResolver = replicas.stream().map(resolver).toList()::get;
+    ownHost = resolver.apply(environment.getNodeId());
   }
 
   /** Returns this replica's contribution to the median. */
@@ -266,11 +277,25 @@ final class JournalClock {
 
   private long computeMedianMillis(long monotonicMillis, long localMillis) {
     long offsetMillis = localMillis - monotonicMillis;
-    long[] offsetsMillis = listOffsetsMillis(offsetMillis, monotonicMillis - MAX_SAMPLE_AGE_MILLIS);
-    if (offsetsMillis.length < MIN_SAMPLE_COUNT) {
+    long minReceiveMillis = monotonicMillis - MAX_SAMPLE_AGE_MILLIS;
+    long[] offsetsMillis = listOffsetsMillis(offsetMillis, minReceiveMillis);
+    if (offsetsMillis.length <= clocksByPeer.size()
+        && 2 * countMaxSamplesPerHost(minReceiveMillis) >= offsetsMillis.length) {
       offsetsMillis = listOffsetsMillis(offsetMillis, Long.MIN_VALUE);
     }
     return monotonicMillis + MedianRange.compute(offsetsMillis).lowerMillis();
+  }
+
+  /** Counts this replica and the peers heard since {@code minReceiveMillis}. */
+  private int countMaxSamplesPerHost(long minReceiveMillis) {
+    Map<String, Integer> sampleCountByHost = new TreeMap<>(Map.of(ownHost, 1));
+    clocksByPeer.forEach(
+        (peer, clock) -> {
+          if (clock.getReceiveMillis() >= minReceiveMillis) {
+            sampleCountByHost.merge(peerHostResolver.apply(peer), 1, Integer::sum);
+          }
+        });
+    return Collections.max(sampleCountByHost.values());
   }
 
   /**

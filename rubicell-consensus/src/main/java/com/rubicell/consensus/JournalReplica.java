@@ -87,7 +87,7 @@ public final class JournalReplica implements ReplicatedJournal {
 
   /** Names each node's host, whose nodes share one clock. By default each node has its own. */
   public void setHostResolver(Function<NodeId, String> resolver) {
-    state.clock.hosts.setHostResolver(resolver);
+    state.clock.setHostResolver(resolver, state.replicas);
   }
 
   /** Restores the local snapshot into {@code stateMachine}, then starts the recovery. */

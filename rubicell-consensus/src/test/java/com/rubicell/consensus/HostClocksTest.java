@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.SimulatedEnvironment;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +97,19 @@ class HostClocksTest {
     gateways.forEach(gateway -> gateway.setWallClockOffsetMillis(120_000));
     startReplicas(120_000, 120_000, 120_000);
     assertLastingOffset(120_000);
+  }
+
+  @ParameterizedTest(name = "offsetMillis={0}")
+  @ValueSource(longs = {-30_000, 120_000})
+  void restartWhileMostHostsAreWrongDoesNotMoveJournalTime(long offsetMillis) {
+    gateways.subList(0, 3).forEach(gateway -> gateway.setWallClockOffsetMillis(offsetMillis));
+    startReplicas(offsetMillis, offsetMillis, 0);
+    long leadMillis =
+        cluster.appendEntry(cluster.waitForLeader()).timeMillis()
+            - cluster.simulation.getTimeMillis();
+    KnownIssue.expectFailure(
+        "journal time takes the wrong clocks of most hosts when all replicas restart",
+        () -> assertEquals(0, (double) leadMillis, 200));
   }
 
   private void startReplicas(long... offsetsMillis) {

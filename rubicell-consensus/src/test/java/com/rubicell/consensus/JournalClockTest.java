@@ -123,6 +123,22 @@ class JournalClockTest {
     assertEquals(0, measureLeadMillis(), 100);
   }
 
+  @ParameterizedTest(name = "driftMillisPerSecond={0}, stoppedCount={1}")
+  @CsvSource({"-40, 1", "-40, 2", "40, 2"})
+  void driftingHostWithTwoReplicasIsNotTheMedianAfterOthersStop(
+      long driftMillisPerSecond, int stoppedCount) {
+    cluster.replicas.forEach(
+        replica -> replica.getJournal().setHostResolver(node -> "host-" + node.index() / 2));
+    cluster.runForMillis(1_000);
+    for (int second = 1; second <= 50; second++) {
+      setOffset(cluster.replicas.subList(0, 2), driftMillisPerSecond * second);
+      cluster.runForMillis(1_000);
+    }
+    cluster.replicas.subList(2, 2 + stoppedCount).forEach(SimulatedReplica::losePower);
+    cluster.runForMillis(10_000);
+    assertEquals(0, measureLeadMillis(), 100);
+  }
+
   private void restartReplicas(List<SimulatedReplica> replicas, long offsetMillis) {
     cluster.runForMillis(1000);
     for (SimulatedReplica replica : replicas) {

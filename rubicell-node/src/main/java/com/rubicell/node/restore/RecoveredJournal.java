@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * The longest valid log that the surviving copies of one journal give together. Its <em>tail</em>
  * is the entries after the last signed seal.
  */
-final class RecoveredJournal {
+final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   private final int journalId;
   private final ArchivedHistory history;
   private final ArchivedSnapshots snapshots;
@@ -261,6 +261,18 @@ final class RecoveredJournal {
         .mapToLong(replica -> replica.log().getMetadata().anchor().firstIndex())
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Tests the union of the replicas' logs, which has a gap after that of a lagging replica. */
+  @Override
+  public boolean containsRange(long firstIndex, long lastIndex) {
+    return firstIndex > lastIndex
+        || replicas.stream()
+            .filter(replica -> replica.log().getMetadata().anchor().firstIndex() <= firstIndex)
+            .map(replica -> replica.log().getLastBoundary().index())
+            .max(Comparator.naturalOrder())
+            .filter(endIndex -> endIndex >= firstIndex && containsRange(endIndex + 1, lastIndex))
+            .isPresent();
   }
 
   Cut getSignedEnd() {

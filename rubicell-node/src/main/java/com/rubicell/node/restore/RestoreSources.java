@@ -66,9 +66,7 @@ final class RestoreSources {
    */
   List<Long> listMissingSeals(ArchivedHistory history, List<RecoveredJournal> journals)
       throws IOException {
-    return history.listMissingSeals(
-        lastArchivedSeal + 1,
-        journals.stream().map(RecoveredJournal::getFirstRetainedIndex).toList());
+    return history.listMissingSeals(lastArchivedSeal + 1, journals);
   }
 
   void requireNoMissingSeals(List<Long> missingSeals) throws IOException {

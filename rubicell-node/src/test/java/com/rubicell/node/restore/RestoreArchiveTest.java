@@ -8,6 +8,7 @@ import com.rubicell.attestation.VerificationKey;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.FileSource;
@@ -135,6 +136,26 @@ class RestoreArchiveTest extends RestoreFixture {
 
     Files.move(hostArchive, cluster.getHostDirectory(settler).resolve("archive"));
     assertEquals(List.of(), openRestorer().restoreCluster().missingSeals());
+  }
+
+  @Test
+  void refusesAMissingSealAlthoughLaggingReplicasHoldEarlierEntries() throws IOException {
+    Path store = cluster.getDataDirectory(NodeId.parse("settler-0"));
+    publishSeals(store);
+    publishSeals(getArchive().rootDirectory());
+    // This leaves replicas that have a snapshot, and no sealed entry.
+    openRestorer().restoreCluster();
+    Directories.deleteRecursively(store.resolve("seals/1"));
+    Directories.deleteRecursively(getArchive().rootDirectory());
+    for (String node : List.of("dispatch-0", "metering-0-0")) {
+      Directories.deleteRecursively(cluster.getDataDirectory(NodeId.parse(node)));
+    }
+    settings = ClusterDirectory.open(cluster.root()).configuration().getSettings();
+    writeReplica("dispatch-0", dispatchLog.subList(0, 1), 1);
+    writeReplica("metering-0-0", shardLog.subList(0, 1), 1);
+
+    assertFailure("the entries of seal 1", () -> openRestorer().restoreCluster());
+    assertEquals(List.of(1L), openRestorer(getArchive(), true).checkRestore().missingSeals());
   }
 
   @Test

@@ -32,6 +32,12 @@ import java.util.stream.Stream;
  * neither, so it is thrown.
  */
 public final class ArchivedHistory {
+  /** A copy of parts of one journal outside the stores. */
+  public interface RetainedEntries {
+    /** Both indexes are inclusive. */
+    boolean containsRange(long firstIndex, long lastIndex);
+  }
+
   private final List<FileSource> stores;
   private final TrustFile trustFile;
   private final long lastManifestNumber;
@@ -168,28 +174,45 @@ public final class ArchivedHistory {
    * Returns the signed seals from {@code firstSealNumber} that lack a file of entries in every
    * store.
    *
-   * @param firstRetainedIndexes by journal id, the index from which entries have another copy
+   * @param journals the other copies of entries, by journal id
    */
-  public List<Long> listMissingSeals(long firstSealNumber, List<Long> firstRetainedIndexes)
+  public List<Long> listMissingSeals(long firstSealNumber, List<? extends RetainedEntries> journals)
       throws IOException {
     var missingSeals = new ArrayList<Long>();
     long lastSealNumber = lastSignedSeal.map(seal -> seal.seal().number()).orElse(0L);
-    Optional<SealManifest> previous =
-        firstSealNumber > 1 ? findManifest(firstSealNumber - 1, _ -> {}) : Optional.empty();
+    long previousNumber = firstSealNumber - 1;
+    List<Long> previousCuts =
+        previousNumber > 0
+            ? findManifest(previousNumber, _ -> {}).map(SealManifest::cutIndexes).orElse(List.of())
+            : List.of();
     for (long sealNumber = firstSealNumber; sealNumber <= lastSealNumber; sealNumber++) {
-      Optional<SealManifest> manifest = findManifest(sealNumber, _ -> {});
-      List<Long> previousCuts = previous.map(SealManifest::cutIndexes).orElse(List.of());
-      for (int journalId = 0; journalId < firstRetainedIndexes.size(); journalId++) {
-        long firstIndex = 1 + (journalId < previousCuts.size() ? previousCuts.get(journalId) : 0);
-        if (firstIndex < firstRetainedIndexes.get(journalId)
-            && (manifest.isEmpty() || !hasRangeFiles(manifest.get(), journalId))) {
-          missingSeals.add(sealNumber);
-          break;
+      SealManifest manifest = findManifest(sealNumber, _ -> {}).orElse(null);
+      if (manifest == null) {
+        // The next manifest bounds this seal's entries. The last signed seal has one.
+        continue;
+      }
+      boolean isRetained = true;
+      boolean hasFiles = true;
+      for (int journalId = 0; journalId < journals.size(); journalId++) {
+        long firstIndex = getCutIndex(previousCuts, journalId) + 1;
+        long lastIndex = getCutIndex(manifest.cutIndexes(), journalId);
+        if (!journals.get(journalId).containsRange(firstIndex, lastIndex)) {
+          isRetained = false;
+          hasFiles &= hasRangeFiles(manifest, journalId);
         }
       }
-      previous = manifest.isPresent() ? manifest : previous;
+      if (!isRetained) {
+        LongStream.rangeClosed(previousNumber + 1, hasFiles ? sealNumber - 1 : sealNumber)
+            .forEach(missingSeals::add);
+      }
+      previousNumber = sealNumber;
+      previousCuts = manifest.cutIndexes();
     }
     return missingSeals;
+  }
+
+  private static long getCutIndex(List<Long> cutIndexes, int journalId) {
+    return journalId < cutIndexes.size() ? cutIndexes.get(journalId) : 0;
   }
 
   private boolean hasRangeFiles(SealManifest manifest, int journalId) throws IOException {

@@ -6,10 +6,11 @@
 
 **Cause.** `pay-as-instructed` pays each line in full, and assesses only a second's net energy.
 
-**Fix.** `pay-as-instructed/3`, the default, charges whatever a second's lines are worth above its net energy at their best price.
+**Fix.** `pay-as-instructed/3`, the default, charges whatever a second's lines are worth above its net energy at their best price,
+as far as the period's sum of that [exceeds the value of the energy delivered](bug-delivering-fleet-charged-for-reversals.md).
 Refusing such instructions was rejected: a grid operator must be able to reverse at once.
 
-**Cost.** A fleet that follows such reversals is not paid for them either, because its meter cannot show them. An existing cluster
+**Cost.** A fleet that follows such reversals and little else is not paid in full either, because its meter cannot show them. An existing cluster
 keeps `/2` until its administrator publishes `/3`, since auditors pin the ruleset. Earlier verifiers refuse `/3`.
 
 **Test.** `SpanSettlementTest.paysAnIdleFleetNothingForReversalsWithinASecond` and `anIdleFleetNeverProfits`; `PythonVerifierTest`

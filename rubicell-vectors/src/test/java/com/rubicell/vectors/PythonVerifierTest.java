@@ -22,9 +22,10 @@ class PythonVerifierTest {
         .flatMap(name -> Stream.of(name, "spans-" + name, "reversals-" + name));
   }
 
+  /** Few seeds have reversals worth a penny, but 4 and 8 do. */
   @ParameterizedTest(name = "{0}")
   @MethodSource("listVectorNames")
-  @ValueSource(strings = "peak-120-20")
+  @ValueSource(strings = {"peak-120-20", "reversals-4", "reversals-8"})
   void computesTheSameBytesAsTheJavaVerifier(String name, @TempDir Path directory)
       throws IOException {
     List<Path> bundles = VectorWriter.writeVector(name, directory);

@@ -5,8 +5,10 @@ import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
+import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
@@ -103,21 +105,51 @@ class SpanSettlementTest {
   /** The lines are worth 444 and -56 pence, and the meter cannot tell them from no power at all. */
   @Test
   void paysAnIdleFleetNothingForReversalsWithinASecond() throws IOException {
-    Consumer<SyntheticJournals> writer =
-        journals -> {
-          for (int i = 0; i < 20; i++) {
-            long watts = i % 2 == 0 ? 20_000_000 : -20_000_000;
-            journals.appendInstruction(
-                "block-" + i,
-                watts > 0 ? 16_000_000 : 2_000_000,
-                START_MILLIS + 500L * i,
-                new int[] {0, 500},
-                List.of(SyntheticJournals.splitLevels(0, watts, watts)));
-          }
-        };
+    Consumer<SyntheticJournals> writer = journals -> appendReversals(journals, 10);
 
     assertEquals(389, settleJournals(Ruleset.createDefault(2, 60), writer).getFirst().netPence());
     assertEquals(0, settleJournals(Ruleset.createDefault(60), writer).getFirst().netPence());
+  }
+
+  /**
+   * Each second of reversal is worth 38.9 pence, and each steady second 88.9 pence as an export or
+   * -11.1 as an import. The steady seconds are in another window than the reversals.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "delivered export, 2, 20000000, 20000000, 0",
+    "delivered import, 2, -20000000, -20000000, 0",
+    "reversals above the delivered value, 10, 20000000, 20000000, 300",
+    "excess energy, 10, 20000000, 40000000, 300",
+    "waived shortfall, 10, 20000000, 19600000, 302",
+    "half delivered, 2, 20000000, 10000000, 78",
+    "nothing delivered, 2, 20000000, 0, 167",
+    "opposite direction, 2, 20000000, -20000000, 167"
+  })
+  void chargesOnlyReversalsAboveTheDeliveredValue(
+      String name, int reversalSeconds, long steadyWatts, int meteredJoules, long expectedPence)
+      throws IOException {
+    List<Statement> statements =
+        settleJournals(
+            Ruleset.createDefault(60),
+            journals -> {
+              var rating = new BatteryRating(50_000_000, 50_000_000, 200_000_000, "");
+              int batteryIndex =
+                  journals.enrolBatteries("north", 0, 1, START_MILLIS / 1000, rating);
+              appendReversals(journals, reversalSeconds);
+              long price = steadyWatts > 0 ? 16_000_000 : 2_000_000;
+              long steadyIndex =
+                  journals.appendBooking("steady", START_MILLIS + 60_000, steadyWatts, 1, price);
+              var readings = new ReadingBatchBuilder();
+              readings.addReading(batteryIndex, 60, meteredJoules, steadyIndex);
+              journals.advanceTime(START_MILLIS + 61_000);
+              journals.appendReadings(0, PERIOD, readings.encode());
+            });
+
+    assertEquals(
+        expectedPence,
+        statements.getFirst().regions().getFirst().payAsInstructed().nonDeliveryChargePence(),
+        name);
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -256,6 +288,19 @@ class SpanSettlementTest {
             .regions()
             .getFirst()
             .gbBalancing());
+  }
+
+  /** Books 500 ms of 20 MW at 160 GBP/MWh and 500 ms of -20 MW at 20 in each second. */
+  private static void appendReversals(SyntheticJournals journals, int secondCount) {
+    for (int i = 0; i < 2 * secondCount; i++) {
+      long watts = i % 2 == 0 ? 20_000_000 : -20_000_000;
+      journals.appendInstruction(
+          "block-" + i,
+          watts > 0 ? 16_000_000 : 2_000_000,
+          START_MILLIS + 500L * i,
+          new int[] {0, 500},
+          List.of(SyntheticJournals.splitLevels(0, watts, watts)));
+    }
   }
 
   /** Books 36 kW/s from 100.5 s, which stays in force from 150.5 s to 180.2 s. */

@@ -26,6 +26,7 @@ public final class PayAsInstructedAlgorithm {
   private final AmountRounder rounder;
   private long shortfallJoules;
   private BigInteger chargeValue = BigInteger.ZERO;
+  private BigInteger deliveredValue = BigInteger.ZERO;
 
   /** Computes the instructed energy and its amounts, which need no readings. */
   public PayAsInstructedAlgorithm(
@@ -82,9 +83,7 @@ public final class PayAsInstructedAlgorithm {
       assessWindow(start, -1, attributedJoulesBySecond);
     }
     if (ruleset.algorithmVersion() >= 3) {
-      for (InstructedSecond second : instructedSeconds) {
-        chargeValue = chargeValue.add(second.computeReversalValue());
-      }
+      chargeValue = chargeValue.add(computeReversalCharge());
     }
     return new PayAsInstructedResult(
         lines,
@@ -113,6 +112,15 @@ public final class PayAsInstructedAlgorithm {
     return totalJoules.getValue().longValueExact();
   }
 
+  /** No reading shows a reversal, so reversals are paid only up to the period's delivered value. */
+  private BigInteger computeReversalCharge() {
+    return Arrays.stream(instructedSeconds)
+        .map(InstructedSecond::computeReversalValue)
+        .reduce(BigInteger.ZERO, BigInteger::add)
+        .subtract(deliveredValue)
+        .max(BigInteger.ZERO);
+  }
+
   /** Assesses the seconds of one window whose instructed total has the sign {@code direction}. */
   private void assessWindow(int startSecond, int direction, long[] attributedJoulesBySecond) {
     BigInteger instructed = BigInteger.ZERO;
@@ -128,6 +136,7 @@ public final class PayAsInstructedAlgorithm {
     }
     BigInteger shortfall =
         instructed.subtract(BigInteger.valueOf(Math.max(attributed, 0))).max(BigInteger.ZERO);
+    deliveredValue = deliveredValue.add(instructed.subtract(shortfall).multiply(rate));
     BigInteger tolerance = instructed.multiply(BigInteger.valueOf(ruleset.toleranceBp()));
     if (shortfall.multiply(BASIS_POINTS).compareTo(tolerance) > 0) {
       shortfallJoules = Math.addExact(shortfallJoules, shortfall.longValueExact());

@@ -2,6 +2,7 @@ package com.rubicell.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,20 @@ class JournalClockTest {
       long driftMillisPerSecond, int stoppedCount) {
     cluster.replicas.forEach(
         replica -> replica.getJournal().setHostResolver(node -> "host-" + node.index() / 2));
+    driftTwoReplicasAndStopOthers(driftMillisPerSecond, stoppedCount);
+    assertEquals(0, measureLeadMillis(), 100);
+  }
+
+  @Test
+  void twoDriftingHostsAreNotTheMedianAfterTwoOthersStop() {
+    driftTwoReplicasAndStopOthers(-40, 2);
+    double leadMillis = measureLeadMillis();
+    KnownIssue.expectFailure(
+        "two drifting hosts of a bare majority set journal time",
+        () -> assertEquals(0, leadMillis, 100));
+  }
+
+  private void driftTwoReplicasAndStopOthers(long driftMillisPerSecond, int stoppedCount) {
     cluster.runForMillis(1_000);
     for (int second = 1; second <= 50; second++) {
       setOffset(cluster.replicas.subList(0, 2), driftMillisPerSecond * second);
@@ -136,7 +151,6 @@ class JournalClockTest {
     }
     cluster.replicas.subList(2, 2 + stoppedCount).forEach(SimulatedReplica::losePower);
     cluster.runForMillis(10_000);
-    assertEquals(0, measureLeadMillis(), 100);
   }
 
   private void restartReplicas(List<SimulatedReplica> replicas, long offsetMillis) {

@@ -21,4 +21,8 @@ Such an update waits up to 30 s for an api node.
 
 ## Test
 
-`ClusterInitializerTest.formatsAMovedShardUnlessItIsInService`, which covers the new class.
+`ClusterInitializerTest.formatsAMovedShardUnlessItIsInService`, which fails when `JournalChanges`
+finds no changes. It does not cover the command's call of that class.
+
+An initial journal whose majority moves before the first start is still not formatted. That is the expected failure
+`formatsAnInitialJournalThatMovesBeforeItsFirstStart`.

@@ -27,5 +27,5 @@ key must come from the backup.
 
 ## Test
 
-`KeyDirectoryTest` covers the new method, so it could not be run before the fix. The failure itself was seen on a real
-cluster.
+`KeyDirectoryTest`, which fails when `retainKeys` does nothing. It does not cover the settler's call of that method. The
+failure itself was seen on a real cluster.

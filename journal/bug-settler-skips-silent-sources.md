@@ -26,3 +26,7 @@ settler have been down since its start.
 `SettlerReadinessTest.doesNotListStatementsFromTwoEmptyDisks`. The upgrade case needs the previous release, and is not
 in the suite.
 The test's final form was not run against the old code.
+
+An empty mount point still confirms an empty history to a settler whose disk is empty. The expected failure
+`ArchiveErrorTest.doesNotConfirmAnEmptyHistoryFromAnEmptyMountPoint` shows that confirmation. The incomplete listing that
+follows from it was not reproduced on a cluster.

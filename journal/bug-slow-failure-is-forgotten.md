@@ -20,5 +20,5 @@ None.
 
 ## Test
 
-`RetryLoopTest` checks that a failure stays during the next attempt until it is cleared. It does not wait for 60 s, so
-the gaps were seen only on a real cluster.
+`RetryLoopTest` checks that a failure stays during an attempt of 61 s, until it is cleared. It fails with the 60 s expiry
+restored. It waits in real time, because `RetryLoop` has no clock to replace.

@@ -21,3 +21,5 @@ An administrator must create `manifests` in an empty replacement archive.
 ## Test
 
 `SettlerReadinessTest.doesNotArchiveToTheEmptyMountPointOfAReplacedHost`.
+An archive that was never mounted is the expected failure
+`ArchiveErrorTest.doesNotArchiveToAMountPointThatWasNeverMounted`.

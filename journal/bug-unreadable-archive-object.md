@@ -23,3 +23,4 @@ it.
 ## Test
 
 `ArchiveErrorTest`.
+The manifest that is not replaced is its expected failure `repairsAManifestWhoseVersionIsDamaged`.

@@ -19,4 +19,5 @@ Removing an unused shard needs a running cluster.
 
 ## Test
 
-`ClusterInitializerTest.removesOnlyAShardThatIsKnownNotToBeInService`, which covers the new class.
+`ClusterInitializerTest.removesOnlyAShardThatIsKnownNotToBeInService`, which fails when `JournalChanges`
+finds no changes. It does not cover the command's call of that class.

@@ -2,6 +2,7 @@
 
 A model that wrote none of the changes compared the tests, checkers and docs of `da58602` and `a762e83`.
 No Spin model, golden vector or stored fixture was modified.
+A second such model read `ArchiveFaultTest` and `StatementPublicationTest` in their final form.
 
 | Change | Verdict | Action |
 |---|---|---|
@@ -12,8 +13,8 @@ No Spin model, golden vector or stored fixture was modified.
 | `ScheduleChecker` allows extra points within 2 W | Needed for ramps, looser elsewhere | Flat segments are exact, and a constant level has no extra point. |
 | Seeded bugs | The same faults, but `setpoints-before-commit` no longer compiled. | Repaired. It and the other two changed ones are caught. |
 | `GatewayReportTest`, `ReadingRetentionTest` and `HiddenReasonCodeTest` wait 30 to 35 s more for a DISCONNECT, and an invalid message without readings gets a PUBACK | They follow the changed protocol. | None |
-| `ArchiveFaultTest` gets its future-period file from prices | A changed workload, because a gateway holds early readings. It no longer has such a file of a metering shard, which older data may hold. | None |
-| `StatementPublicationTest` forges a manifest's file list too | A changed fault, so that the archive cannot repair it. Same assertions. | None |
+| `ArchiveFaultTest` sets the gateway's clock 3,700 s ahead while it uploads its reading of a future period | As strict: the same reading, faults and assertions, including the metering shard's file of that period. A gateway with a correct clock holds such a reading. | None |
+| `StatementPublicationTest` forges a manifest's file list too | As strict for a diverged settler: the same wrong frontier and assertions. It no longer covers a wrong frontier alone, which a settler repairs if that seal is archived. | `ArchiveErrorTest.repairsAWrongLocalFrontierFromTheArchiveAfterARestart` covers that repair. |
 | `StoredFormatTest` leaves out authority markers | As strict: format 1 has none, and format 2 is added. | None |
 | `BatteryClientTest` advances in 10 ms steps | The same durations and assertions | None |
 | `BatteryHealthTest` (time records), `ReadingRetentionTest` (rating change) | They had required the bugs. | None |

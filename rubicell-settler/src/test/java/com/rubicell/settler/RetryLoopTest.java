@@ -28,6 +28,10 @@ class RetryLoopTest {
       attempts.await();
       assertEquals(Optional.of("the first attempt failed"), loop.findFailure());
 
+      // RetryLoop has no injectable clock, and a slow archive's attempt can exceed one minute.
+      Thread.sleep(Duration.ofSeconds(61));
+      assertEquals(Optional.of("the first attempt failed"), loop.findFailure());
+
       loop.clearFailure();
       assertEquals(Optional.empty(), loop.findFailure());
     } finally {

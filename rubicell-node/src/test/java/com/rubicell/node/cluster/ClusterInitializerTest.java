@@ -14,6 +14,7 @@ import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.signing.KeyDirectory;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,6 +140,20 @@ class ClusterInitializerTest {
     for (NodeId replica : listAddedReplicas()) {
       assertEquals(isInService, Files.notExists(cluster.getDataDirectory(replica)));
     }
+  }
+
+  @Test
+  void formatsAnInitialJournalThatMovesBeforeItsFirstStart() throws Exception {
+    NodeId[] replicas = {NodeId.parse("dispatch-1"), REPLICA};
+    assignHost("127.0.0.2", replicas);
+
+    var changes = JournalChanges.computeChanges(cluster, OptionalInt::empty);
+    List<NodeId> newNodes = ClusterInitializer.writeHostFiles(cluster, changes.unusedReplicas());
+
+    assertEquals(List.of(replicas), newNodes);
+    KnownIssue.expectFailure(
+        "an initial journal whose majority moves before the first start is not formatted",
+        () -> assertTrue(newNodes.stream().map(cluster::getDataDirectory).allMatch(Files::exists)));
   }
 
   private NodeId[] listAddedReplicas() {

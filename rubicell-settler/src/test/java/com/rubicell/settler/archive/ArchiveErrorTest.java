@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.attestation.MerkleFrontier;
+import com.rubicell.protocol.Digest;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -114,6 +117,81 @@ class ArchiveErrorTest {
   }
 
   @Test
+  void repairsAWrongLocalFrontierFromTheArchiveAfterARestart() throws IOException {
+    SealManifest expected = store.catalog.getManifest(3);
+    var falsified =
+        new SealManifest(
+            expected.sealNumber(),
+            expected.cutIndexes(),
+            expected.startFrontier(),
+            new MerkleFrontier(1, List.of(Digest.ZERO)).format(),
+            expected.checkpoint(),
+            expected.files(),
+            expected.statements(),
+            expected.correctedPeriods());
+    store.catalog.adoptManifest(ManifestFiles.encodeManifest(falsified));
+    var restarted = new TestStore(store.directory, archive, NO_PEERS);
+    assertEquals(falsified, restarted.catalog.getManifest(3));
+
+    restarted.archiveAllSeals();
+
+    assertEquals(expected, restarted.catalog.getManifest(3));
+  }
+
+  @Test
+  void repairsAManifestWhoseVersionIsDamaged() throws IOException {
+    Path file = objects.resolvePath(FIRST_MANIFEST);
+    String expected = Files.readString(file);
+    Files.writeString(file, expected.replace("\"format_version\":2", "\"format_version\":3"));
+
+    try {
+      store.checkWholeArchive();
+    } catch (ManifestFiles.UnknownVersionException _) {
+      // The content of the file decides the result.
+    }
+
+    String actual = Files.readString(file);
+    KnownIssue.expectFailure(
+        "a manifest whose format_version is damaged is not repaired",
+        () -> assertEquals(expected, actual));
+  }
+
+  @Test
+  void doesNotArchiveToAMountPointThatWasNeverMounted(@TempDir Path mountPoint) throws IOException {
+    TestStore newStore = createEmptyStore(mountPoint, NO_PEERS);
+    newStore.completeNextSeal(10);
+
+    try {
+      newStore.archiveAllSeals();
+    } catch (IOException _) {
+      // A missing mount should be reported as an outage.
+    }
+
+    KnownIssue.expectFailure(
+        "an archive directory that was never mounted is taken for a new archive",
+        () -> assertFalse(Files.exists(mountPoint.resolve(FIRST_MANIFEST))));
+  }
+
+  /** A settler that reaches a majority answers listings once its last seal is confirmed. */
+  @Test
+  void doesNotConfirmAnEmptyHistoryFromAnEmptyMountPoint(@TempDir Path mountPoint)
+      throws IOException {
+    TestStore replacement =
+        createEmptyStore(
+            mountPoint,
+            path -> {
+              throw new IOException("one peer lacks " + path + ", and the other does not answer");
+            });
+
+    boolean isConfirmed = replacement.storage.fetcher().fetchAllManifests();
+
+    assertEquals(0, replacement.catalog.getLastCompleteSeal());
+    KnownIssue.expectFailure(
+        "two settlers with empty disks and an unmounted archive omit published statements",
+        () -> assertFalse(isConfirmed));
+  }
+
+  @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void failsWithoutFurtherCallsWhileTheArchiveHangs() throws Exception {
     var limited = new TimeoutArchive(archive, Duration.ofMillis(200));
@@ -132,6 +210,13 @@ class ArchiveErrorTest {
         Thread.sleep(10);
       }
     }
+  }
+
+  private TestStore createEmptyStore(Path mountPoint, FileSource peers) throws IOException {
+    Archive unmountedArchive =
+        new ArchiveConfiguration(mountPoint.toString(), null, null, null, null, null)
+            .createSettlerArchive(directory, /* hasArchivedSeals= */ () -> false);
+    return new TestStore(directory.resolve("empty-store"), unmountedArchive, peers);
   }
 
   private final class FaultyArchive implements Archive {

@@ -3,6 +3,7 @@ package com.rubicell.system;
 import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -23,6 +24,7 @@ import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.testkit.ExternalPrograms;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.net.Socket;
@@ -298,6 +300,24 @@ class OperatorApiTest {
     String detail =
         post(administrator, "/v1/revisions", "{\"period\": 7}", 400).get("detail").asText();
     assertTrue(detail.contains("period"), detail);
+  }
+
+  @Test
+  void reportsARevocationOfANameThatWasNeverIssued() throws Exception {
+    CommandResult result =
+        TestCluster.runCommand(cluster, "certificate", "revoke", "operator:mistyped");
+    KnownIssue.expectFailure(
+        "revoking a mistyped name reports success", () -> assertNotEquals(0, result.exitStatus()));
+  }
+
+  @Test
+  void refusesToRenewARevokedCertificate() throws Exception {
+    Path credentials = TestCluster.issueBatteryCredentials(cluster, "withdrawn");
+    TestCluster.runCommand(cluster, "certificate", "revoke", "battery:withdrawn").requireSuccess();
+    CommandResult result = TestCluster.runCommand(cluster, "certificate", "renew", credentials);
+    KnownIssue.expectFailure(
+        "certificate renew admits a revoked identity",
+        () -> assertNotEquals(0, result.exitStatus()));
   }
 
   @Test

@@ -15,4 +15,4 @@ cannot be known to be current.
 **Cost.** A hub that alternates a slot between disjoint sets of batteries, with unacknowledged readings, is not detected.
 
 **Tests.** `HubResendTest.attachesNoBatteryThatTheHubDidNotName`, `restartedGatewayIgnoresTheSlotsOfAHalfOpenConnection` and
-`doesNotCompareTheSlotsOfTwoClientsOfAHub`.
+`doesNotCompareTheSlotsOfConcurrentConnectionsWithOneClientId`. `detectsSlotsThatAlternateBetweenDisjointSetsOfBatteries` is expected to fail.

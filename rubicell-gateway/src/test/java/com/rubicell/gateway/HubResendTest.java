@@ -213,7 +213,7 @@ class HubResendTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"first, second", "'', ''", "hub, hub"})
+  @CsvSource({"first, second", "'', ''"})
   void doesNotCompareTheSlotsOfTwoClientsOfAHub(String firstId, String secondId) {
     fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
     clientId = firstId;
@@ -223,6 +223,32 @@ class HubResendTest {
     clientId = firstId;
 
     reconnectHub("b2", "b3").expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void doesNotCompareTheSlotsOfConcurrentConnectionsWithOneClientId() {
+    fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
+    Gateway secondGateway = fixture.startSecondGateway();
+    JsonClient first = connectHub();
+    attachBatteries(first, "b2", "b3");
+    gateway = secondGateway;
+    attachBatteries(connectHub(), "b5", "b6");
+    first.runSeconds(2);
+    reportAndDisconnect(first);
+    gateway = fixture.gateway;
+
+    reconnectHub("b2", "b3").expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void detectsSlotsThatAlternateBetweenDisjointSetsOfBatteries() {
+    fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
+    runConnection("b2", "b3");
+    runConnection("b5", "b6");
+
+    KnownIssue.expectFailure(
+        "a slot that alternates between disjoint sets of batteries goes undetected",
+        () -> assertResendIsWithheld("b2", "b3"));
   }
 
   @Test

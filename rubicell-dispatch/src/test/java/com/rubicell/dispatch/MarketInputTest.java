@@ -141,6 +141,25 @@ class MarketInputTest {
   }
 
   @Test
+  void fixedPricesCarryForwardInPlaceOfRefusedOnes() {
+    startGbBalancing();
+    long peakPeriod = getCurrentPeriod() + 3;
+    bookPeriod(peakPeriod + 1);
+
+    fixture.appendEntry(createPrices(peakPeriod, 500));
+    assertEquals(
+        Result.FIXED_BY_INSTRUCTION,
+        getResult(fixture.appendEntry(createPrices(peakPeriod + 1, 121))));
+
+    assertEquals(
+        List.of(500L, 120L, 120L),
+        List.of(
+            findOfferPrice(peakPeriod),
+            findOfferPrice(peakPeriod + 1),
+            findOfferPrice(peakPeriod + 2)));
+  }
+
+  @Test
   void aCancelledBookingFixesTheRulesetThatBillsIt() {
     long period = getCurrentPeriod() + 5;
     importPrices(period);

@@ -71,9 +71,11 @@ public final class ImportPlan {
               result,
               previous.map(ImportPlan::listPrices).orElse(List.of()),
               listPrices(prices));
-      // Only imported prices carry forward, so those that repeat carried ones need an entry too.
-      if (needsEntry || (isEqual && !isImported && period >= currentPeriod)) {
+      if (needsEntry) {
         accepted.add(prices);
+      } else if (!isImported && period >= currentPeriod) {
+        // Only imported prices carry forward, and an earlier period's must end at this row.
+        previous.ifPresent(accepted::add);
       }
     }
     if (!accepted.isEmpty()) {

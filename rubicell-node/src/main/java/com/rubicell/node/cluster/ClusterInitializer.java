@@ -3,6 +3,7 @@ package com.rubicell.node.cluster;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.Topology;
+import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
@@ -23,6 +24,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Creates a cluster directory, and extends it when the topology gains nodes. */
 public final class ClusterInitializer {
@@ -90,11 +93,18 @@ public final class ClusterInitializer {
         topology -> topology.getNodes().forEach(node -> createdNodes.add(node.toString())));
     List<NodeId> nodes = directory.getTopology().getNodes();
     var signingKeys = new NodeSigningKeys(directory);
+    List<NodeId> movedNodes =
+        nodes.stream()
+            .filter(
+                node ->
+                    !JournalChanges.hasSameHost(
+                        previous.orElse(directory.getTopology()), directory.getTopology(), node))
+            .toList();
+    boolean revertsEdit = returnsMajority(directory, movedNodes);
     List<NodeId> newNodes = new ArrayList<>();
     for (NodeId node : nodes) {
       boolean isFirstDirectory = createdNodes.add(node.toString());
-      if (!JournalChanges.hasSameHost(
-              previous.orElse(directory.getTopology()), directory.getTopology(), node)
+      if ((movedNodes.contains(node) && (!revertsEdit || unusedReplicas.contains(node)))
           || !hasCredentials(directory, node)) {
         writeNodeDirectory(
             directory,
@@ -127,6 +137,25 @@ public final class ClusterInitializer {
       enableRenewal(directory);
     }
     return newNodes;
+  }
+
+  /**
+   * Returns whether most replicas of a journal return to directories that they had. Emptying those
+   * would end the journal, so the update reverts an edit, and each returning node keeps its
+   * directory.
+   */
+  private static boolean returnsMajority(ClusterDirectory directory, List<NodeId> movedNodes) {
+    ClusterSettings settings = directory.configuration().getSettings();
+    List<NodeId> returningReplicas =
+        movedNodes.stream()
+            .filter(node -> isReplica(node) && hasCredentials(directory, node))
+            .toList();
+    return Stream.concat(
+            Stream.of(settings.getDispatchReplicas()),
+            IntStream.range(0, ShardAddition.MAX_SHARD_COUNT)
+                .mapToObj(settings::getMeteringReplicas))
+        .anyMatch(
+            group -> 2 * group.stream().filter(returningReplicas::contains).count() > group.size());
   }
 
   private static void writeNodeDirectory(

@@ -80,6 +80,28 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void keepsTheDirectoriesWhenAnEditOfAMajorityIsReverted() throws IOException {
+    NodeId[] nodes = cluster.getTopology().getNodes().toArray(NodeId[]::new);
+    Path dataFile = Files.createFile(cluster.getDataDirectory(REPLICA).resolve("entries"));
+
+    moveNodes("127.0.0.2", nodes);
+    moveNodes(LocalTopology.HOST, nodes);
+
+    assertTrue(Files.exists(dataFile));
+  }
+
+  @Test
+  void keepsTheFormattedDisksOfAShardThatIsAddedAgain() throws IOException {
+    for (String host : List.of("127.0.0.2", "", "127.0.0.2")) {
+      moveNodes(host, listAddedReplicas());
+    }
+
+    for (NodeId replica : listAddedReplicas()) {
+      assertTrue(Files.exists(cluster.getDataDirectory(replica)));
+    }
+  }
+
+  @Test
   void completesAnUpdateThatFailed() throws IOException {
     NodeId api = NodeId.parse("api-1");
     assignHost("127.0.0.2", api);

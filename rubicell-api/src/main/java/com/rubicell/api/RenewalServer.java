@@ -8,6 +8,7 @@ import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.security.Pem;
+import com.rubicell.security.Revocations;
 import com.rubicell.security.SigningRequests;
 import com.rubicell.transport.NodeContext;
 import io.vertx.core.Vertx;
@@ -44,6 +45,7 @@ public final class RenewalServer {
 
   private final DispatchAccess access;
   private final CertificateAuthority authority;
+  private final Revocations revocations;
   private final RenewalRecords records;
   private final Vertx vertx = HttpListeners.createVertx();
   private final ApiServer authenticator;
@@ -54,6 +56,7 @@ public final class RenewalServer {
       throws IOException {
     this.access = access;
     authority = CertificateAuthority.load(directory);
+    revocations = node.getRevocations();
     records = new RenewalRecords(Files.createDirectories(directory.resolve("issued")));
     authenticator = new ApiServer(node, new CallerLimits(vertx), hasLoadedRevocations);
   }
@@ -155,9 +158,33 @@ public final class RenewalServer {
     var previous =
         CertificateSummary.fromCertificate(
             Identity.getPeerCertificate(request.getRouting().request().sslSession()));
-    X509Certificate renewed = authority.renewCertificate(previous, parsePublicKey(request));
+    X509Certificate renewed =
+        issueRenewal(authority, revocations, previous, parsePublicKey(request));
     records.addCertificate(CertificateSummary.fromCertificate(renewed));
     return Pem.encodePkcs7(List.of(renewed));
+  }
+
+  /**
+   * Throws instead of returning a revoked certificate, with which the device would replace its
+   * valid one. A revoked serial number also covers the renewals of other certificates of its
+   * generation.
+   */
+  static X509Certificate issueRenewal(
+      CertificateAuthority authority,
+      Revocations revocations,
+      CertificateSummary previous,
+      PublicKey publicKey) {
+    X509Certificate renewed = authority.renewCertificate(previous, publicKey);
+    if (revocations.findRefusal(renewed).isPresent()) {
+      throw new ApiException(
+          403,
+          "forbidden",
+          "a revocation covers the renewals of serial number "
+              + previous.serialNumber().toString(16)
+              + "; an administrator must issue a new certificate to "
+              + previous.identity());
+    }
+    return renewed;
   }
 
   /** Accepts base64 with or without PEM's boundary lines. */

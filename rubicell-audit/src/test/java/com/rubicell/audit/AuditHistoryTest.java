@@ -8,6 +8,7 @@ import com.rubicell.audit.Alarm.Kind;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,22 @@ class AuditHistoryTest {
 
   @Test
   void readsAStateWithoutReceiptDigests(@TempDir Path root) throws IOException {
+    assertEquals(history.createSnapshot(), loadLegacyState(root));
+  }
+
+  @Test
+  void comparesAPeriodThatAnEarlierReleaseVerifiedWithoutReceipts(@TempDir Path root)
+      throws IOException {
+    ReceiptCheck check = loadLegacyState(root).periods().get(PERIOD).receipts();
+    var receipts = new ReceiptIndex(List.of(Files.createFile(root.resolve("receipts.jsonl"))));
+
+    KnownIssue.expectFailure(
+        "audit --receipts skips periods that an earlier release verified without receipts",
+        () -> assertTrue(check.needsComparison(receipts)));
+  }
+
+  /** Writes and reads a state file whose only period has no receipts and no receipts_digest. */
+  private static AuditHistory.Snapshot loadLegacyState(Path root) throws IOException {
     try (var directory = new StateDirectory(root)) {
       Files.writeString(
           root.resolve("state.json"),
@@ -82,8 +99,7 @@ class AuditHistoryTest {
     "periods":{"1000":{"seal":1,"digests":["a"],"net_pence":"5","receipts":
      {"after_index":0,"last_index":0,"receipt_count":0,"mismatches":[],"without_receipt":[]}}}}
    """);
-
-      assertEquals(history.createSnapshot(), directory.readHistory().createSnapshot());
+      return directory.readHistory().createSnapshot();
     }
   }
 

@@ -32,6 +32,8 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - The gap procedure may need signing keys that a rotation deleted.
 - A restore from an old archive keeps the journal's `ArchiveProgress`, so replicas may delete entries that the archive lacks.
 - A second restore before any node has run may repeat an exclusion after its `include`.
+- After a restore into an empty archive, nothing may be archived until `manifests` exists.
+- `rotate-key` between an edit of the hosts and `cluster update` may leave the current key behind.
 - No node checks that a bucket honours `If-None-Match`.
 - `--safe-to-stop` counts a peer with under 512 MiB free.
 
@@ -40,6 +42,8 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - Under `gb-balancing/2`, parameters may be changeable under a cancelled booking that is billed.
 - In one file, a system price without `createdDateTime` loses to a dated one, although the documents say that it always applies.
 - Java refuses a trust file with U+00A0 at its line ends, and Python accepts it. Seen once.
+- An `invoice` between a seal's revision 0 and its corrections may differ from the later `previous_pence`.
+- A listing from a majority that lacks the newest revision may raise a false `fork` alarm.
 - `export` may never progress below about 1.1 Mbit/s (`BundleDownloader`).
 
 ## Clients and certificates

@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.span.SpanState;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -73,6 +74,13 @@ class CarriedStateTest {
       }
     }
     assertEquals(40, state.listOpenSpans().size());
+  }
+
+  @Test
+  void hourLongInstructionsDoNotFillTheLimitUnderGbBalancing() {
+    KnownIssue.expectFailure(
+        "long fleet-wide instructions at the peak rate reach the size limit",
+        () -> displacedInstructionsDoNotFillTheLimitUnderTheSpanRule(true, 2 * PERIOD_MILLIS, 4));
   }
 
   private Instruction createInstruction(int durationMillis, List<RegionSplit> regions) {

@@ -1,0 +1,16 @@
+# What the fixes of format version 3 cost
+
+`bin/rubicell bench --workload stress --duration-s 30 --seed 11`, with 180,000 TLS connections on an idle 32-core AMD EPYC machine.
+The commits ran alternately. No run had a violation or a refusal, and every acknowledged reading was counted.
+
+| Measure | `da58602` | `d5a0f55` |
+|---|---|---|
+| Acknowledgement p50, ms | 7.4, 8.4, 7.2 | 7.8, 8.7, 7.7 |
+| Acknowledgement p99, ms | 36, 31, 46 | 36, 40, 35 |
+| Acknowledgement maximum, ms | 119, 185, 148 | 93, 106, 91 |
+| Delivery p99, ms | 352, 397, 332 | 328, 419, 271 |
+| Server cores | 7.6, 8.0, 7.4 | 7.9, 8.2, 7.8 |
+| Non-delivery charge, % | 3.9, 4.6, 3.2 | 10.9, 4.2, 5.4 |
+
+An earlier comparison found a fault. `6ad1075` had charges of 22.8, 15.1 and 24.4%, against 8.4, 6.6 and 3.7% for `da58602`, because the first
+form of `pay-as-instructed/3` charged for reversals that the fleet had delivered. `73edddb` corrected that. The run with 10.9% was not traced.

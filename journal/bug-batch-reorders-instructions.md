@@ -12,7 +12,5 @@
 - **Rejected.** A position in the batch, counted by the leader, is smaller. A new leader would not know which positions were answered.
 - **Cost.** The submission message gains a list in format version 3: up to 1.3 MB for a batch of 200 with ids of 64 characters. A request
   other than a cease may wait beyond its own timeout for a held predecessor, and a cycle takes 3 s instead of 100 ms.
-- **Remains.** Outside a batch, `after` names one id. If that resubmits a decided request of the last 5 s, and the request before it has not
-  reached the leader at all, nothing holds the successor. Issue times then decide, unless they are equal. The leader cannot tell this from the
-  second api node's copy, and waiting for that would hold ceases behind requests that never arrive.
+- **Remained.** A chain through a recent resubmission: see `bug-request-overtakes-through-resubmission.md`.
 - **Tests.** `SubmissionOrderTest`, `OrderedSubmissionTest`, `InstructionBatchTest`.

@@ -10,6 +10,6 @@
   that it does not follow, with an overtake if an issue time is equal. Projected spans count towards a turn, and the count spans requests.
 - **Failed attempt.** Yielding for 50 microseconds after each booking left the cease at 0.61 s on a loaded machine. Each step of a commit
   and its barrier can then wait for another booking, so the pause now grows with the spans that were projected.
-- **Cost.** A batch of bookings over a long schedule takes longer by those pauses. Instructions that a cease passes are refused `out_of_order`. A cease that names a queued instruction as `after` still waits for it.
+- **Cost.** A batch of bookings over a long schedule takes longer by those pauses. Instructions that a cease passes are refused `out_of_order`. `bug-cease-held-by-own-caller.md` continues this.
 - **Tests.** `SubmissionOrderTest.acceptsACeaseBeyondTheLimitOfUnansweredInstructions` and `acceptsACeaseWhileTheJournalIsOverloaded`,
   `BookedEnergyTest.answersAQueryDuringABatchOfAmendments`.

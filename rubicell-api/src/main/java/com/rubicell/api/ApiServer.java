@@ -117,7 +117,7 @@ public final class ApiServer {
       throw new ApiException(403, "forbidden", refusal.get());
     }
     // Only now, because a revoked certificate shares its identity with its replacement.
-    limits.checkRequestRate(certificate.identity());
+    limits.checkRequestRate(certificate.identity(), routing, endpoint);
     ApiRequest.setCertificate(routing, certificate);
     return certificate.identity();
   }

@@ -1,11 +1,14 @@
 package com.rubicell.api;
 
+import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
 import io.vertx.core.Vertx;
+import io.vertx.ext.web.RoutingContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -15,6 +18,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class CallerLimits {
   static final int MAX_CONNECTIONS = 256;
   static final int MAX_REQUESTS_PER_SECOND = 2000;
+
+  private static final String REFUSAL_KEY = "rateRefusal";
+  private static final Set<String> STOP_PATHS =
+      Set.of(
+          InstructionRoutes.SUBMISSION_PATH,
+          InstructionRoutes.BATCH_PATH,
+          InstructionRoutes.CONSOLE_CEASE_PATH);
 
   private final Map<Identity, Integer> connectionCounts = new ConcurrentHashMap<>();
   private final Map<Identity, Integer> requestCounts = new HashMap<>();
@@ -40,12 +50,30 @@ public final class CallerLimits {
         .toList();
   }
 
-  public void checkRequestRate(Identity caller) {
+  /**
+   * Counts a request, and throws if it exceeds the rate limit. If its body may hold a cease or
+   * cancellation, that is left to {@link #checkDeferredRefusal}.
+   */
+  public void checkRequestRate(
+      Identity caller, RoutingContext routing, ApiRouter.Endpoint endpoint) {
     if (requestCounts.merge(caller, 1, Integer::sum) > MAX_REQUESTS_PER_SECOND) {
-      throw new ApiException(
-          429,
-          "overloaded",
-          caller + " sent more than " + MAX_REQUESTS_PER_SECOND + " requests in one second");
+      var refusal =
+          new ApiException(
+              429,
+              "overloaded",
+              caller + " sent more than " + MAX_REQUESTS_PER_SECOND + " requests in one second");
+      if (!STOP_PATHS.contains(endpoint.path())) {
+        throw refusal;
+      }
+      routing.put(REFUSAL_KEY, refusal);
+    }
+  }
+
+  /** Throws if the request exceeded the rate limit. */
+  public static void checkDeferredRefusal(RoutingContext routing) {
+    ApiException refusal = routing.get(REFUSAL_KEY);
+    if (refusal != null) {
+      throw refusal;
     }
   }
 }

@@ -4,6 +4,8 @@ import com.rubicell.security.Credentials;
 import com.rubicell.security.Pem;
 import com.rubicell.security.TlsProvider;
 import com.rubicell.transport.NodeContext;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -57,9 +59,8 @@ public final class HttpListeners {
       Handler<HttpServerRequest> requestHandler)
       throws IOException, InterruptedException {
     HttpServer server =
-        vertx
-            .createHttpServer(
-                optionsFactory.apply(node.getTlsProvider().map(TlsProvider::getCredentials)))
+        createServer(
+                vertx, optionsFactory.apply(node.getTlsProvider().map(TlsProvider::getCredentials)))
             .connectionHandler(connectionHandler)
             .requestHandler(requestHandler);
     node.getTlsProvider()
@@ -88,6 +89,40 @@ public final class HttpListeners {
                 .toCompletableFuture()
                 .completeOnTimeout(null, 2, TimeUnit.SECONDS)
                 .join());
+  }
+
+  static HttpServer createServer(Vertx vertx, HttpServerOptions options) {
+    return vertx
+        .createHttpServer(options)
+        .invalidRequestHandler(HttpListeners::refuseUndecodableRequest);
+  }
+
+  private static void refuseUndecodableRequest(HttpServerRequest request) {
+    ApiException problem =
+        switch (request.decoderResult().cause()) {
+          case TooLongHttpLineException _ ->
+              new ApiException(
+                  414,
+                  "invalid",
+                  "the request line exceeds the limit of "
+                      + HttpServerOptions.DEFAULT_MAX_INITIAL_LINE_LENGTH
+                      + " bytes");
+          case TooLongHttpHeaderException _ ->
+              new ApiException(
+                  431,
+                  "invalid",
+                  "the headers exceed the limit of "
+                      + HttpServerOptions.DEFAULT_MAX_HEADER_SIZE
+                      + " bytes");
+          default -> ApiException.createInvalid("the request line or a header is malformed");
+        };
+    request
+        .response()
+        .setStatusCode(problem.getStatus())
+        .putHeader("content-type", "application/problem+json")
+        .putHeader("connection", "close")
+        .end(problem.toProblem() + "\n")
+        .onComplete(_ -> request.connection().close());
   }
 
   public static HttpServerOptions createOptions(

@@ -1,7 +1,6 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
-import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.function.Predicate;
  */
 final class HeldSubmissions {
   private final LeaderLog log;
+  private final Predicate<String> isDecided;
   private final Runnable timeoutListener;
   private final Map<String, Item> heldById = new TreeMap<>();
   private final Map<String, Set<Item>> itemsByAwaitedId = new TreeMap<>();
@@ -39,8 +39,9 @@ final class HeldSubmissions {
   }
 
   /** {@code timeoutListener} runs after a timeout, which may have released submissions. */
-  HeldSubmissions(LeaderLog log, Runnable timeoutListener) {
+  HeldSubmissions(LeaderLog log, Predicate<String> isDecided, Runnable timeoutListener) {
     this.log = log;
+    this.isDecided = isDecided;
     this.timeoutListener = timeoutListener;
   }
 
@@ -80,10 +81,11 @@ final class HeldSubmissions {
   private boolean hasTimedOut(Submit submission, String awaitedId) {
     if (submission.precedingIds().contains(awaitedId)) {
       // A missing element of the batch is being resent, or was refused for overload.
-      return submission.isStop() && !isHeld(awaitedId);
+      return isHeld(awaitedId)
+          ? submission.isCease() && isDecided.test(awaitedId)
+          : submission.isStop();
     }
-    return !isHeld(awaitedId)
-        || (submission.instruction() instanceof InstructionRequest request && request.isCease());
+    return !isHeld(awaitedId) || submission.isCease();
   }
 
   /** Releases a held item, after the held elements that precede it in its batch. */

@@ -27,6 +27,8 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -82,8 +84,15 @@ public final class InstructionProcessor {
     return appended.findIndex(instructionId) > 0;
   }
 
-  /** Decides a submission unless its id is decided, and answers it. */
-  Cost processSubmission(Submit submission, long timeMillis, Consumer<DispatchReply> responder) {
+  /**
+   * Decides a submission unless its id is decided, and answers it. {@code predecessorIds} may add
+   * ids to those that it names.
+   */
+  Cost processSubmission(
+      Submit submission,
+      Set<String> predecessorIds,
+      long timeMillis,
+      Consumer<DispatchReply> responder) {
     OperatorRequest request = submission.instruction();
     String instructionId = request.instructionId();
     Digest requestDigest = request.computeDigest();
@@ -97,7 +106,7 @@ public final class InstructionProcessor {
       }
       var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);
       DispatchEntry entry = decision.createEntry();
-      index = appendDecision(submission, entry, timeMillis);
+      index = appendDecision(submission, predecessorIds, entry, timeMillis);
       long setpointCount =
           entry
               .findInstruction()
@@ -144,11 +153,12 @@ public final class InstructionProcessor {
         .filter(cease.computeDigest()::equals);
   }
 
-  private long appendDecision(Submit submission, DispatchEntry entry, long timeMillis) {
+  private long appendDecision(
+      Submit submission, Set<String> predecessorIds, DispatchEntry entry, long timeMillis) {
     Instruction instruction = entry.findInstruction().orElse(null);
     int[] regionIndexes = instruction == null ? new int[0] : instruction.getRegionIndexes();
     context.market().prepareDecision(entry, timeMillis);
-    journalOvertakes(submission, regionIndexes, timeMillis);
+    journalOvertakes(submission, predecessorIds, regionIndexes, timeMillis);
     long index =
         appended.appendDecision(submission.instruction().instructionId(), entry, timeMillis);
     if (instruction != null) {
@@ -161,9 +171,12 @@ public final class InstructionProcessor {
   }
 
   /** Journals each predecessor that has no entry yet, or was itself decided ahead of one. */
-  private void journalOvertakes(Submit submission, int[] regionIndexes, long timeMillis) {
+  private void journalOvertakes(
+      Submit submission, Set<String> predecessorIds, int[] regionIndexes, long timeMillis) {
     OperatorRequest request = submission.instruction();
-    for (String id : submission.collectPredecessorIds().reversed()) {
+    SequencedSet<String> ids = submission.collectPredecessorIds();
+    ids.addAll(predecessorIds);
+    for (String id : ids.reversed()) {
       boolean hasOvertake =
           appended.getSchedule().getIssueOrder().hasOvertake(id, request.issuedAtMillis());
       if (hasOvertake || !hasEntry(id)) {

@@ -3,13 +3,14 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.model.dispatch.CancellationRequest;
+import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class SubmissionQueue {
 
   private static final long RETRY_DELAY_NANOS = 5_000_000;
 
-  /** A cease or cancellation waits this long for ready submissions that it does not follow. */
+  /** A cease or cancellation waits this long for the ready submissions that it may pass. */
   private static final long MAX_STOP_DELAY_NANOS = 100_000_000;
 
   private final LeaderLog log;
@@ -40,6 +41,7 @@ final class SubmissionQueue {
   private final ArrayDeque<Item> readyItems = new ArrayDeque<>();
   private final Set<String> readyIds = new TreeSet<>();
   private final HeldSubmissions held;
+  private final PredecessorHistory history;
 
   /** The ids that were recently answered without an entry. */
   private final Set<String> unknownOutcomeIds = new TreeSet<>();
@@ -78,7 +80,8 @@ final class SubmissionQueue {
     this.fleetChanges = fleetChanges;
     this.log = log;
     this.processor = processor;
-    held = new HeldSubmissions(log, this::processItems);
+    held = new HeldSubmissions(log, processor::hasEntry, this::processItems);
+    history = new PredecessorHistory(log);
   }
 
   /**
@@ -103,19 +106,22 @@ final class SubmissionQueue {
     String instructionId = submission.instruction().instructionId();
     Set<String> awaitedIds = submission.collectPredecessorIds();
     if (processor.hasEntry(instructionId)) {
-      processor.processSubmission(submission, log.getTimeMillis(), responder);
-      // What follows a resubmission also follows its predecessors. A recent one is usually a second
-      // copy, whose missing predecessor will never arrive.
-      boolean isRecent =
-          log.getTimeMillis() - submission.instruction().issuedAtMillis()
-              <= InstructionProcessor.MAX_AGE_MILLIS;
-      awaitedIds.removeIf(id -> isRecent ? !held.isHeld(id) : isOrdered(id));
+      processor.processSubmission(submission, Set.of(), log.getTimeMillis(), responder);
+      // What follows a resubmission also follows its predecessors. One that the id has already
+      // awaited marks a late copy of the first submission, and may never arrive.
+      Predicate<String> isAbandoned =
+          id -> !held.isHeld(id) && history.hasAwaited(instructionId, id);
+      Set<String> undecidedIds = history.collectPredecessorIds(submission);
+      undecidedIds.removeIf(isAbandoned.or(processor::hasEntry));
+      history.recordResubmission(instructionId, undecidedIds);
+      awaitedIds.removeIf(isAbandoned.or(this::isOrdered));
       if (!awaitedIds.isEmpty()) {
         held.addSubmission(submission, awaitedIds, () -> {});
       }
       return;
     }
     awaitedIds.removeIf(id -> readyIds.contains(instructionId) || isOrdered(id));
+    history.recordWait(instructionId, awaitedIds);
     held.addSubmission(
         submission, awaitedIds, () -> addReadyItem(new Item(submission, precondition, responder)));
     processItems();
@@ -145,18 +151,14 @@ final class SubmissionQueue {
       return;
     }
     Submit submission = stop.submission;
-    if (!log.canAppend()
-        || submission.collectPredecessorIds().stream().anyMatch(readyIds::contains)
-        || (submission.instruction() instanceof CancellationRequest request
-            && (readyIds.contains(request.targetId()) || expeditedLevelCount >= LEVELS_PER_TURN))) {
+    if (!log.canAppend() || !mayPassQueue(stop)) {
       log.schedule(RETRY_DELAY_NANOS, () -> expediteStop(stop));
       return;
     }
     // An overtake of the last instruction of equal issue time makes all of them out of order.
     // An id is decided at its first copy.
-    List<String> precedingIds = new ArrayList<>(submission.precedingIds());
-    readyItems.stream()
-        .takeWhile(item -> !item.equals(stop))
+    Set<String> predecessorIds = history.collectPredecessorIds(submission);
+    streamItemsBefore(stop)
         .filter(
             item ->
                 !item.submission.isStop()
@@ -166,25 +168,67 @@ final class SubmissionQueue {
         .distinct()
         .filter(id -> !processor.hasEntry(id))
         .reduce((_, last) -> last)
-        .ifPresent(precedingIds::add);
+        .ifPresent(predecessorIds::add);
     readyItems.remove(stop);
     long earlierLevelCount = turnLevelCount;
-    processItem(
-        stop, submission.withPredecessors(submission.afterId(), precedingIds), log.getTimeMillis());
+    processItem(stop, predecessorIds, log.getTimeMillis());
     long levelCount = turnLevelCount - earlierLevelCount;
     expeditedLevelCount += levelCount;
     log.schedule(
         expeditedLevelCount * PAUSE_NANOS_PER_LEVEL, () -> expeditedLevelCount -= levelCount);
   }
 
-  private void processItem(Item item, Submit submission, long timeMillis) {
+  private boolean mayPassQueue(Item stop) {
+    Submit submission = stop.submission;
+    boolean followsQueuedItem =
+        history.collectPredecessorIds(submission).stream().anyMatch(readyIds::contains);
+    return switch (submission.instruction()) {
+      case CancellationRequest request ->
+          !followsQueuedItem
+              && !readyIds.contains(request.targetId())
+              && expeditedLevelCount < LEVELS_PER_TURN;
+      // A cease that it passed would be out of order, although that may start sooner.
+      case InstructionRequest request
+          when request.startAtMillis().orElse(0L) > log.getTimeMillis() ->
+          !followsQueuedItem
+              && streamItemsBefore(stop).noneMatch(item -> item.submission.isCease());
+      case InstructionRequest _ ->
+          !followsQueuedItem
+              || (submission.precedingIds().stream().noneMatch(readyIds::contains)
+                  && !followsLaterIssue(stop));
+    };
+  }
+
+  /**
+   * Returns whether a queued predecessor was issued after {@code stop}, and so would run if it were
+   * passed.
+   */
+  private boolean followsLaterIssue(Item stop) {
+    Set<String> predecessorIds = history.collectPredecessorIds(stop.submission);
+    for (Item item : streamItemsBefore(stop).toList().reversed()) {
+      if (predecessorIds.contains(item.getId())) {
+        if (item.submission.instruction().issuedAtMillis()
+            > stop.submission.instruction().issuedAtMillis()) {
+          return true;
+        }
+        predecessorIds.addAll(history.collectPredecessorIds(item.submission));
+      }
+    }
+    return false;
+  }
+
+  private Stream<Item> streamItemsBefore(Item last) {
+    return readyItems.stream().takeWhile(item -> !item.equals(last));
+  }
+
+  private void processItem(Item item, Set<String> predecessorIds, long timeMillis) {
     item.isProcessed = true;
     readyIds.remove(item.getId());
     if (!processor.hasEntry(item.getId()) && !item.precondition.getAsBoolean()) {
       return;
     }
     InstructionProcessor.Cost cost =
-        processor.processSubmission(submission, timeMillis, item.responder);
+        processor.processSubmission(item.submission, predecessorIds, timeMillis, item.responder);
     turnSetpointCount += cost.setpointCount();
     turnLevelCount += cost.projectedLevelCount();
     if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
@@ -216,7 +260,7 @@ final class SubmissionQueue {
         return;
       }
       Item item = readyItems.removeFirst();
-      processItem(item, item.submission, timeMillis);
+      processItem(item, history.collectPredecessorIds(item.submission), timeMillis);
     }
     if (!readyItems.isEmpty() || isTurnOver()) {
       isTurnScheduled = true;

@@ -18,7 +18,6 @@ import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -131,9 +130,69 @@ class SubmissionOrderTest {
 
   @Test
   void keepsAChainInOrderAcrossARecentResubmissionBeforeItsHeadArrives() {
-    boolean isOrdered = isChainOrderedAcrossResubmission(1_000);
-    KnownIssue.expectFailure(
-        "a request can overtake the one before a recent resubmission", () -> assertTrue(isOrdered));
+    assertTrue(isChainOrderedAcrossResubmission(1_000));
+  }
+
+  @Test
+  void refusesThePredecessorOfAResubmissionAfterItsSuccessor() {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 100));
+    awaitIndex(startSubmission(createInstruction("last", "north"), "decided", 100));
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("first", "north"));
+  }
+
+  @Test
+  void lateCopyDoesNotRestartTheWaitForItsPredecessor() {
+    var _ = startSubmission(createInstruction("resent", "north"), "invalid", 3_000);
+    awaitIndex(startSubmission(createInstruction("resent", "north"), "", 100));
+    awaitIndex(startSubmission(createInstruction("resent", "north"), "invalid", 3_000));
+    awaitIndex(startSubmission(createInstruction("next", "north"), "resent", 3_000));
+    cluster.requireAccepted(createInstruction("last", "north"));
+    assertTrue(fixture.getNowMillis() - issuedAtMillis < 1_000);
+  }
+
+  @Test
+  void resubmissionInABatchDoesNotHoldACease() {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    cluster.runForMillis(60_000);
+    InstructionRequest slow = cluster.createRequest("slow", 1_000, "north");
+    awaitIndex(startSubmission(createInstruction("decided", "south"), "slow", 3_000));
+    awaitIndex(
+        startSubmission(
+            fixture.createCease("stop", slow.issuedAtMillis(), "north"), "", 100, "decided"));
+    assertTrue(fixture.getNowMillis() - slow.issuedAtMillis() < 500);
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, slow);
+  }
+
+  @Test
+  void ceasePassesTheQueuedInstructionsThatItFollows() {
+    var first = startSubmission(createInstruction("first", "north"), "lost", 50);
+    var second = startSubmission(createInstruction("second", "north"), "first", 3_000);
+    var stop = submitBehindBacklog(createCease("stop"), "second");
+    assertTrue(stop.isDone());
+    awaitIndex(stop);
+    assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(first));
+    assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(second));
+  }
+
+  @Test
+  void ceaseDoesNotPassAPredecessorThatWasIssuedLater() {
+    cluster.runForMillis(5);
+    var first = startSubmission(cluster.createRequest("first", 1_000, "north"), "lost", 50);
+    var _ = startSubmission(createInstruction("second", "south"), "first", 3_000);
+    var stop = submitBehindBacklog(createCease("stop"), "second");
+    awaitIndex(first);
+    assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(stop));
+  }
+
+  @Test
+  void futureCeaseDoesNotPassAnImmediateOne() {
+    var _ = startSubmission(createInstruction("first", "north"), "lost", 50);
+    var stop = startSubmission(createCease("stop"), "", 100, "first");
+    var future =
+        submitBehindBacklog(
+            fixture.createRequest("future", 600, createCease("stop").getPoints(), "north"), "");
+    assertTrue(awaitIndex(stop) < awaitIndex(future));
   }
 
   @Test
@@ -217,6 +276,19 @@ class SubmissionOrderTest {
             .summaryStatistics();
     assertEquals(200, times.getCount());
     assertTrue(times.getMax() - times.getMin() >= 5, times::toString);
+  }
+
+  /** Overloads the journal for 60 ms before the submission, and for 400 ms after it. */
+  private CompletableFuture<DispatchReply.Outcome> submitBehindBacklog(
+      OperatorRequest request, String afterId) {
+    runOverloaded(60);
+    var outcome = new CompletableFuture<DispatchReply.Outcome>();
+    cluster.client.submitInstruction(
+        new DispatchRequest.Submit(
+            "operator:test", request, Optional.of(afterId).filter(id -> !id.isEmpty()), 3_000),
+        outcome::complete);
+    runOverloaded(400);
+    return outcome;
   }
 
   private void runOverloaded(int durationMillis) {

@@ -78,9 +78,9 @@ public final class ConsoleServer {
     var router =
         new ApiRouter(
             vertx,
-            (routing, _) -> {
+            (routing, endpoint) -> {
               Identity caller = login.authenticateCaller(routing);
-              limits.checkRequestRate(caller);
+              limits.checkRequestRate(caller, routing, endpoint);
               return caller;
             });
     var monitor = new ConsoleMonitor(node, client, instructions.getAcknowledgementTimer());
@@ -104,7 +104,7 @@ public final class ConsoleServer {
                     .put("journal_time_ms", monitor.estimateJournalTimeMillis())));
     router.addGet("/day?date", ApiRouter.READERS, this::sendDay);
     router.addPost(
-        "/cease",
+        InstructionRoutes.CONSOLE_CEASE_PATH,
         Set.of(AccessRole.OPERATOR),
         MAX_CEASE_BYTES,
         request -> {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.api.ApiException;
 import com.rubicell.api.ApiRequest;
 import com.rubicell.api.ApiRouter;
+import com.rubicell.api.CallerLimits;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.dispatch.request.CallerCertificate;
@@ -36,11 +37,14 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The grid operator's endpoints: submission, status by id, schedules and the event feed. */
 public final class InstructionRoutes {
   public static final String SUBMISSION_PATH = "/v1/instructions";
+  public static final String BATCH_PATH = "/v1/instruction-batches";
+  public static final String CONSOLE_CEASE_PATH = "/cease";
 
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_BATCH_SIZE = 200;
@@ -122,7 +126,7 @@ public final class InstructionRoutes {
 
   public void register(ApiRouter router) {
     registerSubmission(router);
-    router.addPost("/v1/instruction-batches", OPERATORS, 16 * MAX_BODY_BYTES, this::handleBatch);
+    router.addPost(BATCH_PATH, OPERATORS, 16 * MAX_BODY_BYTES, this::handleBatch);
     registerStatus(router);
     router.addGet("/v1/regions/:id/schedule", ApiRouter.READERS, this::handleSchedule);
     router.addGet("/v1/events?after&limit&wait_s", ApiRouter.READERS, this::handleEvents);
@@ -143,7 +147,8 @@ public final class InstructionRoutes {
   public void handleSubmission(ApiRequest request) {
     parseOrRefuse(
             request,
-            json -> InstructionParser.parseSubmission(json, request.getCaller().toString()))
+            json -> InstructionParser.parseSubmission(json, request.getCaller().toString()),
+            DispatchRequest.Submit::isStop)
         .ifPresent(
             submission ->
                 submitInstruction(
@@ -157,7 +162,10 @@ public final class InstructionRoutes {
    * has its own outcome.
    */
   private void handleBatch(ApiRequest request) {
-    parseOrRefuse(request, json -> parseBatch(json, request.getCaller().toString()))
+    parseOrRefuse(
+            request,
+            json -> parseBatch(json, request.getCaller().toString()),
+            submissions -> submissions.stream().anyMatch(DispatchRequest.Submit::isStop))
         .ifPresent(
             submissions -> {
               Map<Integer, JsonNode> answers = new TreeMap<>();
@@ -200,14 +208,17 @@ public final class InstructionRoutes {
     return submissions;
   }
 
-  private <T> Optional<T> parseOrRefuse(ApiRequest request, Function<JsonNode, T> parser) {
+  private <T> Optional<T> parseOrRefuse(
+      ApiRequest request, Function<JsonNode, T> parser, Predicate<T> hasStop) {
+    T parsed;
     String instructionId = "";
     try {
       JsonNode json = request.parseJsonBody();
       instructionId =
           Optional.of(json.path("instruction_id").asText()).filter(Fields::isIdentifier).orElse("");
-      return Optional.of(parser.apply(json));
+      parsed = parser.apply(json);
     } catch (IllegalArgumentException | ApiException e) {
+      CallerLimits.checkDeferredRefusal(request.getRouting());
       request.sendJson(
           400,
           recordOutcome(
@@ -217,6 +228,10 @@ public final class InstructionRoutes {
                   RefusalReason.INVALID, 0, 0, String.valueOf(e.getMessage()))));
       return Optional.empty();
     }
+    if (!hasStop.test(parsed)) {
+      CallerLimits.checkDeferredRefusal(request.getRouting());
+    }
+    return Optional.of(parsed);
   }
 
   private void submitInstruction(

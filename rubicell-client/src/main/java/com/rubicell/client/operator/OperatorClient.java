@@ -69,7 +69,7 @@ public final class OperatorClient {
    * submission of it can take effect.
    */
   public CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
-    return submitJson(instruction.issuedAt(), instruction.toJson());
+    return submitJson(instruction.issuedAt(), instruction.toJson(), instruction.isImmediateCease());
   }
 
   /**
@@ -84,7 +84,8 @@ public final class OperatorClient {
             .objectNode()
             .put("instruction_id", cancellationId)
             .put("issued_at", issuedAt.toString())
-            .put("cancel", targetId));
+            .put("cancel", targetId),
+        /* isImmediateCease= */ false);
   }
 
   /** Returns the outcome and state of an id, if one is retained. It blocks. */
@@ -119,7 +120,7 @@ public final class OperatorClient {
   }
 
   private synchronized CompletableFuture<InstructionResult> submitJson(
-      Instant issuedAt, ObjectNode instruction) {
+      Instant issuedAt, ObjectNode instruction, boolean isImmediateCease) {
     String instructionId = instruction.path("instruction_id").asText();
     boolean mayBeRepetition =
         openCountsById.merge(instructionId, 1, Integer::sum) > 1
@@ -127,6 +128,7 @@ public final class OperatorClient {
     var submission =
         new OrderedSubmission(
             instruction,
+            isImmediateCease,
             apiClient.getEndpoints(),
             (endpoint, body) -> getConnection(endpoint).postJson(body, ATTEMPT_TIMEOUT),
             RESOLUTION_TIMEOUT);

@@ -73,6 +73,11 @@ public record OperatorInstruction(
         instructionId, issuedAt, regionIds, pricePerMegawattHour, profile, Optional.of(start));
   }
 
+  boolean isImmediateCease() {
+    return startAt.isEmpty()
+        && profile.equals(createCease(instructionId, issuedAt, regionIds).profile());
+  }
+
   public ObjectNode toJson() {
     ObjectNode json =
         JsonNodeFactory.instance

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link Submission} that names the latest unresolved earlier instruction as {@code after}. The
  * leader may hold it for long, because it is sent again if that instruction ends without an entry.
+ * An immediate cease waits only for the default timeout.
  */
 final class OrderedSubmission {
   private static final int AFTER_TIMEOUT_MILLIS = 3000;
 
   private final ObjectNode instruction;
+  private final boolean isImmediateCease;
   private final String instructionId;
   private final Submission submission;
   private final long orderDeadlineNanos = System.nanoTime() + AFTER_TIMEOUT_MILLIS * 1_000_000L;
@@ -24,10 +26,12 @@ final class OrderedSubmission {
 
   OrderedSubmission(
       ObjectNode instruction,
+      boolean isImmediateCease,
       List<URI> endpoints,
       BiFunction<URI, byte[], CompletableFuture<ApiResponse>> sender,
       Duration timeout) {
     this.instruction = instruction;
+    this.isImmediateCease = isImmediateCease;
     instructionId = instruction.path("instruction_id").asText();
     submission =
         new Submission(endpoints, endpoint -> sender.apply(endpoint, encodeBody()), timeout);
@@ -69,7 +73,10 @@ final class OrderedSubmission {
     ObjectNode body = instruction;
     if (previous != null) {
       body = instruction.objectNode().setAll(instruction);
-      body.put("after", previous.instructionId).put("after_timeout_ms", AFTER_TIMEOUT_MILLIS);
+      body.put("after", previous.instructionId);
+      if (!isImmediateCease) {
+        body.put("after_timeout_ms", AFTER_TIMEOUT_MILLIS);
+      }
     }
     return body.toString().getBytes(StandardCharsets.UTF_8);
   }

@@ -42,10 +42,22 @@ class OrderedSubmissionTest {
         bodies);
   }
 
+  @Test
+  void ceaseWaitsOnlyForTheDefaultTimeout() {
+    submitInstruction("a");
+    submitInstruction("stop", /* isImmediateCease= */ true);
+    assertEquals("{'instruction_id':'stop','after':'a'}", bodies.getLast());
+  }
+
   private void submitInstruction(String instructionId) {
+    submitInstruction(instructionId, /* isImmediateCease= */ false);
+  }
+
+  private void submitInstruction(String instructionId, boolean isImmediateCease) {
     var submission =
         new OrderedSubmission(
             JsonNodeFactory.instance.objectNode().put("instruction_id", instructionId),
+            isImmediateCease,
             List.of(URI.create("https://localhost:1")),
             (_, body) -> {
               bodies.add(new String(body, StandardCharsets.UTF_8).replace('"', '\''));

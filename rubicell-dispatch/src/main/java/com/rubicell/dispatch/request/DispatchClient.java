@@ -221,7 +221,7 @@ public final class DispatchClient {
             timeoutNanos,
             callback);
     // Other requests get a quarter of the limit, so that they cannot crowd out instructions. Only
-    // the rate limit and the timeout bound ceases and cancellations.
+    // the timeout bounds ceases and cancellations.
     int maxCallCount =
         switch (request) {
           case DispatchRequest.Submit submission ->

@@ -63,6 +63,10 @@ public sealed interface DispatchRequest
       return ids;
     }
 
+    public boolean isCease() {
+      return instruction instanceof InstructionRequest request && request.isCease();
+    }
+
     /** Returns whether it is a cease or a cancellation. */
     public boolean isStop() {
       return !(instruction instanceof InstructionRequest request) || request.isCease();

@@ -94,8 +94,10 @@ class StatementPublicationTest {
   void accountsForEveryPeriodAndInstruction(@TempDir Path output) throws Exception {
     long entryIndex = TrustInputs.readReceipts(fixture.receiptsFile).getFirst().index();
     StatementSummary holder = fixture.statements.getStatementOfEntry(entryIndex);
-    fixture.waitForSeal(holder.seal() + 2);
-    Path nextBundle = fixture.exportBundles("--period", holder.period() + 1, "--revision", 0);
+    // A late seal holds the entries of instructions that start several periods after its own.
+    long billedPeriod = Math.max(holder.period() + 1, firstStatement.period());
+    StatementSummary later = fixture.waitForSeal(holder.seal() + 2);
+    Path nextBundle = fixture.exportBundles("--period", billedPeriod, "--revision", 0);
     String text =
         fixture.verifyBundles(nextBundle, "--receipts", fixture.receiptsFile).requireSuccess();
     assertTrue(text.contains("rubicell export --entry " + entryIndex), text);
@@ -109,7 +111,7 @@ class StatementPublicationTest {
     assertEquals(1, result.exitStatus());
     assertTrue(result.standardOutput().contains("was sent by operator:"), result.toString());
 
-    Path laterBundle = fixture.exportBundles("--period", holder.period() + 2, "--revision", 0);
+    Path laterBundle = fixture.exportBundles("--period", later.period(), "--revision", 0);
     result = fixture.verifyBundles(bundles, laterBundle);
     assertTrue(
         result.standardError().contains("no bundle of period " + (holder.period() + 1)),

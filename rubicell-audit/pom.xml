@@ -17,10 +17,5 @@
       <groupId>com.rubicell</groupId>
       <artifactId>rubicell-verifier</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -28,6 +28,9 @@ record ReceiptCheck(
     List<Unconfirmed> withoutReceipt) {
   static final String NOT_COMPARED = "not compared";
 
+  /** Of a state without digests, which also does not record whether receipts were compared. */
+  static final String UNKNOWN_DIGEST = "";
+
   ReceiptCheck {
     // The state file has no null values.
     withoutReceipt =
@@ -52,6 +55,7 @@ record ReceiptCheck(
   boolean needsComparison(ReceiptIndex receipts) {
     List<Receipt> rangeReceipts = receipts.listReceipts(afterIndex, lastIndex);
     return receiptsDigest.equals(NOT_COMPARED)
+        || (receiptsDigest.equals(UNKNOWN_DIGEST) && receiptCount == 0)
         || (!rangeReceipts.isEmpty() && !computeDigest(rangeReceipts).equals(receiptsDigest));
   }
 

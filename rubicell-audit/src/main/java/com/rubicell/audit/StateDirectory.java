@@ -48,7 +48,7 @@ final class StateDirectory implements AutoCloseable {
       // again.
       for (JsonNode check : document.findValues("receipts")) {
         if (check instanceof ObjectNode object && !object.has("receipts_digest")) {
-          object.put("receipts_digest", "");
+          object.put("receipts_digest", ReceiptCheck.UNKNOWN_DIGEST);
         }
       }
       var snapshot =

@@ -8,7 +8,7 @@ import com.rubicell.audit.Alarm.Kind;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
-import com.rubicell.testkit.KnownIssue;
+import com.rubicell.verifier.trust.ReceiptAudit.Unconfirmed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,9 +84,22 @@ class AuditHistoryTest {
     ReceiptCheck check = loadLegacyState(root).periods().get(PERIOD).receipts();
     var receipts = new ReceiptIndex(List.of(Files.createFile(root.resolve("receipts.jsonl"))));
 
-    KnownIssue.expectFailure(
-        "audit --receipts skips periods that an earlier release verified without receipts",
-        () -> assertTrue(check.needsComparison(receipts)));
+    assertTrue(check.needsComparison(receipts));
+
+    var earlier = new Unconfirmed("earlier", check.afterIndex(), "", 1);
+    var own = new Unconfirmed("own", check.afterIndex() + 1, "operator:room", 1);
+    ReceiptCheck merged =
+        check.mergeComparison(
+            new ReceiptCheck(
+                check.afterIndex(),
+                check.lastIndex(),
+                0,
+                ReceiptCheck.computeDigest(List.of()),
+                List.of(),
+                List.of(earlier, own)));
+    // The receipt of an earlier range may have been compared, and then removed from the file.
+    assertEquals(List.of(own), merged.withoutReceipt());
+    assertFalse(merged.needsComparison(receipts));
   }
 
   /** Writes and reads a state file whose only period has no receipts and no receipts_digest. */

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -87,11 +89,14 @@ public final class ApiClient implements AutoCloseable {
   /**
    * Sends an idempotent request to each api node in turn, until one is reachable and does not
    * answer 503.
+   *
+   * @throws HttpTimeoutException if a node began an answer, but none was complete in time
    */
   public ApiResponse send(String method, String path, String contentType, byte[] body)
       throws IOException {
     List<String> failures = new ArrayList<>();
     ApiResponse response = null;
+    boolean hasBodyTimeout = false;
     int firstIndex = preferredIndex;
     for (int i = 0; i < endpoints.size(); i++) {
       int index = (firstIndex + i) % endpoints.size();
@@ -109,6 +114,7 @@ public final class ApiClient implements AutoCloseable {
           break;
         }
       } catch (ExecutionException e) {
+        hasBodyTimeout |= e.getCause() instanceof TimeoutException;
         failures.add(
             endpoints.get(index)
                 + ": "
@@ -119,8 +125,9 @@ public final class ApiClient implements AutoCloseable {
       }
     }
     if (response == null) {
-      throw new IOException(
-          "no api node answered " + method + " " + path + ": " + String.join("; ", failures));
+      String message =
+          "no api node answered " + method + " " + path + ": " + String.join("; ", failures);
+      throw hasBodyTimeout ? new HttpTimeoutException(message) : new IOException(message);
     }
     return response;
   }

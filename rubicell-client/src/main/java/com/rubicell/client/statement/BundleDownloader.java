@@ -7,6 +7,7 @@ import com.rubicell.protocol.Digest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
  */
 final class BundleDownloader {
   static final int REQUEST_BYTES = 4 << 20;
+  private static final int MIN_REQUEST_BYTES = 64 << 10;
   private static final int PARALLEL_FILE_COUNT = 4;
 
   /** A verifier reads the files of these names in every seal's directory. */
@@ -45,6 +47,7 @@ final class BundleDownloader {
 
   private final RangeReader rangeReader;
   private final Map<String, Path> downloadedFileByDigest = new ConcurrentHashMap<>();
+  private volatile int requestBytes = REQUEST_BYTES;
 
   BundleDownloader(RangeReader rangeReader) {
     this.rangeReader = rangeReader;
@@ -159,8 +162,17 @@ final class BundleDownloader {
       long offset = Files.size(partialFile);
       progressListener.accept(offset);
       while (offset < file.sizeBytes()) {
-        int length = (int) Math.min(REQUEST_BYTES, file.sizeBytes() - offset);
-        byte[] bytes = rangeReader.readRange(file.source(), offset, length);
+        int length = (int) Math.min(requestBytes, file.sizeBytes() - offset);
+        byte[] bytes;
+        try {
+          bytes = rangeReader.readRange(file.source(), offset, length);
+        } catch (HttpTimeoutException e) {
+          if (length <= MIN_REQUEST_BYTES) {
+            throw e;
+          }
+          requestBytes = Math.max(MIN_REQUEST_BYTES, length / 8);
+          continue;
+        }
         if (bytes.length != length) {
           throw new IOException(
               "expected "

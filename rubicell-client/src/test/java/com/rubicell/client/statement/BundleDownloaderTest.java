@@ -11,6 +11,7 @@ import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
 import java.io.IOException;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +49,29 @@ class BundleDownloaderTest {
 
     assertEquals(List.of(0L, (long) REQUEST_BYTES), requestedOffsets);
     assertArrayEquals(content, Files.readAllBytes(directory.resolve(PATH)));
+  }
+
+  @Test
+  void requestsShorterRangesOnASlowLink() throws IOException {
+    new BundleDownloader(
+            (_, offset, length) -> {
+              if (length > 100_000) {
+                throw new HttpTimeoutException("the body took too long");
+              }
+              return readRange(offset, length);
+            })
+        .downloadBundle(listing, directory, _ -> {});
+    assertArrayEquals(content, Files.readAllBytes(directory.resolve(PATH)));
+  }
+
+  @Test
+  void failsIfTheShortestRangeTimesOut() {
+    var downloader =
+        new BundleDownloader(
+            (_, _, _) -> {
+              throw new HttpTimeoutException("the body took too long");
+            });
+    assertThrows(IOException.class, () -> downloader.downloadBundle(listing, directory, _ -> {}));
   }
 
   @Test

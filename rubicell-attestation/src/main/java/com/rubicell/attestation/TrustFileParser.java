@@ -12,13 +12,17 @@ final class TrustFileParser {
   private static final List<String> KEY_FIELDS = List.of("signer", "first-seal", "last-seal");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+  /** Unicode white space that {@link String#strip} keeps. Mail programs insert no-break spaces. */
+  private static final String UNSTRIPPED_WHITESPACE = "[\\u0085\\u00A0\\u2007\\u202F]";
+
   private final Map<String, String> fileFields = new TreeMap<>();
   private final Map<String, String> keyFields = new TreeMap<>();
   private final List<TrustedKey> keys = new ArrayList<>();
   private final StringBuilder pemBlock = new StringBuilder();
 
   TrustFile parseText(String text) {
-    List<String> lines = text.replace(BYTE_ORDER_MARK, "").lines().toList();
+    List<String> lines =
+        text.replace(BYTE_ORDER_MARK, "").replaceAll(UNSTRIPPED_WHITESPACE, " ").lines().toList();
     for (int index = 0; index < lines.size(); index++) {
       try {
         parseLine(lines.get(index).strip());

@@ -201,6 +201,8 @@ class SpanAuditTest {
     "0,\\n,\\r",
     "0,signer: api-0,\uFEFFsigner: api-0",
     "1,signer: api-0,signer: api-0\\nfirst-seal: 2\\nlast-seal: 1",
+    "0,\\n,\u00A0\\n",
+    "0,signer: api-0,signer\u202F:\u2007api-0\u0085",
     "1,api-0,api-10000"
   })
   void agreesOnAnEditedTrustFile(int expectedStatus, String original, String replacement)

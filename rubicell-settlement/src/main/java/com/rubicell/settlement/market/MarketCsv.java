@@ -92,6 +92,17 @@ public final class MarketCsv {
     versionsByStart.forEach(
         (startSecond, priceByCreationMillis) -> {
           Map.Entry<Long, Long> newest = priceByCreationMillis.lastEntry();
+          if (!priceByCreationMillis
+              .getOrDefault(NO_CREATION_TIME, newest.getValue())
+              .equals(newest.getValue())) {
+            throw new IllegalArgumentException(
+                sourceName
+                    + ": the row without "
+                    + CREATION_TIME
+                    + " for "
+                    + Instant.ofEpochSecond(startSecond)
+                    + " must have the price of the newest row with one");
+          }
           streamPeriods(startSecond, startSecond + HALF_HOUR_SECONDS)
               .mapToObj(period -> new SystemPrice(caller, period, newest.getValue()))
               .forEach(

@@ -116,6 +116,19 @@ final class MarketCsvTest {
   }
 
   @Test
+  void refusesAnUndatedSystemPriceThatContradictsADatedOne() {
+    String file =
+        """
+        settlementDate,settlementPeriod,createdDateTime,systemSellPrice
+        1970-01-01,1,1970-01-02T00:00:00Z,7
+        1970-01-01,1,,%s
+        """;
+    assertEquals(1, CSV.parseSystemPrices("f", encode(file.formatted(7))).size());
+    assertError(
+        "without createdDateTime", () -> CSV.parseSystemPrices("f", encode(file.formatted(8))));
+  }
+
+  @Test
   void readsAFileInTheHdrFormatOfBmrs() {
     byte[] file = encode("HDR,SYSTEM BUY SELL DATA\nSSB,19700101,2,7.00000,7.00000\nFTR,1\n");
     KnownIssue.expectFailure(

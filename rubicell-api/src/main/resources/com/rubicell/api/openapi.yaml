@@ -250,6 +250,23 @@ paths:
                   expires_in_s: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revocations:
+    get:
+      operationId: listRevocations
+      summary: Revocations in journal order
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200":
+          description: A page of up to 1,000, which is empty after the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revocations]
+                properties:
+                  revocations: {type: array, items: {type: string, description: "A serial number, or ROLE:NAME@ISSUED_UNTIL."}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: revokeCertificate
       summary: Revoke one certificate, or those of an identity, and close their connections

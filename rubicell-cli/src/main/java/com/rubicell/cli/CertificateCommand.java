@@ -7,6 +7,7 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.RevocationList;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.CertificateSummary;
@@ -16,6 +17,7 @@ import com.rubicell.security.Pem;
 import com.rubicell.security.PrivateFiles;
 import com.rubicell.security.SigningRequests;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -27,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -177,10 +180,18 @@ public final class CertificateCommand {
         description = "Directories that hold certificate.pem and key.pem.")
     private List<Path> directories = new ArrayList<>();
 
+    @Option(
+        names = "--no-revocation-check",
+        description = "Do not ask the cluster, and so renew a revoked certificate too.")
+    private boolean skipsRevocationCheck;
+
     @Override
     public Integer call() throws IOException {
       ClusterDirectory clusterDirectory = cluster.open();
       var authority = CertificateAuthority.load(clusterDirectory.getAuthorityDirectory());
+      RevocationList revocations =
+          skipsRevocationCheck ? new RevocationList() : fetchRevocations(clusterDirectory);
+      int exitStatus = 0;
       for (Path directory : directories) {
         X509Certificate previous =
             Pem.readCertificate(directory.resolve(Credentials.CERTIFICATE_FILE));
@@ -200,6 +211,19 @@ public final class CertificateCommand {
                   + identity
                   + " and use 'certificate issue --request'");
         }
+        if (revocations.isRevoked(
+            identity.toString(),
+            previous.getSerialNumber(),
+            CertificateSummary.fromCertificate(previous).issueSecond())) {
+          System.err.println(
+              "the certificate of "
+                  + identity
+                  + " in "
+                  + directory
+                  + " is revoked, and was not renewed; --no-revocation-check admits that identity again");
+          exitStatus = 1;
+          continue;
+        }
         // A new key, because renewing the old one would undo a revocation.
         Credentials renewed =
             authority.issueCredentials(identity, listHosts(clusterDirectory, identity));
@@ -207,7 +231,18 @@ public final class CertificateCommand {
         renewed.save(directory);
         printCertificate(renewed.certificate(), directory);
       }
-      return 0;
+      return exitStatus;
+    }
+
+    private static RevocationList fetchRevocations(ClusterDirectory directory) throws IOException {
+      try {
+        return new CertificateInventory(directory).fetchRevocations();
+      } catch (IOException e) {
+        throw new IOException(
+            "cannot read the revocations, so nothing was renewed; if none of the certificates is revoked, pass --no-revocation-check: "
+                + e.getMessage(),
+            e);
+      }
     }
   }
 
@@ -227,8 +262,11 @@ public final class CertificateCommand {
       Path path = Path.of(target);
       if (target.matches("\\p{XDigit}{32}")) {
         System.out.println("Revoked serial " + revokeSerialNumber(target));
+        checkTarget(certificate -> certificate.serialNumber().equals(new BigInteger(target, 16)));
       } else if (target.contains(":") && !Files.exists(path)) {
-        revokeIdentity(Identity.parse(target));
+        Identity identity = Identity.parse(target);
+        revokeIdentity(identity);
+        checkTarget(certificate -> certificate.identity().equals(identity));
       } else {
         X509Certificate certificate =
             Pem.readCertificate(
@@ -244,6 +282,23 @@ public final class CertificateCommand {
                 + "' revokes them all.");
       }
       return 0;
+    }
+
+    /** Runs after the revocation, because the inventory may lack a certificate that exists. */
+    private void checkTarget(Predicate<CertificateSummary> isTarget) throws IOException {
+      if (!connection.usesClusterDirectory()
+          || !Files.isDirectory(connection.openClusterDirectory().getAuthorityDirectory())) {
+        System.out.println(
+            "Check the spelling of "
+                + target
+                + ": only the cluster directory with the authority records the certificates.");
+      } else if (!new CertificateInventory(connection.openClusterDirectory())
+          .hasCertificate(isTarget)) {
+        throw new IOException(
+            "no recorded certificate matches "
+                + target
+                + ", so its revocation may have no effect; compare it with 'certificate list'");
+      }
     }
 
     private String revokeSerialNumber(String serialNumber) throws IOException {

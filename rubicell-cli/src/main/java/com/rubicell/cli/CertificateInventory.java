@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.api.RenewalServer;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvReader;
@@ -7,6 +8,7 @@ import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.csv.CsvWriter;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.RevocationList;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The record of issued certificates: one CSV file for each command, beside the authority's key. */
@@ -80,6 +83,34 @@ record CertificateInventory(ClusterDirectory cluster) {
           ? CsvReader.parse(node.toString(), csv, COLUMNS, CertificateInventory::parseRow)
           : List.of();
     }
+  }
+
+  /** Returns every revocation that the dispatch leader has acknowledged. */
+  RevocationList fetchRevocations() throws IOException {
+    var revocations = new RevocationList();
+    try (ApiClient client = cluster.createApiClient(AccessRole.VIEWER)) {
+      int offset = 0;
+      JsonNode page;
+      do {
+        page = client.getJson("/v1/revocations?offset=" + offset).required("revocations");
+        page.forEach(key -> revocations.addKey(key.asText()));
+        offset += page.size();
+      } while (!page.isEmpty());
+    }
+    return revocations;
+  }
+
+  /** Returns whether an issued or renewed certificate satisfies {@code condition}. */
+  boolean hasCertificate(Predicate<CertificateSummary> condition) throws IOException {
+    if (listCertificates().stream().anyMatch(condition)) {
+      return true;
+    }
+    for (NodeId node : cluster.getTopology().getRenewalNodes()) {
+      if (cluster.isRenewalEnabled() && fetchRenewals(node).stream().anyMatch(condition)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static CertificateSummary parseRow(CsvRow row) {

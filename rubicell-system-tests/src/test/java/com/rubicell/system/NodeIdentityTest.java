@@ -126,7 +126,11 @@ class NodeIdentityTest {
   }
 
   @Test
-  void revokesAnIdentityWithAllItsCertificatesButNotALaterOne() throws Exception {
+  void revokesAnIdentityWithAllItsCertificatesButNotALaterOne(@TempDir Path recorded)
+      throws Exception {
+    TestCluster.runCommand(
+            cluster, "certificate", "issue", "--role=operator", "--name=room", "--output", recorded)
+        .requireSuccess();
     try (ApiClient first = createOperator("room", Duration.ofDays(1));
         ApiClient renewed = createOperator("room", Duration.ofDays(1))) {
       assertFalse(isRefused(first) || isRefused(renewed));

@@ -24,7 +24,6 @@ import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.testkit.ExternalPrograms;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.net.Socket;
@@ -302,22 +301,40 @@ class OperatorApiTest {
     assertTrue(detail.contains("period"), detail);
   }
 
-  @Test
-  void reportsARevocationOfANameThatWasNeverIssued() throws Exception {
-    CommandResult result =
-        TestCluster.runCommand(cluster, "certificate", "revoke", "operator:mistyped");
-    KnownIssue.expectFailure(
-        "revoking a mistyped name reports success", () -> assertNotEquals(0, result.exitStatus()));
+  @ParameterizedTest
+  @ValueSource(strings = {"operator:mistyped", "4123456789abcdef0123456789abcdef"})
+  void reportsARevocationOfACertificateThatWasNeverIssued(String target) throws Exception {
+    CommandResult result = TestCluster.runCommand(cluster, "certificate", "revoke", target);
+    assertEquals(1, result.exitStatus(), result.toString());
+    assertTrue(result.standardError().contains("matches " + target), result.toString());
   }
 
   @Test
-  void refusesToRenewARevokedCertificate() throws Exception {
-    Path credentials = TestCluster.issueBatteryCredentials(cluster, "withdrawn");
+  void refusesToRenewARevokedCertificate(@TempDir Path credentials) throws Exception {
+    TestCluster.runCommand(
+            cluster,
+            "certificate",
+            "issue",
+            "--role=battery",
+            "--name=withdrawn",
+            "--output",
+            credentials)
+        .requireSuccess();
     TestCluster.runCommand(cluster, "certificate", "revoke", "battery:withdrawn").requireSuccess();
-    CommandResult result = TestCluster.runCommand(cluster, "certificate", "renew", credentials);
-    KnownIssue.expectFailure(
-        "certificate renew admits a revoked identity",
-        () -> assertNotEquals(0, result.exitStatus()));
+    assertTrue(get("/v1/revocations", 200).toString().contains("battery:withdrawn@"));
+    Path validCredentials = TestCluster.issueBatteryCredentials(cluster, "valid");
+    var revoked = Credentials.load(credentials).certificate();
+    var valid = Credentials.load(validCredentials).certificate();
+
+    CommandResult result =
+        TestCluster.runCommand(cluster, "certificate", "renew", credentials, validCredentials);
+
+    assertEquals(1, result.exitStatus(), result.toString());
+    assertEquals(revoked, Credentials.load(credentials).certificate());
+    assertNotEquals(valid, Credentials.load(validCredentials).certificate());
+    TestCluster.runCommand(cluster, "certificate", "renew", "--no-revocation-check", credentials)
+        .requireSuccess();
+    assertNotEquals(revoked, Credentials.load(credentials).certificate());
   }
 
   @Test

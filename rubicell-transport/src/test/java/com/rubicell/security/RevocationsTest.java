@@ -3,11 +3,13 @@ package com.rubicell.security;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.testkit.KnownIssue;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +55,24 @@ class RevocationsTest {
       assertEquals(index >= revokedIndex, revocations.findRefusal(chain.get(index)).isPresent());
     }
     assertEquals(Optional.empty(), revocations.findRefusal(issueCertificate("battery", "home")));
+  }
+
+  @Test
+  void keepsTheRenewalsOfASiblingOfARevokedRenewal() {
+    CertificateAuthority renewalAuthority = CertificateAuthority.createForRenewal();
+    UnaryOperator<X509Certificate> renewer =
+        previous ->
+            renewalAuthority.renewCertificate(
+                CertificateSummary.fromCertificate(previous),
+                CertificateAuthority.generateKeyPair().getPublic());
+    X509Certificate original = issueCertificate("battery", "home");
+    X509Certificate sibling = renewer.apply(original);
+    revocations.revoke(renewer.apply(original).getSerialNumber().toString(16));
+
+    assertEquals(Optional.empty(), revocations.findRefusal(sibling));
+    KnownIssue.expectFailure(
+        "revoking one renewal ends renewal for its siblings",
+        () -> assertEquals(Optional.empty(), revocations.findRefusal(renewer.apply(sibling))));
   }
 
   @Test

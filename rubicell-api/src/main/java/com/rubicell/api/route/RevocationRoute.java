@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.api.ApiException;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.DispatchAccess;
+import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
@@ -16,7 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 
-/** Revokes one certificate or an identity's certificates, and answers with what it revoked. */
+/** Revokes one certificate or an identity's certificates, and lists the revocations. */
 final class RevocationRoute {
   /** A later time would also revoke the certificate that is issued as a replacement. */
   private static final long MAX_CLOCK_LEAD_SECONDS = 60;
@@ -24,6 +25,20 @@ final class RevocationRoute {
   private RevocationRoute() {}
 
   static void register(ApiRouter router, DispatchAccess access) {
+    router.addGet(
+        "/v1/revocations?offset",
+        ApiRouter.READERS,
+        request ->
+            access.sendQuery(
+                request,
+                new DispatchRequest.ListRevocations(
+                    (int) request.getLongParameter("offset", 0, 0, Integer.MAX_VALUE)),
+                DispatchReply.RevocationKeys.class,
+                reply -> {
+                  ObjectNode answer = JsonNodeFactory.instance.objectNode();
+                  reply.keys().forEach(answer.putArray("revocations")::add);
+                  return answer;
+                }));
     router.addPost(
         "/v1/revocations",
         ApiRouter.ADMINISTRATORS,

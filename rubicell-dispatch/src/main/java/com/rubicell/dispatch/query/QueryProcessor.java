@@ -228,6 +228,12 @@ public final class QueryProcessor {
       case DispatchRequest.ListWarnings _ ->
           RegionWarnings.listWarnings(
               state, createPlanner(log.getTimeMillis()), log.getTimeMillis());
+      case DispatchRequest.ListRevocations(int offset) ->
+          new DispatchReply.RevocationKeys(
+              state.getRegistry().getRevocationKeys().stream()
+                  .skip(offset)
+                  .limit(DispatchRequest.ListRevocations.PAGE_SIZE)
+                  .toList());
       case DispatchRequest.ListRulesets _ ->
           new DispatchReply.Rulesets(
               List.copyOf(state.getMarket().getRulesets()), state.getPeriod(log.getTimeMillis()));

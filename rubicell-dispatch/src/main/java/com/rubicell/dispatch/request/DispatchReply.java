@@ -22,7 +22,8 @@ public sealed interface DispatchReply
         DispatchReply.Rulesets,
         MarketValues,
         DispatchReply.Warnings,
-        DispatchReply.Precondition {
+        DispatchReply.Precondition,
+        DispatchReply.RevocationKeys {
 
   /** The answer to a submitted instruction. */
   sealed interface Outcome extends DispatchReply
@@ -92,6 +93,10 @@ public sealed interface DispatchReply
     /** Is valid in no term. */
     public static final Ticket NONE = new Ticket(-1, 0);
   }
+
+  /** Consecutive revocations in journal order, as {@code RevocationEntry.getKey} formats them. */
+  @Since(3)
+  record RevocationKeys(List<String> keys) implements DispatchReply {}
 
   /** Why a command is invalid for one battery. */
   record BatteryError(String batteryId, String detail) {}

@@ -126,7 +126,18 @@ public sealed interface DispatchRequest
           ListMarketValues,
           FindImportConflicts,
           ListBatteries,
-          ListWarnings {}
+          ListWarnings,
+          ListRevocations {}
+
+  /** Answered with the {@link DispatchReply.RevocationKeys} from {@code offset} on. */
+  @Since(3)
+  record ListRevocations(int offset) implements Query {
+    public static final int PAGE_SIZE = 1000;
+
+    public ListRevocations {
+      Fields.requireRange("offset", offset, 0, Integer.MAX_VALUE);
+    }
+  }
 
   /** Answered with {@link DispatchReply.Warnings}. */
   @Since(2)

@@ -21,4 +21,4 @@ In that layout, the stopped replicas' samples are again extrapolated with the le
 ## Tests
 
 `JournalClockTest.driftingHostWithTwoReplicasIsNotTheMedianAfterOthersStop`: before the fix, journal time was 2 s behind or ahead.
-`twoDriftingHostsAreNotTheMedianAfterTwoOthersStop` is expected to fail: two hosts that drift together still decide a bare majority's median.
+Two hosts that drift together are [another bug](bug-two-drifting-hosts.md).

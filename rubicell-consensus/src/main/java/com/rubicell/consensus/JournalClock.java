@@ -1,12 +1,15 @@
 package com.rubicell.consensus;
 
+import static com.rubicell.consensus.HostClocks.isNear;
 import static com.rubicell.consensus.RemoteClock.JITTER_MILLIS;
+import static com.rubicell.consensus.RemoteClock.MAX_SAMPLE_AGE_MILLIS;
 
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,6 +20,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +41,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The {@link HostClocks} decide where the replicas alone cannot. Without a confirmed peer, a
  * starting replica takes their median if most hosts contradict the replicas. And a local time does
- * not slew toward a wall clock that most hosts contradict.
+ * not slew toward a wall clock that most hosts contradict. While a peer is silent, most running
+ * hosts choose among the confirmed local times.
+ *
+ * <p>After a restart of all replicas, journal time rests on wall clocks alone. It is
+ * <em>disputed</em> by each node that has never agreed with it, and steps to such a node's clock
+ * once every running node has that time.
  */
 final class JournalClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalClock.class);
@@ -57,16 +66,27 @@ final class JournalClock {
   /** The time for which other nodes may reconnect before their clocks are counted. */
   private static final long HOST_WAIT_MILLIS = 2000;
 
-  /** An older sample shows the rate of this replica's monotonic clock, and not the peer's time. */
-  private static final long MAX_SAMPLE_AGE_MILLIS = 2000;
+  /** The fewest hosts of which one wrong clock is not the median. */
+  private static final int MIN_VOTING_HOST_COUNT = 3;
 
-  final HostClocks hosts = new HostClocks();
+  private final HostClocks hosts;
   private final Environment environment;
   private final Map<Integer, RemoteClock> clocksByPeer = new TreeMap<>();
   private final Set<Integer> confirmedPeers = new TreeSet<>();
   private IntFunction<String> peerHostResolver = Integer::toString;
   private String ownHost = "";
   private boolean hasRecovered;
+
+  /** The last result of {@link #isConfirmed}. */
+  private boolean wasConfirmed;
+
+  /** False if the journal was empty, or a peer was confirmed when the recovery first heard it. */
+  private boolean isAfterFullRestart = true;
+
+  /** The running hosts' offsets at {@link #hostOffsetsUpdateMillis}. Every message needs them. */
+  private long[] runningHostOffsetsMillis = new long[0];
+
+  private long hostOffsetsUpdateMillis;
 
   /** When the first peer was heard, and so this node's port was open. */
   private long connectedMillis;
@@ -79,6 +99,7 @@ final class JournalClock {
 
   JournalClock(Environment environment) {
     this.environment = environment;
+    hosts = new HostClocks(environment);
     slewedUntilMillis = getMonotonicMillis();
     connectedMillis = slewedUntilMillis;
     localOffsetMillis = environment.getWallClockMillis() - slewedUntilMillis;
@@ -102,6 +123,11 @@ final class JournalClock {
     reportStep(errorMillis);
     if (Math.abs(errorMillis) <= 1) {
       // The two clocks are rounded separately.
+      return wallClockMillis;
+    }
+    if (slewMillis > 0 && isDisputeResolved(wallClockMillis - monotonicMillis, monotonicMillis)) {
+      LOGGER.warn("All clocks agree that journal time started wrong by {} ms", -errorMillis);
+      localOffsetMillis += errorMillis;
       return wallClockMillis;
     }
     long limitMillis = slewMillis > 0 && canFollowWallClock(errorMillis) ? slewMillis : 0;
@@ -136,6 +162,9 @@ final class JournalClock {
     if (clocksByPeer.isEmpty()) {
       connectedMillis = nowMillis;
     }
+    if (isPeerConfirmed && !hasRecovered && !clocksByPeer.containsKey(peer)) {
+      isAfterFullRestart = false;
+    }
     if (!isPeerConfirmed) {
       confirmedPeers.remove(peer);
       if (Math.abs(offsetMillis - localOffsetMillis) > MAX_START_LEAD_MILLIS && isConfirmed()) {
@@ -157,14 +186,51 @@ final class JournalClock {
   void recordWallClock(NodeId node, long timeMillis, long wallClockMillis) {
     long nowMillis = getMonotonicMillis();
     hosts.recordSample(node, timeMillis - nowMillis, wallClockMillis - timeMillis, nowMillis);
+    recordAgreement(node, wallClockMillis - nowMillis);
+    recordAgreement(environment.getNodeId(), environment.getWallClockMillis() - nowMillis);
+  }
+
+  private void recordAgreement(NodeId node, long offsetMillis) {
+    if (hasRecovered && isNear(offsetMillis, localOffsetMillis)) {
+      hosts.recordAgreement(node);
+    }
+  }
+
+  /** See {@link ReplicatedJournal#listAlternativeTimesMillis}. */
+  long[] listAlternativeTimesMillis(long journalTimeMillis) {
+    long nowMillis = getMonotonicMillis();
+    long ownMillis = environment.getWallClockMillis() - nowMillis;
+    MedianRange median = MedianRange.compute(hosts.listRunningHostOffsets(nowMillis));
+    boolean hasMajority =
+        isNear(median.lowerMillis(), ownMillis) && isNear(median.upperMillis(), ownMillis);
+    return LongStream.concat(
+            streamDisputingOffsets(nowMillis),
+            hasMajority ? LongStream.of(ownMillis) : LongStream.empty())
+        .map(offsetMillis -> nowMillis + offsetMillis)
+        .filter(timeMillis -> !isNear(timeMillis, journalTimeMillis))
+        .toArray();
+  }
+
+  private LongStream streamDisputingOffsets(long nowMillis) {
+    return hasRecovered && isAfterFullRestart
+        ? hosts.streamDisagreeingOffsets(nowMillis)
+        : LongStream.empty();
+  }
+
+  private boolean isDisputeResolved(long wallOffsetMillis, long nowMillis) {
+    return !isNear(wallOffsetMillis, localOffsetMillis)
+        && streamDisputingOffsets(nowMillis).findAny().isPresent()
+        // A replica that is cut off would be unanimous by itself.
+        && 2 * listOffsetsMillis(0, nowMillis - MAX_SAMPLE_AGE_MILLIS).length
+            > clocksByPeer.size() + 1
+        && hosts.isUnanimous(wallOffsetMillis, nowMillis);
   }
 
   boolean isConfirmed() {
     long nowMillis = getMonotonicMillis();
     long localMillis = nowMillis + localOffsetMillis;
-    return hasRecovered
-        && Math.abs(computeMedianMillis(nowMillis, localMillis) - localMillis)
-            < MIN_REPORTED_STEP_MILLIS;
+    wasConfirmed = hasRecovered && isNear(computeMedianMillis(nowMillis, localMillis), localMillis);
+    return wasConfirmed;
   }
 
   /** Returns the median, but at least {@code minimumMillis} and every earlier result. */
@@ -198,6 +264,7 @@ final class JournalClock {
       return;
     }
     hasRecovered = true;
+    isAfterFullRestart &= lastEntryMillis != 0;
     long entryOffsetMillis = lastEntryMillis - getMonotonicMillis();
     long agreedMillis = computeAgreedOffsetMillis(entryOffsetMillis);
     long latestMillis = findConfirmedOffsetMillis(entryOffsetMillis).orElse(agreedMillis);
@@ -250,20 +317,19 @@ final class JournalClock {
    * Returns whether the local time may slew toward a wall clock that is {@code errorMillis} ahead.
    */
   private boolean canFollowWallClock(long errorMillis) {
-    if (Math.abs(errorMillis) < MIN_REPORTED_STEP_MILLIS) {
+    MedianRange median = computeHostMedian(Long.MIN_VALUE).orElseThrow();
+    long wallOffsetMillis = localOffsetMillis + errorMillis;
+    if (Math.abs(errorMillis) < MIN_REPORTED_STEP_MILLIS
+        && Math.abs(median.clampOffset(wallOffsetMillis) - wallOffsetMillis) <= JITTER_MILLIS) {
       return true;
     }
-    long hostLeadMillis =
-        computeHostMedian(Long.MIN_VALUE).orElseThrow().clampOffset(localOffsetMillis)
-            - localOffsetMillis;
+    long hostLeadMillis = median.clampOffset(localOffsetMillis) - localOffsetMillis;
     return Math.abs(errorMillis) <= MAX_FOLLOWED_OFFSET_MILLIS
         && hostLeadMillis * Long.signum(errorMillis) > JITTER_MILLIS;
   }
 
   private Optional<MedianRange> computeHostMedian(long minimumOffsetMillis) {
-    hosts.setOffset(
-        environment.getNodeId(), environment.getWallClockMillis() - getMonotonicMillis());
-    return hosts.computeMedian(minimumOffsetMillis);
+    return hosts.computeMedian(minimumOffsetMillis, getMonotonicMillis());
   }
 
   private static boolean isStepAhead(long offsetMillis, long referenceOffsetMillis) {
@@ -279,11 +345,41 @@ final class JournalClock {
     long offsetMillis = localMillis - monotonicMillis;
     long minReceiveMillis = monotonicMillis - MAX_SAMPLE_AGE_MILLIS;
     long[] offsetsMillis = listOffsetsMillis(offsetMillis, minReceiveMillis);
-    if (offsetsMillis.length <= clocksByPeer.size()
-        && 2 * countMaxSamplesPerHost(minReceiveMillis) >= offsetsMillis.length) {
+    boolean hasSilentPeer = offsetsMillis.length <= clocksByPeer.size();
+    if (hasSilentPeer && 2 * countMaxSamplesPerHost(minReceiveMillis) >= offsetsMillis.length) {
       offsetsMillis = listOffsetsMillis(offsetMillis, Long.MIN_VALUE);
     }
-    return monotonicMillis + MedianRange.compute(offsetsMillis).lowerMillis();
+    long medianMillis = MedianRange.compute(offsetsMillis).lowerMillis();
+    return monotonicMillis
+        + (hasSilentPeer ? moveTowardHosts(medianMillis, monotonicMillis) : medianMillis);
+  }
+
+  /** Moves {@code offsetMillis} toward most running hosts, as far as any confirmed local time. */
+  private long moveTowardHosts(long offsetMillis, long nowMillis) {
+    if (hostOffsetsUpdateMillis != nowMillis) {
+      hostOffsetsUpdateMillis = nowMillis;
+      runningHostOffsetsMillis = hosts.listRunningHostOffsets(nowMillis);
+    }
+    if (runningHostOffsetsMillis.length < MIN_VOTING_HOST_COUNT) {
+      return offsetMillis;
+    }
+    long hostMillis = MedianRange.compute(runningHostOffsetsMillis).clampOffset(offsetMillis);
+    if (Math.abs(hostMillis - offsetMillis) <= JITTER_MILLIS) {
+      return offsetMillis;
+    }
+    var range = new LongSummaryStatistics();
+    range.accept(offsetMillis);
+    if (wasConfirmed) {
+      range.accept(localOffsetMillis);
+    }
+    clocksByPeer.forEach(
+        (peer, clock) -> {
+          if (confirmedPeers.contains(peer)
+              && clock.getReceiveMillis() >= nowMillis - MAX_SAMPLE_AGE_MILLIS) {
+            range.accept(clock.getOffsetMillis());
+          }
+        });
+    return Math.clamp(hostMillis, range.getMin(), range.getMax());
   }
 
   /** Counts this replica and the peers heard since {@code minReceiveMillis}. */

@@ -175,6 +175,11 @@ public final class JournalReplica implements ReplicatedJournal {
   }
 
   @Override
+  public long[] listAlternativeTimesMillis() {
+    return state.clock.listAlternativeTimesMillis(getNextEntryTimeMillis());
+  }
+
+  @Override
   public long getNextIndex() {
     return state.log.getLastIndex() + 1;
   }

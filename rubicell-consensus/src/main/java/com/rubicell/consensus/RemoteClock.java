@@ -7,6 +7,9 @@ final class RemoteClock {
   /** The variation between samples that ordinary network delay explains. */
   static final long JITTER_MILLIS = 100;
 
+  /** An older sample shows the rate of this node's monotonic clock, and not the other's time. */
+  static final long MAX_SAMPLE_AGE_MILLIS = 2000;
+
   private static final long STEP_CONFIRMATION_MILLIS = 1000;
 
   private record Sample(long offsetMillis, long receiveMillis) {}

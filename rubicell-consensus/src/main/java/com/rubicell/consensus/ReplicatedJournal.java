@@ -34,6 +34,13 @@ public interface ReplicatedJournal {
    */
   long getNextEntryTimeMillis();
 
+  /**
+   * Returns the wall clocks that are a second or more from journal time, and may be right: this
+   * host's if most hosts agree with it, and after a restart of all replicas those that have never
+   * agreed with journal time. It is empty while all clocks agree.
+   */
+  long[] listAlternativeTimesMillis();
+
   /** Returns the index that the next {@link #append} assigns. */
   long getNextIndex();
 

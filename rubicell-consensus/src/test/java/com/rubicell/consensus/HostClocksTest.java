@@ -112,6 +112,52 @@ class HostClocksTest {
         () -> assertEquals(0, (double) leadMillis, 200));
   }
 
+  @ParameterizedTest(name = "offsetMillis={0}")
+  @ValueSource(longs = {-1_100_000, -30_000, 120_000, 1_100_000})
+  void wrongStartEndsOnceAllClocksAreRight(long offsetMillis) {
+    cluster.runForMillis(Math.max(0, -offsetMillis));
+    gateways.subList(0, 3).forEach(gateway -> gateway.setWallClockOffsetMillis(offsetMillis));
+    startReplicas(offsetMillis, offsetMillis, 0);
+    cluster.commitEntries(1);
+    assertRightTimeIsAnAlternative();
+
+    setAllClocks(0);
+    cluster.runForMillis(3_000);
+    if (offsetMillis > 0) {
+      assertRightTimeIsAnAlternative();
+      cluster.runForMillis(offsetMillis); // Journal time never decreases.
+    }
+
+    assertLastingOffset(0);
+    assertEquals(0, cluster.waitForLeader().getJournal().listAlternativeTimesMillis().length);
+  }
+
+  @Test
+  void stepOfAllClocksAfterAnUndisputedStartIsOnlyAnAlternative() {
+    startReplicas(0, 0, 0);
+    cluster.commitEntries(1);
+    cluster.runForMillis(1_000);
+    gateways.getFirst().setWallClockOffsetMillis(2_000_000);
+    cluster.runForMillis(3_000);
+    assertEquals(0, cluster.waitForLeader().getJournal().listAlternativeTimesMillis().length);
+
+    setAllClocks(2_000_000);
+
+    assertLastingOffset(0);
+    assertEquals(1, cluster.waitForLeader().getJournal().listAlternativeTimesMillis().length);
+  }
+
+  private void setAllClocks(long offsetMillis) {
+    gateways.forEach(gateway -> gateway.setWallClockOffsetMillis(offsetMillis));
+    cluster.replicas.forEach(
+        replica -> replica.getEnvironment().setWallClockOffsetMillis(offsetMillis));
+  }
+
+  private void assertRightTimeIsAnAlternative() {
+    long[] timesMillis = cluster.waitForLeader().getJournal().listAlternativeTimesMillis();
+    assertEquals(0, (double) (timesMillis[0] - cluster.simulation.getTimeMillis()), 200);
+  }
+
   private void startReplicas(long... offsetsMillis) {
     for (int index = 0; index < offsetsMillis.length; index++) {
       cluster.replicas.get(index).wallClockOffsetMillis = offsetsMillis[index];

@@ -2,7 +2,9 @@ package com.rubicell.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.rubicell.testkit.KnownIssue;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,10 +139,44 @@ class JournalClockTest {
   @Test
   void twoDriftingHostsAreNotTheMedianAfterTwoOthersStop() {
     driftTwoReplicasAndStopOthers(-40, 2);
-    double leadMillis = measureLeadMillis();
-    KnownIssue.expectFailure(
-        "two drifting hosts of a bare majority set journal time",
-        () -> assertEquals(0, leadMillis, 100));
+    assertEquals(0, measureLeadMillis(), 100);
+  }
+
+  @ParameterizedTest(name = "driftPpm={0}, millisBeforeStop={1}")
+  @CsvSource({"-40000, 0", "40000, 0", "-40000, 50000", "40000, 50000"})
+  void otherHostsOutvoteTwoDriftingMonotonicClocksOfABareMajority(
+      int driftPpm, long millisBeforeStop) {
+    for (int index = 0; index < 2; index++) {
+      new LeaderTracker(
+              cluster.simulation.startNode(NodeId.of(NodeRole.GATEWAY, index)), cluster.settings)
+          .track(JournalIds.DISPATCH, _ -> {});
+    }
+    cluster.runForMillis(1_000);
+    cluster
+        .replicas
+        .subList(0, 2)
+        .forEach(replica -> replica.getEnvironment().setClockDriftPpm(driftPpm));
+    for (long elapsedMillis = 0; elapsedMillis < 110_000; elapsedMillis += 100) {
+      if (elapsedMillis == millisBeforeStop) {
+        cluster.replicas.subList(2, 4).forEach(SimulatedReplica::losePower);
+      }
+      setOffset(cluster.replicas.subList(0, 2), elapsedMillis * driftPpm / 1_000_000);
+      cluster.runForMillis(100);
+    }
+    assertEquals(0, measureLeadMillis(), 100);
+  }
+
+  @Test
+  void stoppedHostsDoNotOutvoteACorrectionOfAllRunningOnes() {
+    for (int index = 0; index < 6; index++) {
+      var gateway = cluster.simulation.startNode(NodeId.of(NodeRole.GATEWAY, index));
+      new LeaderTracker(gateway, cluster.settings).track(JournalIds.DISPATCH, _ -> {});
+      cluster.runForMillis(1_000);
+      gateway.crash();
+    }
+    setOffset(cluster.replicas, 2_000);
+    cluster.runForMillis(50_000);
+    assertEquals(2_000, measureLeadMillis(), 3);
   }
 
   private void driftTwoReplicasAndStopOthers(long driftMillisPerSecond, int stoppedCount) {

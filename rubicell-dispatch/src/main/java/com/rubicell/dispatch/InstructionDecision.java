@@ -77,7 +77,8 @@ final class InstructionDecision {
 
   DispatchEntry createEntry() {
     long ageMillis = timeMillis - submission.instruction().issuedAtMillis();
-    if (ageMillis > InstructionProcessor.MAX_AGE_MILLIS) {
+    if (ageMillis > InstructionProcessor.MAX_AGE_MILLIS
+        && !isTimelyStop(submission, context.log())) {
       return createRefusal(
           RefusalReason.EXPIRED,
           "issued_at is "
@@ -85,7 +86,8 @@ final class InstructionDecision {
               + " ms before journal time; the limit is "
               + InstructionProcessor.MAX_AGE_MILLIS);
     }
-    if (-ageMillis > InstructionProcessor.MAX_CLOCK_LEAD_MILLIS) {
+    if (-ageMillis > InstructionProcessor.MAX_CLOCK_LEAD_MILLIS
+        && !isTimelyStop(submission, context.log())) {
       return createRefusal(
           RefusalReason.ISSUED_IN_FUTURE,
           "issued_at is "
@@ -97,6 +99,17 @@ final class InstructionDecision {
       case InstructionRequest request -> decideRegions(request);
       case CancellationRequest request -> decideCancellation(request);
     };
+  }
+
+  /** Returns whether a cease or cancellation is on time by a clock that disputes journal time. */
+  static boolean isTimelyStop(Submit submission, LeaderLog log) {
+    return submission.isStop()
+        && Arrays.stream(log.listAlternativeTimesMillis())
+            .map(clockMillis -> clockMillis - submission.instruction().issuedAtMillis())
+            .anyMatch(
+                ageMillis ->
+                    ageMillis <= InstructionProcessor.MAX_AGE_MILLIS
+                        && -ageMillis <= InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
   }
 
   long countProjectedLevels() {
@@ -121,7 +134,7 @@ final class InstructionDecision {
         schedule
             .getIssueOrder()
             .findOutOfOrderRegions(
-                submission, regionIndexes, id -> context.appended().findIndex(id) > 0);
+                submission, regionIndexes, timeMillis, id -> context.appended().findIndex(id) > 0);
     if (lateIndexes.length == 0) {
       return decideSpan(request, regionIndexes, lateIndexes);
     }

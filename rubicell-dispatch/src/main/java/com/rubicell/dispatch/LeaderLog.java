@@ -43,6 +43,11 @@ public final class LeaderLog {
     return journal.getNextEntryTimeMillis();
   }
 
+  /** See {@link ReplicatedJournal#listAlternativeTimesMillis}. */
+  long[] listAlternativeTimesMillis() {
+    return journal.listAlternativeTimesMillis();
+  }
+
   public long getAppliedIndex() {
     return appliedIndex;
   }

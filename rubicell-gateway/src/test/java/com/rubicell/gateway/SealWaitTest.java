@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.SealDelay;
 import com.rubicell.protocol.NodeId;
@@ -52,6 +53,18 @@ class SealWaitTest {
     assertArrayEquals(
         new int[] {1},
         fixture.listEvents(DispatchEvent.SealIncomplete.class).getFirst().missingShards());
+  }
+
+  @Test
+  void revisionRequestLastsUntilASealHasEveryShard() {
+    pauseShardUntilTheSealWaits();
+    fixture.appendEntry(new RevisionRequest("administrator:test"));
+    fixture.simulation.runUntil(() -> !seals.isEmpty(), SEAL_TIMEOUT);
+    fixture.resumeNodes(fixture.settings.getMeteringReplicas(1));
+
+    fixture.simulation.runUntil(() -> seals.size() == 3, SEAL_TIMEOUT);
+
+    assertEquals(List.of(true, true, false), seals.stream().map(Seal::reviseAll).toList());
   }
 
   private void pauseShardUntilTheSealWaits() {

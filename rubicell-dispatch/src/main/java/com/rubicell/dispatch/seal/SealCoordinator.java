@@ -141,6 +141,9 @@ public final class SealCoordinator implements StateMachine {
       hasUncommittedSeal = false;
       if (listMissingShards(entry.header().index()).length == 0) {
         lastDelay = NO_DELAY;
+      } else if (seal.reviseAll()) {
+        // The missing shards may hold old readings that were acknowledged before the request.
+        revisionRequestIndex = entry.header().index();
       }
     } else if (entry.header().type() == DispatchEntryType.SEAL_DELAY.getNumber()) {
       lastDelay =

@@ -17,7 +17,7 @@ The lagging replica accepted its newer peer and verified itself, and one verifie
 An empty peer is compatible. A peer whose log ends before this one starts is a mismatch only if it has recovered, because it then holds every entry that committed before the upgrade.
 While it recovers it blocks no majority, and it counts toward one once another peer shares an entry with this log.
 
-One case remains: an unmarked log that overlaps no running peer's. It waits for another peer, or exits if most replicas lag.
+One case remains: an unmarked log that overlaps no running peer's. It waits for another peer, [or for an administrator](bug-lagging-peers-block-resume.md).
 Accepting it was rejected, because another cluster's directory looks the same and would replace the journal.
 
 ## Cost
@@ -26,5 +26,5 @@ Accepting it was rejected, because another cluster's directory looks the same an
 
 ## Tests
 
-`UnmarkedLogTest.recoversAfterALaggingMinorityHasVerifiedItselfFirst` and `recoversWithOneEmptyAndOneLaggingPeer`. `resumesWhileItsOnlyRunningPeerIsLagging` is expected to fail.
+`UnmarkedLogTest.recoversAfterALaggingMinorityHasVerifiedItselfFirst` and `recoversWithOneEmptyAndOneLaggingPeer`.
 `ForeignLogTest.emptyPeersDoNotVerifyAnUnmarkedLogThatRecoveredPeersLack` covers the refusal.

@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compares a starting replica's log with its peers' before it exchanges any consensus message. A
@@ -22,7 +24,9 @@ import java.util.function.Consumer;
  * {@link LogOrigin} decides the other cases. See journal/node-identity.md.
  */
 final class ChainCheck {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChainCheck.class);
   private static final long PROBE_INTERVAL_NANOS = 100_000_000;
+  private static final long MAX_SAMPLE_AGE_NANOS = 1_000_000_000;
 
   /** A majority of unverified logs waits this many probes for a verified peer to contradict it. */
   private static final int OBJECTION_PROBE_COUNT = 10;
@@ -63,7 +67,7 @@ final class ChainCheck {
     }
   }
 
-  private record Comparison(ChainSample sample, Result result) {
+  private record Comparison(ChainSample sample, Result result, long receiveNanos) {
     boolean hasVerifiedEntries() {
       return sample.isVerified() && !sample.isEmpty();
     }
@@ -90,6 +94,27 @@ final class ChainCheck {
       finish();
     }
     sendProbes();
+  }
+
+  /**
+   * Counts the running peers with entries while the check waits, as it does if they all lag. The
+   * result is 0 if any peer's log contradicts this one.
+   */
+  long countUndecidedPeers() {
+    if (state.isChainVerified || countResults(Result.MISMATCH) > 0) {
+      return 0;
+    }
+    long minReceiveNanos = state.getRunningNanos() - MAX_SAMPLE_AGE_NANOS;
+    return comparisons.values().stream()
+        .filter(peer -> !peer.sample().isEmpty() && peer.receiveNanos() >= minReceiveNanos)
+        .count();
+  }
+
+  /** Ends the check, because an administrator asserts that the disk is this replica's own. */
+  void trustLog() {
+    if (!state.isChainVerified) {
+      finish();
+    }
   }
 
   private void sendProbes() {
@@ -133,12 +158,15 @@ final class ChainCheck {
   }
 
   private void handleSample(NodeId peer, ChainSample sample) {
+    long nowNanos = state.getRunningNanos();
     if (sample.index() == 0) {
-      addComparison(peer, new Comparison(sample, compareSample(sample, Optional.empty())));
+      addComparison(
+          peer, new Comparison(sample, compareSample(sample, Optional.empty()), nowNanos));
     } else {
       readHash(
           sample.index(),
-          hash -> addComparison(peer, new Comparison(sample, compareSample(sample, hash))));
+          hash ->
+              addComparison(peer, new Comparison(sample, compareSample(sample, hash), nowNanos)));
     }
   }
 
@@ -185,10 +213,16 @@ final class ChainCheck {
     }
     if (comparisons.put(peer, comparison) == null) {
       probeCount = 0;
+      if (comparison.result() == Result.LAGGING) {
+        LOGGER.warn(
+            "The log of {} ends before this one starts. If no other peer verifies this log, run"
+                + " 'rubicell cluster resume' for this node, unless its data is another cluster's",
+            peer);
+      }
     }
     List<NodeId> differingPeers =
         comparisons.entrySet().stream()
-            .filter(entry -> !entry.getValue().result().isMatch())
+            .filter(entry -> entry.getValue().result() == Result.MISMATCH)
             .map(Map.Entry::getKey)
             .toList();
     if (comparison.result().isMatch() && comparison.hasVerifiedEntries()) {

@@ -155,8 +155,7 @@ final class Consensus {
         SnapshotRejection.class, (_, rejection) -> snapshotTransfer.handleRejection(rejection));
     registerHandler(FinalCommitIndex.class, (_, proof) -> uncommittedEntries.handleProof(proof));
     registerHandler(RoundTripProbe.class, this::handleProbe);
-    registerHandler(
-        ArchivedIndexNotice.class, (_, notice) -> setArchivedIndex(notice.archivedIndex()));
+    registerHandler(ArchivedIndexNotice.class, this::handleArchivedIndex);
     registerHandler(
         RoundTripEcho.class, (peer, echo) -> peerLinks.recordAnswer(peer, echo.probeNanos()));
     registerHandler(
@@ -204,6 +203,13 @@ final class Consensus {
     archivedIndex = Math.max(archivedIndex, index);
   }
 
+  private void handleArchivedIndex(int peer, ArchivedIndexNotice notice) {
+    if (notice.archivedIndex() < archivedIndex) {
+      state.sendMessage(peer, new ArchivedIndexNotice(state.createSenderState(), archivedIndex));
+    }
+    setArchivedIndex(notice.archivedIndex());
+  }
+
   ReplicaStatus getStatus() {
     ReplicaLog log = state.log;
     return new ReplicaStatus(
@@ -218,21 +224,24 @@ final class Consensus {
         applier.getSnapshotIndex(),
         electionCount,
         isLagging(),
+        log.isDiskLow(),
         log.isDiskExhausted(),
         log.getVoterState().blank(),
         peerLinks.getHealth());
   }
 
-  ResumeResult resumeFromDisk(String caller, String reason) {
+  ResumeResult resumeFromDisk(String caller, String reason, ChainCheck chainCheck) {
     if (assertions.hasOwnAssertion(caller, reason) && !recovery.isWaitingForPeers()) {
       return new ResumeResult(Optional.empty(), assertions.pollOwnEntryIndex());
     }
-    Optional<String> refusal = recovery.findTrustRefusal(peerLinks::isReachable);
+    Optional<String> refusal =
+        recovery.findTrustRefusal(peerLinks::isReachable, chainCheck.countUndecidedPeers());
     if (refusal.isEmpty()) {
       LOGGER.warn("{} asserts that this disk is intact at {}", caller, state.getLastPosition());
       assertions.setOwnAssertion(
           new DiskAssertion(
               state.self, caller, reason, clock.getLocalTimeMillis(), state.getLastPosition()));
+      chainCheck.trustLog();
       recovery.trustDisk();
     }
     return new ResumeResult(refusal, 0);
@@ -454,6 +463,11 @@ final class Consensus {
               : "no majority responds and takes entries");
       stepDown();
     }
+    if (state.log.isDiskExhausted()) {
+      // This replica takes no entries, so only a peer's answer tells it what it may delete.
+      state.broadcastMessage(
+          new ArchivedIndexNotice(state.createSenderState(), archivedIndex), peer -> true);
+    }
     state.renewKeepalive();
     snapshotTransfer.handleTick();
     subscriptionServer.answerWaitingPolls();
@@ -564,9 +578,6 @@ final class Consensus {
 
   private void handleProgress(int peer, FollowerProgress progress) {
     if (leadership != null && isCurrentTerm(progress)) {
-      if (progress.diskExhausted()) {
-        state.sendMessage(peer, new ArchivedIndexNotice(state.createSenderState(), archivedIndex));
-      }
       leadership.handleProgress(peer, progress);
       transferLeadershipIfNeeded();
     }

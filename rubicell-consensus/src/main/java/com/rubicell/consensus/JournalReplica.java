@@ -120,7 +120,7 @@ public final class JournalReplica implements ReplicatedJournal {
    * index.
    */
   public ResumeResult resumeFromDisk(String caller, String reason) {
-    return getConsensus().resumeFromDisk(caller, reason);
+    return getConsensus().resumeFromDisk(caller, reason, chainCheck);
   }
 
   private void waitForSuccessor(long timeoutNanos, Runnable completion) {

@@ -80,8 +80,12 @@ final class Recovery {
     return isCollectingResponses() && !isDiskTrusted;
   }
 
-  /** Explains why {@link #trustDisk} must not be called now, or returns empty. */
-  Optional<String> findTrustRefusal(IntPredicate isReachable) {
+  /**
+   * Explains why {@link #trustDisk} must not be called now, or returns empty.
+   *
+   * @param undecidedPeerCount see {@link ChainCheck#countUndecidedPeers}
+   */
+  Optional<String> findTrustRefusal(IntPredicate isReachable, long undecidedPeerCount) {
     if (!isWaitingForPeers()) {
       return Optional.of("it is not waiting for its peers");
     }
@@ -89,7 +93,7 @@ final class Recovery {
       return Optional.of("it started on an empty disk");
     }
     int requiredCount = state.getMajority() - 1;
-    long peerCount = answeredPeers.stream().filter(isReachable::test).count();
+    long peerCount = undecidedPeerCount + answeredPeers.stream().filter(isReachable::test).count();
     return peerCount < requiredCount
         ? Optional.of(peerCount + " of the " + requiredCount + " required peers have answered it")
         : Optional.empty();

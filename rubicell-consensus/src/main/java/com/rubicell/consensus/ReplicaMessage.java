@@ -184,7 +184,7 @@ public sealed interface ReplicaMessage extends Message {
   record ForwardedRoundTrips(SenderState sender, NodeId client, int[] roundTripsMillis)
       implements ReplicaMessage {}
 
-  /** For a follower whose disk is too full for the entry that states {@code archivedIndex}. */
+  /** Sent by a replica with an exhausted disk. A peer that knows a higher index answers with it. */
   @Since(3)
   @MessageId(126)
   record ArchivedIndexNotice(SenderState sender, long archivedIndex) implements ReplicaMessage {}

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param firstIndex the lowest index that is not deleted
  * @param electionCount the elections that this process has won
  * @param isLagging whether entries that committed seconds ago are not yet synced and applied
+ * @param isDiskLow whether the disk is too full for new work
  * @param isDiskExhausted whether the disk is too full for any further entry
  * @param isBlank whether it started on an empty disk and has not recovered since
  * @param peerLinks how this replica reaches the others
@@ -26,6 +27,7 @@ public record ReplicaStatus(
     long snapshotIndex,
     long electionCount,
     boolean isLagging,
+    boolean isDiskLow,
     boolean isDiskExhausted,
     boolean isBlank,
     LinkHealth peerLinks) {

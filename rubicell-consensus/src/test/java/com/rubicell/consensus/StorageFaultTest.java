@@ -110,6 +110,25 @@ class StorageFaultTest {
     assertTrue(SnapshotFiles.readSnapshot(follower.disk).isPresent());
   }
 
+  @ParameterizedTest(name = "restarts={0}")
+  @ValueSource(booleans = {false, true})
+  void repairsAnUnreadableSegmentAndSnapshot(boolean restarts) {
+    cluster.commitEntries(60);
+    cluster.runForMillis(1_500);
+    SimulatedReplica follower = cluster.getPeer(cluster.waitForLeader(), 1);
+    follower.disk.failReadsAt(listFiles(follower, "segment").getFirst(), 1_000);
+    follower.disk.failReadsAt(listFiles(follower, "snapshot").getFirst(), 1_000);
+    if (restarts) {
+      follower.restart();
+    }
+
+    cluster.runForMillis(20_000);
+
+    assertTrue(follower.isRunning());
+    assertTrue(follower.isLogIntact());
+    assertTrue(SnapshotFiles.readSnapshot(follower.disk).isPresent());
+  }
+
   @Test
   void checkDoesNotReportEntriesThatWereDeletedAfterItReadTheAnchor() {
     cluster.commitEntries(300);
@@ -221,6 +240,24 @@ class StorageFaultTest {
     // The follower takes no entry, and so not the one that reports the archive's progress.
     leader.getJournal().setArchivedIndex(300);
     cluster.runForMillis(1_000);
+    assertTrue(follower.getStatus().firstIndex() > 200);
+  }
+
+  @Test
+  void exhaustedReplicaThatRestartsBehindDeletesItsArchivedEntries() {
+    cluster.commitEntries(300);
+    SimulatedReplica leader = cluster.waitForLeader();
+    SimulatedReplica follower = cluster.getPeer(leader, 1);
+    follower.disk.setFreeBytes(100_000);
+    cluster.runForMillis(1_000);
+    cluster.commitEntries(5);
+    follower.restart();
+    cluster.runForMillis(1_000);
+
+    leader.getJournal().setArchivedIndex(300);
+    cluster.runForMillis(1_500);
+
+    assertFalse(follower.hasRecovered());
     assertTrue(follower.getStatus().firstIndex() > 200);
   }
 

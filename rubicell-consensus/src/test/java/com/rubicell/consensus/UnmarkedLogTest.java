@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.SimulatedDisk;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -68,16 +67,54 @@ class UnmarkedLogTest {
     SimulatedCluster cluster = createClusterWithLaggingMinority(3);
     cluster.replicas.subList(0, 2).forEach(SimulatedReplica::restart);
     cluster.runForMillis(5_000);
-    JournalReplica current = cluster.replicas.get(1).getJournal();
-    Optional<String> refusal = current.resumeFromDisk("admin", "test").refusal();
-    KnownIssue.expectFailure(
-        "an unmarked log that overlaps no running peer's log is not accepted",
-        () -> assertEquals(Optional.empty(), refusal));
+    assertEquals(Optional.empty(), resumeReplica(cluster, 1));
+    cluster.runForMillis(1_000);
+    assertEquals(Optional.empty(), resumeReplica(cluster, 0));
+    cluster.commitEntries(1);
+  }
+
+  @Test
+  void doesNotResumeAfterItsLaggingPeerHasStopped() {
+    SimulatedCluster cluster = createClusterWithLaggingMinority(3);
+    cluster.replicas.subList(0, 2).forEach(SimulatedReplica::restart);
+    cluster.runForMillis(5_000);
+    cluster.replicas.getFirst().losePower();
+    cluster.runForMillis(5_000);
+    assertTrue(resumeReplica(cluster, 1).isPresent());
+    assertEquals(Optional.of(LogOrigin.PRESUMED), cluster.replicas.get(1).origin);
+  }
+
+  @Test
+  void waitsForAnAssertionIfOnePeerIsLaggingAndTheOtherHasAnOldDisk() {
+    var cluster = new SimulatedCluster(1, 3);
+    cluster.commitEntries(1);
+    cluster.runForMillis(1_500);
+    SimulatedDisk oldDisk = cluster.replicas.getLast().disk.copyImage();
+    makeMinorityLag(cluster);
+    cluster.replicas.getLast().disk = oldDisk;
+    cluster.replicas.forEach(SimulatedReplica::restart);
+    cluster.runForMillis(5_000);
+    assertFalse(cluster.replicas.get(1).hasRecovered());
+
+    assertEquals(Optional.empty(), resumeReplica(cluster, 1));
+
+    cluster.commitEntries(1);
+    cluster.runUntil(cluster::isConverged);
+  }
+
+  private static Optional<String> resumeReplica(SimulatedCluster cluster, int index) {
+    return cluster.replicas.get(index).getJournal().resumeFromDisk("admin", "test").refusal();
   }
 
   /** The first replicas hold only entries that the majority has deleted. All are stopped. */
   private static SimulatedCluster createClusterWithLaggingMinority(int replicaCount) {
     var cluster = new SimulatedCluster(1, replicaCount);
+    makeMinorityLag(cluster);
+    return cluster;
+  }
+
+  private static void makeMinorityLag(SimulatedCluster cluster) {
+    int replicaCount = cluster.replicas.size();
     cluster.commitEntries(10);
     cluster.runForMillis(1_500);
     cluster.replicas.subList(0, replicaCount / 2).forEach(SimulatedReplica::losePower);
@@ -89,7 +126,6 @@ class UnmarkedLogTest {
     cluster.runForMillis(1_500);
     assertTrue(cluster.replicas.getLast().getStatus().firstIndex() > 100);
     stopAndRemoveMarkers(cluster);
-    return cluster;
   }
 
   private static void stopAndRemoveMarkers(SimulatedCluster cluster) {

@@ -46,6 +46,7 @@ public final class SimulatedDisk implements Disk {
   /** The names that may differ between {@code files} and {@code durableFiles}. */
   private final Set<String> unsyncedNames = new TreeSet<>();
 
+  private final Map<String, Long> unreadableOffsetByName = new TreeMap<>();
   private @Nullable Environment environment;
   private long minLatencyNanos = 100_000;
   private long maxLatencyNanos = 1_000_000;
@@ -122,6 +123,16 @@ public final class SimulatedDisk implements Disk {
   /** Flips a random bit of the byte at {@code offset}. */
   public void corruptByte(String name, int offset) {
     getFile(name).flipBit(offset, random.nextInt(Byte.SIZE));
+  }
+
+  /** Fails every read that includes {@code offset}, until that byte or the file is replaced. */
+  public void failReadsAt(String name, long offset) {
+    unreadableOffsetByName.put(name, offset);
+  }
+
+  private boolean isUnreadable(String name, long offset, int length) {
+    long unreadableOffset = unreadableOffsetByName.getOrDefault(name, -1L);
+    return unreadableOffset >= offset && unreadableOffset < offset + length;
   }
 
   /** Makes this process's next fsync fail and, as Linux does, mark the unwritten pages clean. */
@@ -212,6 +223,9 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public byte[] read(String name, long offset, int length) {
+    if (files.containsKey(name) && isUnreadable(name, offset, length)) {
+      throw new UncheckedIOException(new IOException("cannot read " + name));
+    }
     return files.containsKey(name) ? getFile(name).read(offset, length) : new byte[0];
   }
 
@@ -224,6 +238,9 @@ public final class SimulatedDisk implements Disk {
     for (byte[] buffer : buffers) {
       if (freeBytes == 0 && !tasksByQueue.isEmpty() && position + buffer.length > file.getSize()) {
         throw createFailure("no space left on device for " + name);
+      }
+      if (isUnreadable(name, position, buffer.length)) {
+        unreadableOffsetByName.remove(name);
       }
       file.write(position, buffer);
       position += buffer.length;
@@ -251,6 +268,7 @@ public final class SimulatedDisk implements Disk {
     countOperation();
     files.put(targetName, getFile(sourceName));
     files.remove(sourceName);
+    unreadableOffsetByName.remove(targetName);
     unsyncedNames.add(sourceName);
     unsyncedNames.add(targetName);
   }

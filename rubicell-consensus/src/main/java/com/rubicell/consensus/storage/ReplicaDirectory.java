@@ -54,7 +54,7 @@ public final class ReplicaDirectory {
   public static void scanEntries(
       Disk disk, long firstIndex, long lastIndex, Consumer<Entry> consumer) {
     NavigableSet<Long> segments = SegmentFormat.FILE_NAME.listIndexes(disk);
-    SegmentReader reader = new SegmentReader(disk);
+    SegmentReader reader = new SegmentReader(disk::read);
     long index = firstIndex;
     while (index <= lastIndex) {
       long segmentIndex = Objects.requireNonNullElse(segments.floor(index), index);
@@ -172,13 +172,13 @@ public final class ReplicaDirectory {
 
   static LogTail readTail(Disk disk, EntryBoundary base) {
     LogTail tail = new LogTail(base);
-    SegmentCursor cursor = new SegmentCursor(disk, base.segmentIndex(), base.endOffset());
+    SegmentCursor cursor = new SegmentCursor(disk::read, base.segmentIndex(), base.endOffset());
     while (true) {
       EntryBoundary last = tail.getLastBoundary();
       Optional<Entry> entry = cursor.readEntry(last.index() + 1);
       boolean startsSegment = entry.isEmpty();
       if (startsSegment) {
-        cursor = new SegmentCursor(disk, last.index() + 1, 0);
+        cursor = new SegmentCursor(disk::read, last.index() + 1, 0);
         entry = cursor.readEntry(last.index() + 1);
       }
       if (entry.isEmpty() || !last.isFollowedBy(entry.get().header())) {

@@ -61,7 +61,7 @@ public final class ReplicaLog {
     this.disk = disk;
     this.options = options;
     writeQueue = new WriteQueue(environment, disk, durabilityListener);
-    reader = new SegmentReader(disk);
+    reader = new SegmentReader(RangeReader.createForRepair(disk));
     ReplicaDirectory.LoadedLog loaded = ReplicaDirectory.loadLog(disk, owner, replicaCount);
     segments = loaded.segments();
     tail = loaded.tail();

@@ -2,7 +2,6 @@ package com.rubicell.consensus.storage;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
-import com.rubicell.journal.disk.Disk;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class SegmentCursor {
   private static final int BUFFER_BYTES = 128 << 10;
 
-  private final Disk disk;
+  private final RangeReader reader;
   private final String fileName;
   private long offset;
   private byte[] buffer = new byte[0];
   private long bufferOffset;
 
-  SegmentCursor(Disk disk, long segmentIndex, long offset) {
-    this.disk = disk;
+  SegmentCursor(RangeReader reader, long segmentIndex, long offset) {
+    this.reader = reader;
     this.fileName = SegmentFormat.FILE_NAME.formatName(segmentIndex);
     this.offset = offset;
   }
@@ -66,10 +65,14 @@ final class SegmentCursor {
 
   private byte[] readBytes(long position, int length) {
     if (length > BUFFER_BYTES) {
-      return disk.read(fileName, position, length);
+      return reader.readRange(fileName, position, length);
     }
     if (position < bufferOffset || position + length > bufferOffset + buffer.length) {
-      buffer = disk.read(fileName, position, BUFFER_BYTES);
+      buffer = reader.readRange(fileName, position, BUFFER_BYTES);
+      if (buffer.length == 0) {
+        // An unreadable sector may lie after the requested bytes.
+        buffer = reader.readRange(fileName, position, length);
+      }
       bufferOffset = position;
     }
     int start = (int) (position - bufferOffset);

@@ -1,7 +1,6 @@
 package com.rubicell.consensus.storage;
 
 import com.rubicell.journal.Entry;
-import com.rubicell.journal.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,17 +22,17 @@ final class SegmentReader {
   /** The intact entries that were read, and the corrupt frame that ended the read, if any. */
   record ReadResult(List<Entry> entries, Optional<FrameLocation> corruptFrame) {}
 
-  private final Disk disk;
+  private final RangeReader reader;
   private final ArrayDeque<FrameLocation> cachedLocations = new ArrayDeque<>();
 
-  SegmentReader(Disk disk) {
-    this.disk = disk;
+  SegmentReader(RangeReader reader) {
+    this.reader = reader;
   }
 
   /** Reads from one segment, which must hold {@code firstIndex} to {@code lastIndex}. */
   ReadResult readEntries(long segmentIndex, long firstIndex, long lastIndex, int maxBytes) {
     FrameLocation start = findNearestLocation(segmentIndex, firstIndex);
-    SegmentCursor cursor = new SegmentCursor(disk, segmentIndex, start.offset());
+    SegmentCursor cursor = new SegmentCursor(reader, segmentIndex, start.offset());
     long index = start.index();
     while (index < firstIndex && cursor.skipEntry(index)) {
       index++;

@@ -27,17 +27,21 @@ public final class SnapshotFiles {
   public static Optional<Snapshot> loadSnapshot(Disk disk) {
     disk.delete(TEMPORARY_FILE);
     disk.syncDirectory();
-    return readSnapshot(disk);
+    return readSnapshot(disk, RangeReader.createForRepair(disk));
   }
 
   /** Returns the newest intact snapshot, and modifies nothing. */
   public static Optional<Snapshot> readSnapshot(Disk disk) {
+    return readSnapshot(disk, disk::read);
+  }
+
+  private static Optional<Snapshot> readSnapshot(Disk disk, RangeReader reader) {
     return FILE_NAME.listIndexes(disk).descendingSet().stream()
         .map(FILE_NAME::formatName)
         .flatMap(
             name ->
                 CODEC
-                    .decode(disk.read(name, 0, Math.toIntExact(disk.getSize(name))), name)
+                    .decode(reader.readRange(name, 0, Math.toIntExact(disk.getSize(name))), name)
                     .stream())
         .findFirst();
   }
@@ -99,7 +103,8 @@ public final class SnapshotFiles {
 
   public static FileChunk readChunk(Disk disk, long snapshotIndex, long offset, int maxBytes) {
     String name = FILE_NAME.formatName(snapshotIndex);
-    return new FileChunk(disk.getSize(name), disk.read(name, offset, maxBytes));
+    return new FileChunk(
+        disk.getSize(name), RangeReader.createForRepair(disk).readRange(name, offset, maxBytes));
   }
 
   private static void writeParts(Disk disk, List<byte[]> parts, long fileBytes) {

@@ -15,7 +15,7 @@ public final class StoredLog {
   private StoredLog(Disk disk, ReplicaMetadata metadata) {
     this.metadata = metadata;
     segments = SegmentFormat.FILE_NAME.listIndexes(disk);
-    reader = new SegmentReader(disk);
+    reader = new SegmentReader(disk::read);
     tail = ReplicaDirectory.readTail(disk, metadata.anchor().committed());
   }
 

@@ -203,12 +203,22 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
               + " required peers are ready"
               + (group.stream().anyMatch(this::isSlow) ? " and not slow" : ""));
     }
+    long spaceCount = readyPeers.stream().filter(ClusterStatus::takesNewWork).count();
+    if (spaceCount < requiredCount
+        && spaceCount + lostReports.stream().filter(ClusterStatus::takesNewWork).count()
+            >= requiredCount) {
+      return Optional.of("too few of its peers have disk space for new work");
+    }
     return switch (role) {
       case API -> findOperatorRisk(lostReports, readyPeers);
       case GATEWAY -> findCapacityRisk(lostReports, readyPeers);
       case DISPATCH, METERING -> findLeadershipRisk(lostMembers, lostNodes, peers, requiredCount);
       case SETTLER -> findPublicationRisk(group, peers, requiredCount);
     };
+  }
+
+  private static boolean takesNewWork(JsonNode report) {
+    return report.path("ready").asBoolean() && !report.path("disk_low").asBoolean();
   }
 
   /** Requires a peer that reaches a majority, of which none is more than one seal behind. */

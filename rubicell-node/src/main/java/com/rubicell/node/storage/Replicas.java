@@ -112,6 +112,7 @@ public final class Replicas {
     status.leader().ifPresent(leader -> details.put("leader", leader.toString()));
     STATUS_FIELDS.forEach((name, field) -> details.put(name, field.applyAsLong(status)));
     details.put("lagging", status.isLagging());
+    details.put("disk_low", status.isDiskLow());
     details.put("disk_exhausted", status.isDiskExhausted());
     details.put("empty_disk", status.isBlank());
     return new NodeStatus(status.isReady(), details);

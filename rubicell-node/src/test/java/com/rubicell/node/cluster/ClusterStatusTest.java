@@ -62,6 +62,26 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aPeerWithALowDiskDoesNotReplaceAReplicaWithSpace() {
+    var ready = JsonNodeFactory.instance.objectNode().put("ready", true);
+    NodeId node = NodeId.parse("dispatch-0");
+    NodeId lowNode = NodeId.parse("dispatch-2");
+    var status =
+        new ClusterStatus(
+            Map.of(
+                node,
+                ready,
+                NodeId.parse("dispatch-1"),
+                ready,
+                lowNode,
+                ready.deepCopy().put("disk_low", true)));
+    assertEquals(
+        Optional.of("too few of its peers have disk space for new work"),
+        status.findStopRisk(node));
+    assertEquals(Optional.empty(), status.findStopRisk(lowNode));
+  }
+
+  @Test
   void aReplicaIsSafeToStopOnlyIfItsOwnShardKeepsAMajority() {
     var status =
         createStatus(

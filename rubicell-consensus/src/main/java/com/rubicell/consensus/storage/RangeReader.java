@@ -1,0 +1,27 @@
+package com.rubicell.consensus.storage;
+
+import com.rubicell.journal.disk.Disk;
+import java.io.UncheckedIOException;
+import org.slf4j.LoggerFactory;
+
+/** Reads a part of a file, as {@link Disk#read} does. */
+@FunctionalInterface
+interface RangeReader {
+  byte[] readRange(String name, long offset, int length);
+
+  /**
+   * Returns a reader that gives no bytes after a read error, so that the data counts as corrupt.
+   * Use it only for data that a replica repairs, and never where missing data is discarded.
+   */
+  static RangeReader createForRepair(Disk disk) {
+    return (name, offset, length) -> {
+      try {
+        return disk.read(name, offset, length);
+      } catch (UncheckedIOException e) {
+        LoggerFactory.getLogger(RangeReader.class)
+            .warn("A read of {} bytes at offset {} failed: {}", length, offset, e.getMessage());
+        return new byte[0];
+      }
+    };
+  }
+}

@@ -3,12 +3,15 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,27 +59,43 @@ class MinimumSetpointTest {
     assertDeliverableWattsAfter(10_000, 40_000);
   }
 
+  /** Each battery holds 30 Wh. The step takes 17 Wh of each on average, and the peak needs all. */
   @Test
   void lowStepFitsTheEnergyOfEachBattery() {
-    IntStream.range(0, 10).forEach(i -> cluster.connectBattery("north-" + i, 1_500));
-    cluster.runForMillis(3_000);
-    int stepMillis = 16 * 3_600_000;
+    var rating = new BatteryRating(200, 200, 30, "");
+    cluster.importRows(
+        IntStream.range(0, 10)
+            .mapToObj(i -> new FleetImportPart.Row("west-" + i, "west", rating))
+            .toList(),
+        false);
+    List<TestInverter> inverters = Stream.generate(TestInverter::new).limit(10).toList();
+    int[] storedJoules = new int[10];
+    for (int i = 0; i < 10; i++) {
+      storedJoules[i] = 30 * 3600;
+      inverters.get(i).chargeWattHours = 30;
+      cluster.connectInverter("west-" + i, inverters.get(i));
+    }
+    fixture.runUntil(40);
     cluster.requireAccepted(
-        new InstructionRequest(
+        fixture.createRequest(
             "steps",
-            fixture.getNowMillis(),
-            List.of("north"),
-            0,
-            Optional.empty(),
-            new int[] {0, stepMillis, stepMillis, stepMillis + 1_800_000},
-            new long[] {500, 500, 2_000, 2_000}));
-    cluster.runForMillis(1_000);
-    KnownIssue.expectFailure(
-        "a gathered low step drains its batteries before the peak",
-        () ->
-            assertTrue(
-                IntStream.range(0, 10)
-                    .allMatch(i -> 16 * cluster.sumPowerWatts("north-" + i) <= 1_500)));
+            40,
+            new ProfilePoints(
+                new int[] {0, 1_200_500, 1_200_500, 1_320_500},
+                new long[] {500, 500, 2_000, 2_000}),
+            "west"));
+    for (int second = 1; second <= 1_320; second++) {
+      fixture.runUntil(40 + second);
+      int deliveredWatts = 0;
+      for (int i = 0; i < 10; i++) {
+        int watts = (int) cluster.sumPowerWatts("west-" + i);
+        storedJoules[i] -= watts;
+        assertTrue(storedJoules[i] >= 0, "second " + second);
+        inverters.get(i).chargeWattHours = storedJoules[i] / 3600;
+        deliveredWatts += watts < 100 ? 0 : watts;
+      }
+      assertEquals(second <= 1_200 ? 500 : 2_000, deliveredWatts, "second " + second);
+    }
   }
 
   private void assertDeliverableWattsAfter(long delayMillis, long expectedWatts) {

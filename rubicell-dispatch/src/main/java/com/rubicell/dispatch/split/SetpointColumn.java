@@ -2,8 +2,11 @@ package com.rubicell.dispatch.split;
 
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * One region's setpoints in one direction, while a split changes them. Each change is made with the
@@ -141,21 +144,36 @@ final class SetpointColumn {
 
   /**
    * As {@link #scaleTo}, but setpoints below {@link #MIN_WATTS} are gathered on fewer batteries.
-   * Those may then move more than their share of the energy.
+   * Those move more than their share of the energy, so they are the ones with the most to spare,
+   * and each rotation chooses them again.
+   *
+   * @param usableJoules by offset
+   * @param fullPowerMillis how long these setpoints would take to move the level's remaining energy
    */
-  int[] scaleToDeliverable(long levelWatts) {
+  int[] scaleToDeliverable(long levelWatts, IntToLongFunction usableJoules, long fullPowerMillis) {
     int[] setpoints = scaleTo(levelWatts);
     if (levelWatts == totalWatts) {
       return setpoints;
     }
-    int gatheredWatts = 0;
-    for (int offset = 0; offset < setpoints.length; offset++) {
-      if (Math.abs(setpoints[offset]) < MIN_WATTS && getWatts(offset) >= MIN_WATTS) {
-        gatheredWatts += Math.abs(setpoints[offset]);
-        int watts = gatheredWatts < MIN_WATTS ? 0 : MIN_WATTS;
-        setpoints[offset] = directionSign * watts;
-        gatheredWatts -= watts;
-      }
+    int[] smallOffsets =
+        IntStream.range(0, setpoints.length)
+            .filter(
+                offset -> Math.abs(setpoints[offset]) < MIN_WATTS && getWatts(offset) >= MIN_WATTS)
+            .toArray();
+    int gatheredWatts =
+        Arrays.stream(smallOffsets).map(offset -> Math.abs(setpoints[offset])).sum();
+    long[] deficitJoules =
+        Arrays.stream(smallOffsets)
+            .mapToLong(
+                offset ->
+                    getWatts(offset) * fullPowerMillis / 1000 - usableJoules.applyAsLong(offset))
+            .toArray();
+    int[] sortedIndexes = IntStream.range(0, smallOffsets.length).toArray();
+    LongArrays.radixSortIndirect(sortedIndexes, deficitJoules, /* stable= */ true);
+    for (int index : sortedIndexes) {
+      int watts = gatheredWatts < MIN_WATTS ? 0 : MIN_WATTS;
+      setpoints[smallOffsets[index]] = directionSign * watts;
+      gatheredWatts -= watts;
     }
     for (int minWatts : new int[] {MIN_WATTS, 0}) {
       for (int offset = 0; offset < setpoints.length && gatheredWatts > 0; offset++) {

@@ -115,7 +115,7 @@ public final class Splitter {
                     new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[i]),
                     capacities[i],
                     Cause.NEW_LEVEL,
-                    SetpointColumn::scaleTo,
+                    (column, watts) -> column.scaleTo(Math.abs(watts)),
                     profile.startMillis()));
     return new Feasible(List.of(splits));
   }
@@ -164,7 +164,13 @@ public final class Splitter {
             limited.toProfile(),
             capacities,
             cause,
-            SetpointColumn::scaleToDeliverable,
+            (column, watts) -> {
+              Direction direction = watts > 0 ? Direction.EXPORT : Direction.IMPORT;
+              return column.scaleToDeliverable(
+                  Math.abs(watts),
+                  offset -> region.getUsableJoules(offset, direction),
+                  level.computeFullPowerMillis(direction, timeMillis));
+            },
             timeMillis));
   }
 
@@ -234,7 +240,7 @@ public final class Splitter {
                 watts ->
                     watts == 0
                         ? new int[state.getBatteryCount(regionIndex)]
-                        : scaler.apply(peakColumns[getCapacityIndex(watts)], Math.abs(watts))));
+                        : scaler.apply(peakColumns[getCapacityIndex(watts)], watts)));
     history.profile = level;
     history.splitMillis = timeMillis;
     return createSplit(

@@ -239,6 +239,14 @@ class BookedEnergyTest {
             "refused-" + startSecond + watts, startSecond, endSecond, watts, regionIds));
   }
 
+  @Test
+  void reportsTheCapacityForTheRemainderOfASpanThatHasBegun() {
+    long watts = fetchCapacity(-4 * 3_600, 8 * 3_600).getFirst().exportCapacityWatts();
+    assertEquals(20_000, (double) watts, 20);
+    fixture.bookNorth("late", -4 * 3_600, 4 * 3_600, watts);
+    assertEquals(0, fetchCapacity(-3_600, 1_800).getFirst().exportCapacityWatts());
+  }
+
   private List<DispatchReply.RegionStatus> fetchCapacity(int startSecond, int durationSeconds) {
     return cluster
         .runQuery(

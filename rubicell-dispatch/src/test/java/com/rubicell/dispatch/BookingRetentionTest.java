@@ -40,6 +40,18 @@ class BookingRetentionTest {
   }
 
   @Test
+  void keepsBookingUntilOneDayAfterItsCancellation() {
+    addAcceptance("booking", 0, 48, 72);
+    fillChunks(0, 24);
+    addAcceptance("cancellation", 23, 23, 24);
+    store.setSpan(1, new SpanInForce(createSpan(48, 48), lastIndex, true, new int[] {0, 1}));
+    fillChunks(24, 48);
+    assertTrue(store.findDecision("booking").isPresent());
+    fillChunks(48, 64);
+    assertTrue(store.findDecision("booking").isEmpty());
+  }
+
+  @Test
   void reconstructsSpansOfFirstFormatVersion() {
     addAcceptance("active", 0, 0, 10);
     addAcceptance("erased", 1, 20, 21);

@@ -7,7 +7,9 @@ import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.dispatch.schedule.SpanTable;
+import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.RecordCodec;
 import com.rubicell.protocol.Since;
 import com.rubicell.protocol.VersionedCodec;
 import java.nio.ByteBuffer;
@@ -20,15 +22,25 @@ import java.util.Optional;
 public final class EventChunk {
   public static final int MAX_EVENT_COUNT = 8192;
 
+  /** One event can take over a megabyte, and the store's size is checked only between chunks. */
+  private static final int MAX_BYTE_COUNT = 8 << 20;
+
+  private static final long DEFICIT_BYTES =
+      RecordCodec.of(EnergyDeficit.class).computeSize(new EnergyDeficit(0, 0, 0));
+
   private static final VersionedCodec<DispatchEvent> CODEC = VersionedCodec.of(DispatchEvent.class);
 
-  /** Four delivery counts, the greatest shortfall, and two more counts that version 1 lacks. */
-  private static final int COUNTER_COUNT = 7;
+  /**
+   * Four delivery counts, the greatest shortfall, two more counts that version 1 lacks, and the
+   * number of bookings at risk, which version 2 lacks too.
+   */
+  private static final int COUNTER_COUNT = 8;
 
   private static final int POSITION_MASK = 0xffff;
 
   private final SpanTable spans;
   private int eventCount;
+  private long deficitCount;
   private long[] indexes;
   private long[] timesMillis;
   private int[] idHashes;
@@ -75,6 +87,9 @@ public final class EventChunk {
     endOffsets = snapshot.endOffsets();
     encodedEvents = snapshot.encodedEvents();
     counters = widenCounters(snapshot.counters(), eventCount);
+    for (int position = 0; position < eventCount; position++) {
+      deficitCount += counters[position * COUNTER_COUNT + 7];
+    }
     spans = new SpanTable(snapshot.spans());
     isShared = true;
     rebuildSlots();
@@ -115,8 +130,25 @@ public final class EventChunk {
         + eventCount * ((2 + COUNTER_COUNT) * Long.BYTES + 2 * Integer.BYTES);
   }
 
+  /** Returns the size of the events' lists of bookings at risk. */
+  long getAtRiskBytes() {
+    return deficitCount * DEFICIT_BYTES;
+  }
+
+  boolean hasRoomFor(int addedEventCount) {
+    return eventCount + addedEventCount <= MAX_EVENT_COUNT && getByteCount() < MAX_BYTE_COUNT;
+  }
+
   private int getByteCount() {
     return getStartOffset(eventCount);
+  }
+
+  long getFirstIndex() {
+    return indexes[0];
+  }
+
+  long getTimeMillis(long index) {
+    return timesMillis[findPosition(index)];
   }
 
   long getLastIndex() {
@@ -143,6 +175,10 @@ public final class EventChunk {
     endOffsets[eventCount] = startOffset + encoded.length;
     idHashes[eventCount] =
         hashId(event instanceof Decision decision ? decision.instructionId() : "#" + index);
+    if (event instanceof DispatchEvent.Acceptance acceptance) {
+      counters[eventCount * COUNTER_COUNT + 7] = acceptance.change().atRisk().size();
+      deficitCount += acceptance.change().atRisk().size();
+    }
     insertSlot(eventCount++);
   }
 
@@ -192,7 +228,7 @@ public final class EventChunk {
   }
 
   boolean containsIndex(long index) {
-    return index <= getLastIndex() && indexes[findPosition(index)] == index;
+    return eventCount > 0 && index <= getLastIndex() && indexes[findPosition(index)] == index;
   }
 
   void setSpan(long index, SpanInForce remainder) {
@@ -200,9 +236,11 @@ public final class EventChunk {
     spans.setSpan(position, (InstructionAccepted) decodeEvent(position), remainder);
   }
 
-  /** Adds an event of another chunk, with all that became of it. */
-  void copyEvent(EventStatus status) {
-    addEvent(status.index(), status.timeMillis(), status.event());
+  /**
+   * Adds {@code event} with the entry, counters and spans of {@code status}, from another chunk.
+   */
+  void copyEvent(EventStatus status, DispatchEvent event) {
+    addEvent(status.index(), status.timeMillis(), event);
     updateCounters(status.index(), status.delivery(), status.maxShortfallWatts());
     status.spans().forEach(remainder -> setSpan(status.index(), remainder));
   }

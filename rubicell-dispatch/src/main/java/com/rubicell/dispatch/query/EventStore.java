@@ -8,7 +8,6 @@ import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,11 +19,14 @@ import java.util.Optional;
  *
  * <p>A booking can end three days after its entry. So an instruction that leaves the feed while it
  * still has a span stays available by id and index, until the feed has expired up to its end.
+ *
+ * <p>Lists of bookings at risk can fill the store in minutes. The oldest are then discarded, and
+ * the feed expires up to them, but the outcomes stay available.
  */
 public final class EventStore {
   public static final long RETENTION_MILLIS = 86_400_000;
 
-  private final ArrayDeque<EventChunk> chunks = new ArrayDeque<>();
+  private final List<EventChunk> chunks = new ArrayList<>();
 
   /** Instructions that have left the feed, in ascending order of index. */
   private final List<RetainedChunk> retainedChunks = new ArrayList<>();
@@ -89,7 +91,7 @@ public final class EventStore {
     return findChunk(index).map(chunk -> chunk.getEvent(chunk.findPosition(index)));
   }
 
-  /** Returns the index of the newest event that was discarded, or 0. */
+  /** Returns the index of the newest event that has left the feed, or 0. */
   public long getExpiredIndex() {
     return expiredIndex;
   }
@@ -105,7 +107,7 @@ public final class EventStore {
   }
 
   public void addEvent(long index, long timeMillis, DispatchEvent event) {
-    if (chunks.isEmpty() || chunks.getLast().getEventCount() == EventChunk.MAX_EVENT_COUNT) {
+    if (chunks.isEmpty() || !chunks.getLast().hasRoomFor(1)) {
       expireChunks(timeMillis);
       chunks.add(new EventChunk(EventChunk.Snapshot.EMPTY));
     }
@@ -181,6 +183,9 @@ public final class EventStore {
   public List<EventStatus> listLatestEvents(int limit) {
     List<EventStatus> events = new ArrayList<>();
     for (EventChunk chunk : chunks.reversed()) {
+      if (chunk.getLastIndex() <= expiredIndex) {
+        break;
+      }
       for (int i = chunk.getEventCount() - 1; i >= 0 && events.size() < limit; i--) {
         events.add(chunk.getEvent(i));
       }
@@ -193,7 +198,7 @@ public final class EventStore {
   }
 
   private Optional<EventChunk> findChunk(long index) {
-    if (index <= expiredIndex) {
+    if (chunks.isEmpty() || index < chunks.getFirst().getFirstIndex()) {
       return retainedChunks.stream()
           .map(RetainedChunk::chunk)
           .filter(chunk -> chunk.containsIndex(index))
@@ -219,11 +224,10 @@ public final class EventStore {
       EventStatus status = retained.chunk().getEvent(position);
       long endMillis = 0;
       for (SpanInForce remainder : status.spans()) {
-        endMillis =
-            Math.max(endMillis, remainder.span().isEmpty() ? 0 : remainder.span().endMillis());
+        endMillis = Math.max(endMillis, findEndMillis(remainder));
       }
       if (endMillis > expiredTimeMillis) {
-        remaining.copyEvent(status);
+        remaining.copyEvent(status, status.event());
         endsMillis.add(endMillis);
       }
     }
@@ -232,19 +236,62 @@ public final class EventStore {
         remaining, endsMillis.isEmpty() ? 0 : endsMillis.getLong((endsMillis.size() - 1) / 2));
   }
 
+  /**
+   * A span that never started ends with the entry that removed it. Returns 0 once that has expired.
+   */
+  private long findEndMillis(SpanInForce remainder) {
+    return remainder.span().isEmpty()
+        ? findChunk(remainder.cutIndex())
+            .map(chunk -> chunk.getTimeMillis(remainder.cutIndex()))
+            .orElse(0L)
+        : remainder.span().endMillis();
+  }
+
+  /**
+   * Discards the oldest lists of bookings at risk while they take over a quarter of a full store.
+   */
+  private void discardAtRiskLists() {
+    for (int i = 0; i < chunks.size() - 1; i++) {
+      EventChunk chunk = chunks.get(i);
+      if (4 * chunk.getAtRiskBytes() <= chunk.getSnapshotBytes()) {
+        continue;
+      }
+      if (sumSnapshotBytes() <= maxSnapshotBytes
+          || 4 * chunks.stream().mapToLong(EventChunk::getAtRiskBytes).sum() <= maxSnapshotBytes) {
+        return;
+      }
+      // Each lookup visits every chunk, so the small remainders are merged.
+      if (i > 0 && chunks.get(i - 1).hasRoomFor(chunk.getEventCount())) {
+        chunks.remove(i--);
+      } else {
+        chunks.set(i, new EventChunk(EventChunk.Snapshot.EMPTY));
+      }
+      for (int position = 0; position < chunk.getEventCount(); position++) {
+        EventStatus status = chunk.getEvent(position);
+        chunks.get(i).copyEvent(status, status.event().removeAtRisk());
+      }
+      expiredIndex = Math.max(expiredIndex, chunk.getLastIndex());
+    }
+  }
+
+  private long sumSnapshotBytes() {
+    return chunks.stream().mapToLong(EventChunk::getSnapshotBytes).sum();
+  }
+
   public void setMaxSnapshotBytes(long byteCount) {
     maxSnapshotBytes = byteCount;
   }
 
   /** Discards the chunks that are too old, and the oldest of those that exceed the byte limit. */
   public void expireChunks(long timeMillis) {
-    long byteCount = chunks.stream().mapToLong(EventChunk::getSnapshotBytes).sum();
+    discardAtRiskLists();
+    long byteCount = sumSnapshotBytes();
     while (!chunks.isEmpty()
         && (chunks.getFirst().getLastTimeMillis() < timeMillis - RETENTION_MILLIS
             || byteCount > maxSnapshotBytes)) {
       EventChunk expired = chunks.removeFirst();
       byteCount -= expired.getSnapshotBytes();
-      expiredIndex = expired.getLastIndex();
+      expiredIndex = Math.max(expiredIndex, expired.getLastIndex());
       markIncompleteUntil(expired.getLastTimeMillis());
       retainedChunks.add(new RetainedChunk(expired, 0));
     }

@@ -346,6 +346,12 @@ public final class QueryProcessor {
       int regionIndex, Direction direction, DispatchRequest.GetFleet query, long timeMillis) {
     long startMillis = query.startMillis().orElse(timeMillis);
     long durationMillis = query.durationSeconds() * 1000L;
+    if (startMillis <= timeMillis - durationMillis) {
+      return 0;
+    }
+    if (startMillis < timeMillis && state.isSpanRuleInForce(timeMillis)) {
+      durationMillis -= timeMillis - startMillis;
+    }
     return startMillis > timeMillis
         ? createPlanner(timeMillis)
             .computeCapacityWatts(

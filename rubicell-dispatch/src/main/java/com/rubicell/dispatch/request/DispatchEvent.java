@@ -17,6 +17,11 @@ public sealed interface DispatchEvent
         DispatchEvent.InstructionsUnconfirmed,
         DispatchEvent.InstructionsPartlyUnsent {
 
+  /** Returns this event without its list of bookings at risk. */
+  default DispatchEvent removeAtRisk() {
+    return this;
+  }
+
   /** The entry that decided an instruction id. */
   sealed interface Decision extends DispatchEvent
       permits InstructionAccepted, InstructionRefused, CancellationAccepted {
@@ -65,6 +70,21 @@ public sealed interface DispatchEvent
       return startMillis <= timeMillis ? getRegionIndexes() : new int[0];
     }
 
+    @Override
+    public DispatchEvent removeAtRisk() {
+      return new InstructionAccepted(
+          instructionId,
+          caller,
+          requestDigest,
+          entryHash,
+          startMillis,
+          durationMillis,
+          peakWatts,
+          price,
+          regionBitmap,
+          change.removeAtRisk());
+    }
+
     public Span getSpan() {
       return new Span(startMillis, startMillis + durationMillis);
     }
@@ -88,6 +108,18 @@ public sealed interface DispatchEvent
     @Override
     public int[] getBarrierRegions(long timeMillis) {
       return regionIndexes;
+    }
+
+    @Override
+    public DispatchEvent removeAtRisk() {
+      return new CancellationAccepted(
+          instructionId,
+          caller,
+          requestDigest,
+          entryHash,
+          targetId,
+          regionIndexes,
+          change.removeAtRisk());
     }
   }
 

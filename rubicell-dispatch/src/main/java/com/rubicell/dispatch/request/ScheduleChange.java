@@ -22,6 +22,10 @@ public record ScheduleChange(
   public record Displacement(
       long instructionIndex, Span span, boolean wasBooking, int[] regionIndexes) {}
 
+  ScheduleChange removeAtRisk() {
+    return new ScheduleChange(displaced, List.of(), skippedRegionIndexes);
+  }
+
   /** Returns the indexes of the instructions that this change names, with repeats. */
   public LongStream streamInstructionIndexes() {
     return LongStream.concat(

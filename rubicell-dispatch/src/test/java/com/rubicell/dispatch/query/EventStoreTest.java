@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.query;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,11 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.ScheduleChange;
+import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class EventStoreTest {
@@ -79,6 +85,39 @@ class EventStoreTest {
     }
     assertTrue(
         snapshotBytesByDay[2] < snapshotBytesByDay[0] * 1.2, Arrays.toString(snapshotBytesByDay));
+  }
+
+  @Test
+  void discardsOldListsOfBookingsAtRiskBeforeAnyOutcome() {
+    int maxBytes = 20_000_000;
+    var change =
+        new ScheduleChange(
+            List.of(), Collections.nCopies(8_000, new EnergyDeficit(1, 0, 5)), new int[0]);
+    List<EventStore> replicas = new ArrayList<>(List.of(store));
+    for (int index = 1; index <= 500; index++) {
+      if (index == 300) {
+        replicas.add(new EventStore(CODEC.decode(CODEC.encode(store.captureSnapshot()))));
+      }
+      for (EventStore replica : replicas) {
+        replica.setMaxSnapshotBytes(maxBytes);
+        replica.addEvent(
+            index,
+            index,
+            new DispatchEvent.InstructionAccepted(
+                "i" + index, "", Digest.ZERO, Digest.ZERO, index, 1, 1, 1, new byte[] {1}, change));
+      }
+    }
+    for (int index = 1; index <= 500; index++) {
+      assertEquals(Optional.of("i" + index), store.findInstructionId(index));
+      assertEquals(
+          index > store.getExpiredIndex() ? 8_000 : 0,
+          store.findDecision("i" + index).orElseThrow().getChange().atRisk().size());
+    }
+    assertFalse(store.hasExpiredSince(1));
+    assertEquals(store.getExpiredIndex() + 1, store.listLatestEvents(500).getFirst().index());
+    assertTrue(CODEC.computeSize(store.captureSnapshot()) < 1.5 * maxBytes);
+    assertArrayEquals(
+        CODEC.encode(store.captureSnapshot()), CODEC.encode(replicas.getLast().captureSnapshot()));
   }
 
   private void addEvents(long firstIndex, long lastIndex, long timeMillis) {

@@ -16,6 +16,6 @@ record is final, so the journal would contradict the battery's history.
 
 **Cost.** At most one small entry a second for a region, and a component in `GatewayReport`. The stop's setpoints count in the `delivery` of the region's last instruction.
 
-**Not covered.** A battery that is retired, or moved to a region that has never had an instruction, while it is disconnected runs until its lease ends.
+**Not covered.** A battery that is retired, or moved to a region that has never had an instruction, while it is disconnected runs until its lease ends. `bug-departed-battery-runs-on.md` continues this.
 
 **Test.** `MissedStopTest.stopsBatteryThatReconnectsAfterTheNewerInstructionHasEnded`.

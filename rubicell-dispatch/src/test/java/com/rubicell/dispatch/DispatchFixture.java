@@ -71,8 +71,8 @@ public final class DispatchFixture implements BatterySink {
   final DispatchClient client;
   int confirmationDelayMillis = 1;
   private final Map<NodeId, Replica> replicas = new TreeMap<>();
-  private final SimulatedEnvironment gatewayEnvironment;
-  private final GatewayDelivery gateway;
+  private SimulatedEnvironment gatewayEnvironment;
+  private GatewayDelivery gateway;
   private final List<AttachedBattery> batteries = new ArrayList<>();
   private final Map<String, AttachedBattery> batteryById = new TreeMap<>();
 
@@ -96,11 +96,21 @@ public final class DispatchFixture implements BatterySink {
       diskInitializer.accept(nodeId, disk);
       startReplica(nodeId, disk);
     }
+    startGateway();
+    client = startClient(API);
+  }
+
+  /** The new gateway has no sessions, and knows nothing of earlier ones. */
+  void restartGateway() {
+    gatewayEnvironment.crash();
+    startGateway();
+  }
+
+  private void startGateway() {
     gatewayEnvironment = simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));
     gateway =
         new GatewayDelivery(
             gatewayEnvironment, SETTINGS, new LeaderTracker(gatewayEnvironment, SETTINGS), this);
-    client = startClient(API);
   }
 
   /**

@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.testkit.KnownIssue;
@@ -10,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One battery misses the setpoint that ends its instruction. */
 class MissedStopTest {
@@ -64,15 +66,70 @@ class MissedStopTest {
     fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
     fixture.importRows(
         List.of(new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING)), true);
-    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
-    fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 200);
-    fixture.disconnectBattery("north-0");
-    fixture.runForMillis(500);
+    disconnectAcrossPeriodStart();
+    reconnectBattery();
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 600})
+  void stopsDisconnectedBatteryThatMovedIntoAnInstructedRegion(int durationSeconds) {
+    fixture.importRows(DispatchFixture.createRows("south", 1), false);
+    fixture.connectBattery("south-0", 8_000);
+    fixture.runForMillis(3_000);
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "other",
+            fixture.simulation.getTimeMillis(),
+            List.of("south"),
+            0,
+            1_000,
+            durationSeconds));
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.importRows(
+        List.of(new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING)), true);
+    disconnectAcrossPeriodStart();
+    fixture.restartGateway();
+    reconnectBattery();
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void stopsBatteryThatWasRetiredWhileItWasDisconnected() {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-0")));
+    disconnectAcrossPeriodStart();
+    reconnectBattery();
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void stopsRetiredBatteryThatReconnectsToAnotherGateway() {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-0")));
+    disconnectAcrossPeriodStart();
+    fixture.restartGateway();
+    reconnectBattery();
+    KnownIssue.expectFailure(
+        "a battery that is retired while disconnected runs on at another gateway",
+        () -> assertEquals(0, fixture.sumPowerWatts("north")));
+  }
+
+  private void reconnectBattery() {
     fixture.connectInverter("north-0", inverter);
     fixture.runForMillis(3_000);
-    KnownIssue.expectFailure(
-        "a battery that is moved while disconnected runs until its lease ends",
-        () -> assertEquals(0, fixture.sumPowerWatts("north")));
+  }
+
+  private void disconnectAcrossPeriodStart() {
+    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
+    fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 200);
+    assertEquals(3_000, fixture.sumPowerWatts("north"));
+    fixture.disconnectBattery("north-0");
+    fixture.runForMillis(500);
   }
 
   private void startWithLateConfirmation() {

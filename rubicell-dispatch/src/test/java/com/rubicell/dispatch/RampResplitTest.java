@@ -110,6 +110,18 @@ class RampResplitTest {
     IntStream.range(5, 10).forEach(i -> assertEquals(0, cluster.sumPowerWatts("north-" + i)));
   }
 
+  @Test
+  void followsALimitedRampThroughFailovers() {
+    Profile level = bookProfile(new int[] {0, 100_000}, -40_000, 40_000);
+    excludeHalfOfNorth();
+    for (int second = 14; second < 105; second += 5) {
+      fixture.runUntil(second);
+      cluster.runForMillis(500);
+      cluster.restartReplica(cluster.awaitLeader());
+      assertPowerFollows(level, second + 2, second + 4, -20_000, 25_000);
+    }
+  }
+
   private InstructionRequest createImmediateRamp(String id, int durationMillis, long firstWatts) {
     return new InstructionRequest(
         id,

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -20,7 +21,7 @@ public final class Region {
   private final String regionId;
   private final BitSet vacatedOffsets = new BitSet();
   private final BitSet excludedOffsets = new BitSet();
-  private final Map<Integer, Long> moveIndexByOffset = new TreeMap<>();
+  private final NavigableMap<Integer, Long> moveIndexByOffset = new TreeMap<>();
   private long lastMoveIndex;
   private int offsetCount;
   private int plannedTransferCount;
@@ -98,6 +99,11 @@ public final class Region {
   /** Returns whether a journaled change will make a battery leave or join the region. */
   public boolean hasPlannedTransfer() {
     return plannedTransferCount > 0;
+  }
+
+  /** Returns whether a battery has moved to {@code firstOffset} or a later offset. */
+  public boolean hasArrivalFrom(int firstOffset) {
+    return moveIndexByOffset.ceilingKey(firstOffset) != null;
   }
 
   void addPlannedTransfers(int increment) {

@@ -140,7 +140,7 @@ public final class ResplitPlanner {
               region.getChangeCount(),
               assignment.setpointIndex(),
               trimThousandths,
-              needsRefinement(assignment)
+              needsRefinement(assignment) || omitsArrival(region, assignment)
                   ? Misfit.MATERIAL
                   : assessMisfit(region, level.profile(), trimThousandths, assignment, timeMillis));
       lastCheckByRegion.put(regionIndex, check);
@@ -167,6 +167,13 @@ public final class ResplitPlanner {
       return true;
     }
     return hasReadBatteries;
+  }
+
+  /**
+   * A battery that moved here while it was disconnected runs on until it gets a setpoint of 0 W.
+   */
+  private static boolean omitsArrival(Region region, Schedule.Assignment assignment) {
+    return region.hasArrivalFrom(IntColumn.countValues(assignment.split().columns().getFirst()));
   }
 
   /**

@@ -18,6 +18,7 @@ import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -52,6 +53,10 @@ public final class GatewayDelivery implements EnrolmentView {
   private final SetpointSender sender;
   private final BatteryLookupClient lookupClient;
   private @Nullable BatterySession[] sessionsByBattery = new BatterySession[0];
+
+  /** By battery, in the order of their ends, the ended sessions whose leases may still run. */
+  private final LinkedHashMap<Integer, BatterySession> endedSessions = new LinkedHashMap<>();
+
   private long appliedIndex;
   private long feedId = -1;
   private long updateSequence;
@@ -94,6 +99,7 @@ public final class GatewayDelivery implements EnrolmentView {
         TimeUnit.MILLISECONDS.toNanos(GatewayReporter.TICK_MILLIS),
         () -> {
           reporter.handleTick();
+          removeExpiredSessions();
           barrierReporter.broadcastReport();
         });
     leaderTracker.track(JournalIds.DISPATCH, this::requestGrant);
@@ -209,6 +215,9 @@ public final class GatewayDelivery implements EnrolmentView {
       session.continuations.resolveAll(/* isHonoured= */ false);
       session.abandonAttempts(Long.MAX_VALUE);
       session.region.removeSession(session);
+      if (session.mayHoldLease()) {
+        endedSessions.putLast(session.getEnrolment().batteryIndex(), session);
+      }
       if (clock.getNowMillis() < handoverEndMillis) {
         session.region.startHandover(session.offset, clock.getNowMillis());
       }
@@ -226,6 +235,9 @@ public final class GatewayDelivery implements EnrolmentView {
       long uptimeMillis,
       int stateOfChargeWattHours,
       StatusExtension extension) {
+    if (session.statusMillis == BatterySession.NO_TIME) {
+      endLeaseOfFormerOffset(session);
+    }
     if (!session.isAttached) {
       return;
     }
@@ -357,18 +369,41 @@ public final class GatewayDelivery implements EnrolmentView {
   private void endLease(int batteryIndex) {
     BatterySession session = findSession(batteryIndex);
     if (session != null) {
-      session.recordAttemptsAsUnconfirmed();
-      LongStream.concat(
-              LongStream.of(session.appliedIndex, session.sent.getTimes().setpointIndex()),
-              LongStream.of(session.drainUnconfirmedIndexes(Long.MAX_VALUE)))
-          .filter(index -> index != 0)
-          .distinct()
-          .forEach(
-              index ->
-                  sink.sendRenewal(
-                      session,
-                      new LeaseRenewal(session.link.getBootId(), settings.epoch(), index, 0),
-                      false));
+      revokeLeases(session, session);
+    }
+  }
+
+  /** Stops a battery that was moved or retired while this gateway could not reach it. */
+  private void endLeaseOfFormerOffset(BatterySession session) {
+    BatteryEnrolment enrolment = session.getEnrolment();
+    BatterySession ended = endedSessions.get(enrolment.batteryIndex());
+    if (ended != null
+        && (enrolment.isRetired() || ended.region.regionIndex != enrolment.regionIndex())) {
+      endedSessions.remove(enrolment.batteryIndex());
+      revokeLeases(ended, session);
+    }
+  }
+
+  private void revokeLeases(BatterySession holder, BatterySession recipient) {
+    holder.recordAttemptsAsUnconfirmed();
+    LongStream.concat(
+            LongStream.of(holder.appliedIndex, holder.sent.getTimes().setpointIndex()),
+            LongStream.of(holder.drainUnconfirmedIndexes(Long.MAX_VALUE)))
+        .filter(index -> index != 0)
+        .distinct()
+        .forEach(
+            index ->
+                sink.sendRenewal(
+                    recipient,
+                    new LeaseRenewal(holder.link.getBootId(), settings.epoch(), index, 0),
+                    false));
+  }
+
+  private void removeExpiredSessions() {
+    long oldestLeaseMillis = clock.getNowMillis() - settings.holdTimeoutSeconds() * 1000L;
+    while (!endedSessions.isEmpty()
+        && endedSessions.firstEntry().getValue().leaseMillis < oldestLeaseMillis) {
+      endedSessions.pollFirstEntry();
     }
   }
 

@@ -13,7 +13,6 @@ connection and follows a pending resend is checked as a resend.
 
 **Cost.** A hub that renumbers with a pending resend also has correct live readings from before the connection withheld.
 
-**Still open.** Queued messages are not recognised if all of them arrive after the attachments, or if they are backlog.
+Messages that all arrive after the attachments needed [another fix](bug-undetected-renumbering.md).
 
 **Tests.** `HubResendTest.countsNoEarlyResendForTheBatteryThatTookItsSlot` and its neighbours.
-`detectsARenumberingIfAllQueuedMessagesFollowTheAttachments` is expected to fail.

@@ -9,7 +9,6 @@
 **Fix.** For a hub without Request Problem Information, up to 4,096 held resends do not count against that limit.
 
 **Cost.** Such a connection can occupy 17 times as many held messages; the memory was not measured. Paho's own window stays full, so its
-messages leave only at the reconnection every 30 s. With 4,352 such resends the hub is still blocked.
+messages leave only at the reconnection every 30 s. With 4,352 such resends the hub was still blocked, until [such readings were taken](bug-former-hub-cannot-upload.md).
 
-**Tests.** `HubResendTest.takesAMessageBehindMoreHeldResendsThanReceiveMaximum`. `takesAMessageBehindAnyNumberOfHeldResends` is expected to
-fail.
+**Tests.** `HubResendTest.takesAMessageBehindMoreHeldResendsThanReceiveMaximum`.

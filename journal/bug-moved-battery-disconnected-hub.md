@@ -11,7 +11,7 @@ above the rating did the same to a single battery.
 committed, and so is this one if the battery returns. A final refusal was rejected, because it deletes metered energy.
 
 **Cost.** Each such message occupies the library's window. If they fill it (20 in Paho), the hub is disconnected every 30 s, so that it
-sends its queue. That lasts until the hub restarts, or the battery is enrolled to it again for a moment.
+sends its queue. That lasted until [such readings were taken](bug-former-hub-cannot-upload.md).
 
 **Tests.** `HubResendTest.staysConnectedWithAResendForABatteryThatHasMoved`,
 `EarlyReadingTest.refusesAnEarlyReadingAboveTheRatingWithoutADisconnection`.

@@ -12,7 +12,7 @@ be stale, or another connection's.
 of batteries. A gateway that knows a connection's table to be obsolete sends its replacement. Resuming was removed because tables in memory
 cannot be known to be current.
 
-**Cost.** A hub that alternates a slot between disjoint sets of batteries, with unacknowledged readings, is not detected.
+**Cost.** A hub that alternates a slot between disjoint sets of batteries, with unacknowledged readings, was not detected until [a later fix](bug-undetected-renumbering.md).
 
 **Tests.** `HubResendTest.attachesNoBatteryThatTheHubDidNotName`, `restartedGatewayIgnoresTheSlotsOfAHalfOpenConnection` and
-`doesNotCompareTheSlotsOfConcurrentConnectionsWithOneClientId`. `detectsSlotsThatAlternateBetweenDisjointSetsOfBatteries` is expected to fail.
+`doesNotCompareTheSlotsOfConcurrentConnectionsWithOneClientId`.

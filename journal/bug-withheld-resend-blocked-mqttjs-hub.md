@@ -11,7 +11,7 @@ and would delete the readings.
 **Fix.** `LibraryProbe` sends such a hub a PINGREQ and a PUBREL. Paho answers both in order. A PUBCOMP without a PINGRESP therefore excludes
 Paho, and only that client gets PUBACK 0x87. A longer timeout and Clean Start were rejected, because Paho can match both.
 
-**Cost.** MQTT defines no PINGREQ from a server, so a strict library may disconnect; it keeps its message. The probe relies on the behaviour
+**Cost.** MQTT defines no PINGREQ from a server, so a strict library may disconnect; it was [replaced](bug-gateway-sent-pingreq.md). The probe relies on the behaviour
 of two libraries, and was run only against Paho 1.6 and MQTT.js 5.18.
 
 **Tests.** `HiddenReasonCodeTest`, and `MeteringSystemTest.mqttJsHubResendsAcrossALostLink`.

@@ -127,8 +127,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
   }
 
   void applyRatingChange(long timeMillis, RatingChange change) {
-    ratingHistory.recordChange(
-        timeMillis, change.batteryIndexes(), index -> fleet.getBattery(index).rating());
+    ratingHistory.recordChange(timeMillis, change, index -> fleet.getBattery(index).rating());
     fleet.applyRatingChange(change);
   }
 

@@ -25,6 +25,9 @@ final class CreditScheduler {
   /** Unused credit returns to the pool after this time. */
   private static final int CREDIT_TIMEOUT_MILLIS = 3000;
 
+  /** A reduced credit grows until its use takes this long. */
+  private static final long TARGET_DURATION_MILLIS = 2750;
+
   /** About a second of a 16 kbit/s link. */
   private static final int MIN_CREDIT = 25;
 
@@ -160,7 +163,7 @@ final class CreditScheduler {
   private void finishCredit(DeviceConnection connection, long durationMillis) {
     updateLimit(
         connection.getDevice().identity,
-        Objects.requireNonNull(credits.get(connection)).grantedCount(),
+        Objects.requireNonNull(credits.get(connection)),
         durationMillis);
     releaseCredit(connection);
     CreditWindow window = windowsByHub.get(connection);
@@ -169,15 +172,23 @@ final class CreditScheduler {
     }
   }
 
-  private void updateLimit(Identity identity, int grantedCount, long durationMillis) {
-    // A hub's larger credits are left to its CreditWindow.
-    if (durationMillis >= CREDIT_TIMEOUT_MILLIS
-        && grantedCount < 2 * ProtocolLimits.MESSAGE_READING_COUNT) {
-      limitByIdentity.put(identity, Math.max(MIN_CREDIT, grantedCount / TIMEOUT_REDUCTION_FACTOR));
-    } else if (durationMillis < CREDIT_TIMEOUT_MILLIS / 2) {
+  private void updateLimit(Identity identity, Credit credit, long durationMillis) {
+    if (durationMillis < CREDIT_TIMEOUT_MILLIS) {
       limitByIdentity.computeIfPresent(
           identity,
-          (_, limit) -> 2 * limit < ProtocolLimits.MESSAGE_READING_COUNT ? 2 * limit : null);
+          (_, limit) -> {
+            int raised =
+                Math.clamp(
+                    limit * TARGET_DURATION_MILLIS / Math.max(1, durationMillis), limit, 2 * limit);
+            return raised < ProtocolLimits.MESSAGE_READING_COUNT ? raised : null;
+          });
+    } else if (credit.grantedCount() < 2 * ProtocolLimits.MESSAGE_READING_COUNT) {
+      // A hub's larger credits are left to its CreditWindow.
+      int usedCount = credit.grantedCount() - credit.readingCount();
+      limitByIdentity.put(
+          identity,
+          Math.max(
+              Math.max(MIN_CREDIT, usedCount), credit.grantedCount() / TIMEOUT_REDUCTION_FACTOR));
     }
   }
 

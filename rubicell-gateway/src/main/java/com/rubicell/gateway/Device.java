@@ -8,6 +8,9 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * subscribe and publish on separate connections. Commands go to the latest subscriber.
  */
 final class Device {
+  /**
+   * A battery that left the hub during {@code lastSecond}. The hub may upload its readings up to
+   * then.
+   */
+  record FormerBattery(String batteryId, BatteryEnrolment enrolment, long lastSecond) {}
+
   final int index;
   final Identity identity;
   final boolean isHub;
@@ -34,6 +43,7 @@ final class Device {
 
   private final Gateway gateway;
   private final Int2IntMap slotsByBatteryIndex;
+  private final Int2ObjectMap<FormerBattery> formerBatteryBySlot;
   private @Nullable BatterySession[] sessions = new BatterySession[1];
 
   /** The battery id of each of a hub's slots that is attached or being looked up. */
@@ -48,6 +58,7 @@ final class Device {
     this.identity = identity;
     isHub = identity.role() == AccessRole.HUB;
     slotsByBatteryIndex = isHub ? new Int2IntOpenHashMap() : Int2IntMaps.EMPTY_MAP;
+    formerBatteryBySlot = isHub ? new Int2ObjectOpenHashMap<>() : Int2ObjectMaps.emptyMap();
   }
 
   @Nullable BatterySession findSession(int slot) {
@@ -63,9 +74,20 @@ final class Device {
     return isHub ? Objects.requireNonNull(batteryIds[slot]) : identity.name();
   }
 
-  /** Returns the battery id of a hub's slot that is attached or being looked up. */
+  /**
+   * Returns the battery id of a hub's slot that is attached, being looked up or a former battery's.
+   */
   @Nullable String findBatteryId(int slot) {
+    FormerBattery former = findFormerBattery(slot);
+    if (former != null) {
+      return former.batteryId();
+    }
     return slot < batteryIds.length ? batteryIds[slot] : null;
+  }
+
+  /** Returns the battery of the slot's refused attachment, if it was once enrolled to this hub. */
+  @Nullable FormerBattery findFormerBattery(int slot) {
+    return formerBatteryBySlot.get(slot);
   }
 
   /** Returns the slot that the battery has, or last had. */
@@ -124,6 +146,9 @@ final class Device {
   }
 
   void detachSlot(int slot) {
+    if (isHub) {
+      formerBatteryBySlot.remove(slot);
+    }
     if (slot < sessions.length) {
       BatterySession session = sessions[slot];
       sessions[slot] = null;
@@ -159,6 +184,7 @@ final class Device {
     }
     if (enrolment.isEmpty() || !enrolment.get().hubId().equals(identity.name())) {
       closeSlot(slot, "battery_id " + batteryId + " is not enrolled to hub " + identity.name());
+      enrolment.ifPresent(present -> recordFormerBattery(slot, batteryId, present));
       return;
     }
     startSession(slot, enrolment.get());
@@ -167,6 +193,15 @@ final class Device {
     if (subscriber != null) {
       subscriber.prepareCommand().writeAttached(slot);
       gateway.writes.scheduleFlush(subscriber);
+    }
+  }
+
+  private void recordFormerBattery(int slot, String batteryId, BatteryEnrolment enrolment) {
+    long lastSecond = enrolment.findDepartureSecond(identity.name());
+    if (lastSecond >= 0) {
+      formerBatteryBySlot.put(slot, new FormerBattery(batteryId, enrolment, lastSecond));
+      slotsByBatteryIndex.put(enrolment.batteryIndex(), slot);
+      Objects.requireNonNull(slotHistory).recordAttachment(slot, batteryId);
     }
   }
 

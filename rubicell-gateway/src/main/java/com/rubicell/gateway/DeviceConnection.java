@@ -81,6 +81,7 @@ final class DeviceConnection extends MqttConnection {
   private CommandWriter commands = new CommandWriter(PayloadFormat.BINARY);
 
   private LibraryProbe probe = LibraryProbe.NOT_SENT;
+  private PayloadFormat inputFormat = PayloadFormat.JSON;
   private Set<String> topicFilters = Set.of();
   private int subscribedTopics;
   private int maxCommandBytes;
@@ -128,7 +129,7 @@ final class DeviceConnection extends MqttConnection {
   boolean isBlockedOnResend() {
     return isUnsubscribedHub()
         && (checksReasonCodes
-            || probe == LibraryProbe.PING_IGNORED
+            || probe == LibraryProbe.REASON_CODE_WRITTEN
             || MQTT_JS_DEFAULT_CLIENT_ID.matcher(getClientId()).matches());
   }
 
@@ -139,7 +140,7 @@ final class DeviceConnection extends MqttConnection {
         && request != null
         && !request.clientId().isEmpty()) {
       probe = LibraryProbe.SENT;
-      LibraryProbe.createPackets().forEach(this::sendPacket);
+      sendPacket(LibraryProbe.createPublish(inputFormat));
     }
   }
 
@@ -336,6 +337,7 @@ final class DeviceConnection extends MqttConnection {
       return;
     }
     if (admitMessage(packetId)) {
+      inputFormat = topic.format();
       gateway.reports.processMessage(this, topic, packetId, bytes, offset, length);
     }
     checkInputRate();
@@ -373,7 +375,7 @@ final class DeviceConnection extends MqttConnection {
       case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message, connected);
       case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
       case PINGREQ -> sendPacket(MqttMessage.PINGRESP);
-      case PINGRESP, PUBCOMP -> probe = probe.applyResponse(message.fixedHeader().messageType());
+      case PUBREC, PUBCOMP -> probe = probe.applyResponse(message, this::sendPacket);
       case DISCONNECT -> closeConnection();
       default ->
           throw new MqttProtocolException(
@@ -385,6 +387,9 @@ final class DeviceConnection extends MqttConnection {
   protected void handleClosed() {
     gateway.removeConnection(this);
     if (device != null) {
+      if (device.slotHistory != null) {
+        device.slotHistory.schedulePublication();
+      }
       gateway.devices.removeConnection(this);
     }
   }
@@ -442,7 +447,9 @@ final class DeviceConnection extends MqttConnection {
     if (device.isHub) {
       device.slotHistory =
           new SlotHistory(
-              gateway, new HubSlotTables.HubClient(parsed.identity().name(), parsed.clientId()));
+              gateway,
+              this,
+              new HubSlotTables.HubClient(parsed.identity().name(), parsed.clientId()));
     }
     maxCommandBytes = parsed.maxPacketBytes() - ProtocolLimits.MAX_RECORD_BYTES;
     limitWriteSize(parsed.maxPacketBytes());
@@ -457,6 +464,9 @@ final class DeviceConnection extends MqttConnection {
   private void handleSubscribe(MqttSubscribeMessage message, Device connected) {
     var subscriptions = message.payload().topicSubscriptions();
     requireFilters(subscriptions);
+    if (connected.slotHistory != null) {
+      connected.slotHistory.recordSubscription(message.variableHeader().messageId());
+    }
     int[] reasonCodes = new int[subscriptions.size()];
     Set<String> filters = new HashSet<>(topicFilters);
     for (int index = 0; index < reasonCodes.length; index++) {

@@ -55,6 +55,7 @@ public final class Gateway {
   final ReadingSubmitter submitter;
   final BatteryClocks clocks;
   final GatewayDelivery delivery;
+  final SubmissionEnrolments enrolments;
   final ReadingUploader uploader;
 
   /** Set by {@link ConnectionShedder}. */
@@ -90,7 +91,8 @@ public final class Gateway {
     leaderTracker = new LeaderTracker(environment, settings);
     revocationFollower = new RevocationFollower(environment, leaderTracker, revocations::revoke);
     delivery = new GatewayDelivery(environment, settings, leaderTracker, writes);
-    uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, submitter);
+    enrolments = new SubmissionEnrolments(delivery);
+    uploader = new ReadingUploader(environment, settings, leaderTracker, enrolments, submitter);
     clocks = new BatteryClocks();
     environment.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);

@@ -38,10 +38,14 @@ public final class HubSlotTables {
    */
   public record SlotAssignment(int slot, String batteryId, long reassignmentSecond) {}
 
-  /** The slots of the connection that began at the journal time {@code connectMillis}. */
+  /**
+   * The slots of the connection that began at the journal time {@code connectMillis}, and last had
+   * input at {@code inputMillis}.
+   */
   @Since(3)
   @MessageId(262)
-  public record SlotTable(HubClient client, long connectMillis, List<SlotAssignment> assignments)
+  public record SlotTable(
+      HubClient client, long connectMillis, long inputMillis, List<SlotAssignment> assignments)
       implements Message {
     boolean containsBattery(String batteryId) {
       return streamBatteryIds().anyMatch(batteryId::equals);
@@ -83,6 +87,21 @@ public final class HubSlotTables {
         .max(
             Comparator.comparing((SlotTable table) -> table.containsBattery(batteryId))
                 .thenComparingLong(SlotTable::connectMillis))
+        .orElse(null);
+  }
+
+  /**
+   * Returns the newest table of a connection that began after the last input of {@code previous},
+   * and has had none since {@code endMillis}. A connection with later input is a concurrent one.
+   */
+  @Nullable SlotTable findSuccessor(SlotTable previous, long endMillis) {
+    return listTables(previous.client()).stream()
+        .filter(
+            table ->
+                table.connectMillis() > previous.connectMillis()
+                    && table.connectMillis() >= previous.inputMillis()
+                    && table.inputMillis() <= endMillis)
+        .max(Comparator.comparingLong(SlotTable::connectMillis))
         .orElse(null);
   }
 

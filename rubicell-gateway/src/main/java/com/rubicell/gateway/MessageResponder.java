@@ -52,6 +52,7 @@ final class MessageResponder {
   private final Int2ObjectMap<Rejection> withheldRejections = new Int2ObjectArrayMap<>();
   private @Nullable MqttProtocolException exceededLimit;
   private long lastMessageMillis;
+  private boolean hasWithheldWindow;
   private boolean hasFilledWindow;
 
   /** Whether the client has exceeded CLIENT_WINDOW_SIZE after its initial burst of resends. */
@@ -169,6 +170,7 @@ final class MessageResponder {
     if (!rejection.equals(withheldRejections.put(packetId, rejection))) {
       sendError(rejection);
     }
+    hasWithheldWindow |= withheldRejections.size() >= CLIENT_WINDOW_SIZE;
     if (rejection.code() == PubAck.NOT_AUTHORIZED && unansweredPacketIds.size() == 1) {
       connection.probeLibrary();
     }
@@ -188,6 +190,11 @@ final class MessageResponder {
             && gateway.getTickMillis() - lastMessageMillis >= MISSED_REPORT_MILLIS;
     hasFilledWindow |= hasStoppedAtWindowSize || (isWaiting && !withheldRejections.isEmpty());
     return hasFilledWindow && !connection.checksReasonCodes();
+  }
+
+  /** Returns whether withheld PUBACKs have ever filled a library's window on this connection. */
+  boolean hasWithheldWindow() {
+    return hasWithheldWindow;
   }
 
   boolean isWithheld(int packetId) {

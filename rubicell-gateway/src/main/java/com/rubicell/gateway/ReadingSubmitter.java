@@ -3,6 +3,7 @@ package com.rubicell.gateway;
 import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
 
 import com.rubicell.dispatch.delivery.gateway.BatterySession;
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.metering.ReadingColumns;
 import com.rubicell.metering.ReadingDeferral;
 import com.rubicell.metering.ReadingRefusal;
@@ -128,6 +129,7 @@ final class ReadingSubmitter implements UploadListener {
     journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     readings.clear();
     slotByRow.clear();
+    gateway.enrolments.clearEnrolments();
   }
 
   /**
@@ -139,16 +141,21 @@ final class ReadingSubmitter implements UploadListener {
 
   void addReading(int slot, long second, int energyJoules, long instructionIndex) {
     BatterySession session = getSource().getDevice().findSession(slot);
-    if (session == null) {
+    Device.FormerBattery former =
+        session == null ? getSource().getDevice().findFormerBattery(slot) : null;
+    BatteryEnrolment enrolment;
+    if (session != null) {
+      enrolment = session.getEnrolment();
+    } else if (former != null
+        && (second <= former.lastSecond() || getSource().responder.hasWithheldWindow())) {
+      enrolment = former.enrolment();
+      gateway.enrolments.addEnrolment(enrolment);
+    } else {
       holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
       return;
     }
     SlotHistory history = getSource().getDevice().slotHistory;
-    isResend |=
-        history != null
-            && isLive
-            && !getSource().checksReasonCodes()
-            && history.isQueuedReading(second);
+    isResend |= history != null && !isRetry && history.isQueuedReading(packetId, second, isLive);
     if (isResend && history != null && !attachedSlots.get(slot)) {
       if (!history.isLoaded()) {
         holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
@@ -161,12 +168,19 @@ final class ReadingSubmitter implements UploadListener {
         return;
       }
     }
-    readings.addReading(
-        session.getEnrolment().batteryIndex(), second, energyJoules, instructionIndex);
+    if (former != null && second > former.lastSecond()) {
+      handleReadingRefused(
+          createMessageKey(getSource().id, packetId),
+          enrolment.batteryIndex(),
+          second,
+          ReadingRefusal.AFTER_HUB_CHANGE);
+      return;
+    }
+    readings.addReading(enrolment.batteryIndex(), second, energyJoules, instructionIndex);
     slotByRow.add(slot);
     oldestSecond = Math.min(oldestSecond, second);
     newestSecond = Math.max(newestSecond, second);
-    if (isLive) {
+    if (isLive && session != null) {
       gateway.clocks.recordReading(getSource(), session, second, journalSecond);
     }
   }
@@ -239,9 +253,12 @@ final class ReadingSubmitter implements UploadListener {
 
   @Override
   public void handleReadingValid(int row) {
-    if (isLive && BatteryClocks.isOnTime(readings.getSecond(row), journalSecond)) {
+    BatterySession session = getSource().getDevice().findSession(slotByRow.getInt(row));
+    if (isLive
+        && session != null
+        && BatteryClocks.isOnTime(readings.getSecond(row), journalSecond)) {
       gateway.delivery.recordReading(
-          Objects.requireNonNull(getSource().getDevice().findSession(slotByRow.getInt(row))),
+          session,
           readings.getSecond(row),
           readings.getEnergyJoules(row),
           readings.getInstructionIndex(row));
@@ -326,8 +343,11 @@ final class ReadingSubmitter implements UploadListener {
     HeldMessage message = holdMessage();
     if (message.readings.getReadingCount() == 0) {
       message.timeoutRejection =
-          new Rejection(
-              PubAck.NOT_AUTHORIZED, "a reading names slot " + slot + ", which is not attached");
+          isResend && device.findSession(slot) != null
+              ? AMBIGUOUS_SLOT
+              : new Rejection(
+                  PubAck.NOT_AUTHORIZED,
+                  "a reading names slot " + slot + ", which is not attached");
     }
     isResend |= !isRetry && !attachedSlots.get(slot);
     if (device.isAttaching(slot)) {

@@ -1,5 +1,7 @@
 package com.rubicell.gateway;
 
+import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
+
 import com.rubicell.gateway.HubSlotTables.HubClient;
 import com.rubicell.gateway.HubSlotTables.SlotAssignment;
 import com.rubicell.gateway.HubSlotTables.SlotTable;
@@ -9,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the slots of a hub's connection with those of its previous one. A reading names only a
@@ -22,10 +25,19 @@ final class SlotHistory {
 
   private static final int PUBLISH_DELAY_MILLIS = 50;
 
+  /**
+   * Covers the error of two gateways' journal times, so that consecutive connections never overlap.
+   */
+  private static final int TIME_TOLERANCE_MILLIS = 250;
+
   /** Repeats a table for the gateways that have missed or lost it. */
   private static final int PUBLISH_INTERVAL_MILLIS = 10_000;
 
+  /** A concurrent connection repeats its table within this time. */
+  private static final int SUCCESSOR_TIMEOUT_MILLIS = 20_000;
+
   private final Gateway gateway;
+  private final DeviceConnection connection;
   private final HubClient client;
   private final long connectMillis;
   private final Int2ObjectMap<SlotAssignment> currentBySlot = new Int2ObjectOpenHashMap<>();
@@ -39,11 +51,14 @@ final class SlotHistory {
   private boolean isLoaded;
   private boolean isPublishScheduled;
   private long publishMillis;
+  private boolean hasNewMessage;
+  private int subscriptionPacketId = NO_PACKET_ID;
 
   /** The resent messages of this connection with a reading that has not been taken. */
   int pendingResendCount;
 
-  SlotHistory(Gateway gateway, HubClient client) {
+  SlotHistory(Gateway gateway, DeviceConnection connection, HubClient client) {
+    this.connection = connection;
     this.gateway = gateway;
     this.client = client;
     connectMillis = gateway.delivery.getJournalTimeMillis();
@@ -89,12 +104,31 @@ final class SlotHistory {
     return second <= assignment.reassignmentSecond();
   }
 
+  void recordSubscription(int packetId) {
+    if (subscriptionPacketId == NO_PACKET_ID) {
+      subscriptionPacketId = packetId;
+    }
+  }
+
   /**
-   * Returns whether a live reading follows a pending resend and is older than this connection. Paho
-   * sends the messages that it queued while offline without the DUP flag.
+   * Returns whether a reading's message may have been composed before this connection. Paho sends
+   * the messages that it queued while offline without the DUP flag, and after the attachments. But
+   * libraries number their packets consecutively, so those have ids from before the subscription's.
    */
-  boolean isQueuedReading(long second) {
-    return pendingResendCount > 0 && second < connectMillis / 1000;
+  boolean isQueuedReading(int packetId, long second, boolean isLive) {
+    long connectSecond = connectMillis / 1000;
+    if (isLive
+        && !connection.checksReasonCodes()
+        && pendingResendCount > 0
+        && second < connectSecond) {
+      return true;
+    }
+    return !hasNewMessage
+        && (hasPreviousSlots() || !connection.checksReasonCodes())
+        && packetId != NO_PACKET_ID
+        && subscriptionPacketId != NO_PACKET_ID
+        && (short) (packetId - subscriptionPacketId) < 0
+        && (second <= connectSecond || second >= gateway.delivery.getJournalTimeMillis() / 1000);
   }
 
   /**
@@ -102,6 +136,7 @@ final class SlotHistory {
    * pending, the client has no message left that uses earlier slots.
    */
   void recordNewMessage() {
+    hasNewMessage = true;
     if (pendingResendCount == 0
         && (!isLoaded || !reassignedSlots.isEmpty() || hasPreviousSlots())) {
       isLoaded = true;
@@ -132,25 +167,36 @@ final class SlotHistory {
     isLoading = true;
     SlotTable table = gateway.slotTables.findTable(client, firstBatteryId);
     if (table != null && table.containsBattery(firstBatteryId)) {
-      finishLoading(firstBatteryId);
+      finishLoading(firstBatteryId, SUCCESSOR_TIMEOUT_MILLIS);
     } else {
       gateway.slotTables.requestTable(client);
-      gateway.scheduleTask(LOAD_DELAY_MILLIS, () -> finishLoading(firstBatteryId));
+      gateway.scheduleTask(
+          LOAD_DELAY_MILLIS, () -> finishLoading(firstBatteryId, SUCCESSOR_TIMEOUT_MILLIS));
     }
   }
 
-  private void finishLoading(String firstBatteryId) {
+  /**
+   * A later connection with other batteries is this client's too, unless it proves to be concurrent
+   * within {@code timeoutMillis}.
+   */
+  private void finishLoading(String firstBatteryId, int timeoutMillis) {
     if (isLoaded) {
       return;
     }
-    isLoaded = true;
     SlotTable previous = gateway.slotTables.findTable(client, firstBatteryId);
-    if (previous != null) {
-      for (SlotAssignment assignment : previous.assignments()) {
-        previousBySlot.put(assignment.slot(), assignment);
-        previousBatteryIds.add(assignment.batteryId());
-      }
+    SlotTable successor =
+        previous == null || client.clientId().isEmpty()
+            ? null
+            : gateway.slotTables.findSuccessor(previous, connectMillis);
+    if (successor != null && timeoutMillis > 0) {
+      gateway.scheduleTask(
+          LOAD_DELAY_MILLIS,
+          () -> finishLoading(firstBatteryId, timeoutMillis - LOAD_DELAY_MILLIS));
+      return;
     }
+    isLoaded = true;
+    addPreviousSlots(previous);
+    addPreviousSlots(successor);
     for (SlotAssignment assignment : List.copyOf(currentBySlot.values())) {
       if (assignment.reassignmentSecond() == NOT_REASSIGNED) {
         currentBySlot.remove(assignment.slot());
@@ -163,8 +209,17 @@ final class SlotHistory {
     }
   }
 
+  private void addPreviousSlots(@Nullable SlotTable table) {
+    if (table != null) {
+      for (SlotAssignment assignment : table.assignments()) {
+        previousBySlot.put(assignment.slot(), assignment);
+        previousBatteryIds.add(assignment.batteryId());
+      }
+    }
+  }
+
   /** Until the previous table is loaded or obsolete, it must not be replaced. */
-  private void schedulePublication() {
+  void schedulePublication() {
     if (isLoaded && !isPublishScheduled && !currentBySlot.isEmpty()) {
       isPublishScheduled = true;
       gateway.scheduleTask(PUBLISH_DELAY_MILLIS, this::publishTable);
@@ -176,7 +231,11 @@ final class SlotHistory {
     publishMillis = gateway.getTickMillis();
     var assignmentBySlot = new Int2ObjectOpenHashMap<>(previousBySlot);
     assignmentBySlot.putAll(currentBySlot);
+    long inputMillis =
+        gateway.delivery.getJournalTimeMillis()
+            - (publishMillis - connection.getInputMillis())
+            - TIME_TOLERANCE_MILLIS;
     gateway.slotTables.publishTable(
-        new SlotTable(client, connectMillis, List.copyOf(assignmentBySlot.values())));
+        new SlotTable(client, connectMillis, inputMillis, List.copyOf(assignmentBySlot.values())));
   }
 }

@@ -42,7 +42,7 @@ class HiddenReasonCodeTest {
   void answersABlockedHubWithItsOwnClientIdWhoseSlotsAreUnknown() {
     JsonClient hub = connectHub("publisher");
     hub.resendMessage("report", reading);
-    hub.answerProbe(/* answersPing= */ false);
+    hub.answerProbe(/* writesReasonCode= */ true);
     hub.runSeconds(2);
     assertEquals(List.of(0x87), hub.takeReasonCodes());
 
@@ -55,7 +55,7 @@ class HiddenReasonCodeTest {
   void withholdsTheAnswerFromAHubThatAnswersTheProbeAsPaho() {
     JsonClient hub = connectHub("publisher");
     hub.resendMessage("report", reading);
-    hub.answerProbe(/* answersPing= */ true);
+    hub.answerProbe(/* writesReasonCode= */ false);
     hub.runSeconds(20);
     assertTrue(hub.isOpen());
     assertEquals(List.of(), hub.takeReasonCodes());

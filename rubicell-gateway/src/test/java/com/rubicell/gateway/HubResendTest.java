@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.testkit.KnownIssue;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -85,31 +86,46 @@ class HubResendTest {
     assertEquals(List.of(), hub.takeReasonCodes());
   }
 
+  @ParameterizedTest
+  @CsvSource({"report, -9", "backlog, -9", "report, 20"})
+  void detectsARenumberingIfAllQueuedMessagesFollowTheAttachments(
+      String topicKind, int leadSeconds) {
+    runConnection("b2", "b3");
+    JsonClient hub = connectHub();
+    byte[] queued =
+        hub.encodePublish(
+            "v1/json/" + topicKind, formatReading(0, fixture.getSecond() + leadSeconds, 1));
+    attachBatteries(hub, "b3", "b2");
+
+    hub.sendBytes(queued);
+
+    hub.runSeconds(8);
+    assertEquals(List.of(), hub.takeReasonCodes());
+  }
+
   @Test
-  void detectsARenumberingIfAllQueuedMessagesFollowTheAttachments() {
+  void countsOldReadingsThatAHubPublishesAfterItHasRenumbered() {
     runConnection("b2", "b3");
     JsonClient hub = connectHub();
     attachBatteries(hub, "b3", "b2");
 
     hub.sendReport(report);
 
-    hub.runSeconds(8);
-    KnownIssue.expectFailure(
-        "a queued message without the DUP flag counts for the battery that took its slot",
-        () -> assertEquals(List.of(), hub.takeReasonCodes()));
+    hub.expectPacket("PUBACK", 0, "");
   }
 
   @Test
   void takesAMessageBehindMoreHeldResendsThanReceiveMaximum() {
-    assertEquals(List.of(0), reportBehindHeldResends(300));
+    assertEquals(List.of(0), reportBehindHeldResends(300, "b4"));
   }
 
-  @Test
-  void takesAMessageBehindAnyNumberOfHeldResends() {
-    List<Integer> reasonCodes = reportBehindHeldResends(4400);
-    KnownIssue.expectFailure(
-        "4,352 resends for a battery that has moved exclude all later messages of a Paho hub",
-        () -> assertEquals(List.of(0), reasonCodes));
+  @ParameterizedTest
+  @CsvSource({"-9, 0", "3, 0x83"})
+  void answersAFullQueueOfResendsForABatteryThatHasMoved(int secondsAfterMove, int expectedCode) {
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    report = formatReading(0, fixture.getSecond() + secondsAfterMove, 1);
+
+    assertEquals(Collections.nCopies(4352, expectedCode), reportBehindHeldResends(4400, "b2"));
   }
 
   @Test
@@ -126,21 +142,52 @@ class HubResendTest {
   }
 
   @Test
-  void keepsAHubWhoseLibraryIsBlockedByResendsForABatteryThatHasMoved() {
+  void commitsTheResendsOfABatteryFromBeforeItLeftTheHub() {
     fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    JsonClient newHub = JsonClient.connectSubscriber(fixture, "hub:h2");
+    newHub.sendAttachments("b2");
+    newHub.awaitEvent("attached");
     JsonClient hub = reconnectHub("b2", "b3");
+    hub.runSeconds(2);
+    assertEquals(Optional.empty(), newHub.findEvent("detached"));
+
+    hub.runSeconds(38);
+
+    hub.awaitEvent("detached");
+    assertEquals(List.of(0), hub.takeReasonCodes());
+    assertEquals(2, countCommittedReadings());
+    assertTrue(hub.isOpen());
+  }
+
+  @Test
+  void countsNoResendForAFormerBatteryThatTookItsSlot() {
+    runConnection("b2", "b3");
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+
+    assertResendIsWithheld("b3", "b2");
+  }
+
+  @Test
+  void keepsAHubWhoseLibraryIsBlockedByResendsForASlotThatItNeverAttaches() {
+    JsonClient hub = reconnectHub("b2");
 
     hub.runSeconds(40);
 
     assertEquals(List.of(), hub.takeReasonCodes());
     KnownIssue.expectFailure(
-        "a hub whose window is full of resends that cannot be taken is disconnected every 30 s",
+        "a hub whose window is full of resends for a slot that it never attaches is disconnected every 30 s",
         () -> assertTrue(hub.isOpen()));
   }
 
   @Test
   void staysConnectedWithAResendForABatteryThatHasMoved() {
     fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    fixture.simulation.runFor(Duration.ofSeconds(4));
+    report =
+        List.of(
+                formatReading(0, fixture.getSecond() - 2, 1),
+                formatReading(1, fixture.getSecond() - 2, 2))
+            .toString();
     JsonClient hub = reconnectHub("b2", "b3");
 
     for (int count = 0; count < 60; count++) {
@@ -246,9 +293,31 @@ class HubResendTest {
     runConnection("b2", "b3");
     runConnection("b5", "b6");
 
-    KnownIssue.expectFailure(
-        "a slot that alternates between disjoint sets of batteries goes undetected",
-        () -> assertResendIsWithheld("b2", "b3"));
+    JsonClient hub = reconnectHub("b2", "b3");
+    hub.runSeconds(25);
+    assertEquals(List.of(), hub.takeReasonCodes());
+    hub.disconnect();
+    assertResendIsWithheld("b2", "b3");
+  }
+
+  @Test
+  void countsAResendIfTheConnectionThatBeganMeanwhileIsStillActive() {
+    fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
+    Gateway secondGateway = fixture.startSecondGateway();
+    runConnection("b2", "b3");
+    gateway = secondGateway;
+    JsonClient other = connectHub();
+    attachBatteries(other, "b5", "b6");
+    other.runSeconds(2);
+    gateway = fixture.gateway;
+
+    JsonClient hub = reconnectHub("b2", "b3");
+
+    for (int count = 0; count < 9; count++) {
+      hub.runSeconds(1);
+      other.runSeconds(1);
+    }
+    assertEquals(List.of(0), hub.takeReasonCodes());
   }
 
   @Test
@@ -287,14 +356,13 @@ class HubResendTest {
     assertEquals(List.of(0x87), hub.takeReasonCodes());
   }
 
-  private List<Integer> reportBehindHeldResends(int resendCount) {
-    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+  private List<Integer> reportBehindHeldResends(int resendCount, String firstBatteryId) {
     JsonClient hub = connectHub();
     for (int count = 0; count < resendCount; count++) {
       hub.resendMessage("report", report);
     }
     hub.sendReport(formatReading(1, fixture.getSecond() - 1, 1));
-    attachBatteries(hub, "b2", "b3");
+    attachBatteries(hub, firstBatteryId, "b3");
     hub.runSeconds(8);
     return hub.takeReasonCodes();
   }

@@ -87,6 +87,28 @@ class InputLimitTest {
     }
   }
 
+  @Test
+  void raisesAReducedCreditThatIsUsedSlowlyButInTime() {
+    requestCredit(battery);
+    battery.runSeconds(4);
+    assertEquals(125, requestCredit(battery));
+    battery.runSeconds(2);
+
+    battery.sendBytes(battery.encodePublish("v1/json/backlog", formatReadings(0, endSecond, 125)));
+
+    assertTrue(requestCredit(battery) > 150);
+  }
+
+  @Test
+  void reducesACreditOnlyToThePartThatArrivedInTime() {
+    requestCredit(battery);
+    battery.sendBytes(battery.encodePublish("v1/json/backlog", formatReadings(0, endSecond, 1000)));
+
+    battery.runSeconds(4);
+
+    assertEquals(1000, requestCredit(battery));
+  }
+
   private static int requestCredit(JsonClient client) {
     client.sendReport("{'type':'credit_request','reading_count':2000}");
     return client.awaitEvent("credit").get("reading_count").asInt();

@@ -2,6 +2,7 @@ package com.rubicell.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -131,15 +133,12 @@ final class JsonClient {
     sendBytes(packet);
   }
 
-  /** Waits for the {@link LibraryProbe}. Paho answers its PINGREQ, and MQTT.js does not. */
-  void answerProbe(boolean answersPing) {
-    awaitEvent("PINGREQ");
+  /** Answers the {@link LibraryProbe}. MQTT.js writes a reason code, and Paho does not. */
+  void answerProbe(boolean writesReasonCode) {
+    awaitEvent("PUBLISH QoS 2");
+    sendBytes(HexFormat.of().parseHex(writesReasonCode ? "500400010000" : "50020001"));
     awaitEvent("PUBREL");
-    if (answersPing) {
-      sendPacket(MqttMessage.PINGRESP);
-    }
-    byte[] pubcomp = {0x70, 2, 0, 1};
-    sendBytes(pubcomp);
+    sendBytes(HexFormat.of().parseHex(writesReasonCode ? "700400010000" : "70020001"));
   }
 
   void reusePacketId() {
@@ -275,10 +274,13 @@ final class JsonClient {
     }
     while (codec.readInbound() instanceof MqttMessage message) {
       assertTrue(message.decoderResult().isSuccess(), message.decoderResult()::toString);
+      assertNotEquals(MqttMessageType.PINGREQ, message.fixedHeader().messageType());
       if (message instanceof MqttPublishMessage publish) {
+        if (publish.fixedHeader().qosLevel() == MqttQoS.EXACTLY_ONCE) {
+          addPacket("PUBLISH QoS 2", (byte) 0, MqttProperties.NO_PROPERTIES);
+        }
         addRecords(publish);
-      } else if (message.fixedHeader().messageType() == MqttMessageType.PINGREQ
-          || message.fixedHeader().messageType() == MqttMessageType.PUBREL) {
+      } else if (message.fixedHeader().messageType() == MqttMessageType.PUBREL) {
         addPacket(
             message.fixedHeader().messageType().name(), (byte) 0, MqttProperties.NO_PROPERTIES);
       } else if (message.variableHeader() instanceof MqttConnAckVariableHeader header) {

@@ -16,7 +16,9 @@ public enum ReadingRefusal {
   /** Its energy exceeds the battery's rated power by more than 10%. */
   EXCEEDS_RATING,
   /** Its instruction index is negative. */
-  INVALID_INSTRUCTION_INDEX;
+  INVALID_INSTRUCTION_INDEX,
+  /** The battery had left the reporting hub before its second. */
+  AFTER_HUB_CHANGE;
 
   /** Returns the name used in replies to batteries, such as {@code in_future}. */
   public String getLabel() {

@@ -45,7 +45,7 @@ final class ReadingValidator {
       case PAST_CORRECTION_HORIZON -> second < wallClockSecond - CORRECTION_HORIZON_SECONDS;
       case EXCEEDS_RATING ->
           enrolment.getConfirmedTimeMillis() / 1000 >= second + RATING_CONFIRMATION_SECONDS;
-      case BEFORE_ENROLMENT, AFTER_RETIREMENT, INVALID_INSTRUCTION_INDEX -> true;
+      case BEFORE_ENROLMENT, AFTER_RETIREMENT, INVALID_INSTRUCTION_INDEX, AFTER_HUB_CHANGE -> true;
     };
   }
 

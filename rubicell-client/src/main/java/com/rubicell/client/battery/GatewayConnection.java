@@ -234,6 +234,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       writeStatus(slot);
     }
     requestCredit();
+    store.takeDeferredReadings(
+        attachedSlots, message -> publishReadings(Topic.Kind.REPORT, message));
     while (store.hasLiveReadings()
         && store.getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
       publishReadings(Topic.Kind.REPORT, store.takeLiveReadings(attachedSlots));
@@ -324,9 +326,10 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       publishReadings(
           Topic.Kind.BACKLOG,
           store.takeBacklog(
-              attachedSlots, Math.min(remainingCount, ProtocolLimits.MESSAGE_READING_COUNT)));
+              selectBacklogSlots(),
+              Math.min(remainingCount, ProtocolLimits.MESSAGE_READING_COUNT)));
     }
-    if (store.countSendableBacklog(attachedSlots) == 0) {
+    if (store.countSendableBacklog(selectBacklogSlots()) == 0) {
       flushReports();
       trimBuffers();
     }
@@ -347,7 +350,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       client.handleSlotDetached(this, slot);
       requestAttachment(slot);
     } else {
-      refusedSlots.set(slot);
+      refusedSlots.set(slot); if (ageSeconds < ATTACH_RETRY_SECONDS) { store.clearDeferral(slot); }
       client.reportFailure(reason);
     }
   }
@@ -458,9 +461,13 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     prepareRecord().writeAttach(slot, devices.get(slot).getBatteryId());
   }
 
+  private BitSet selectBacklogSlots() {
+    return store.selectBacklogSlots(attachedSlots, refusedSlots);
+  }
+
   private void requestCredit() {
     if (!hasRequestedCredit && client.isPrimary(this)) {
-      int readingCount = store.countSendableBacklog(attachedSlots);
+      int readingCount = store.countSendableBacklog(selectBacklogSlots());
       if (readingCount > 0 && store.getUnacknowledgedMessageCount() < MAX_BACKLOG_MESSAGE_COUNT) {
         hasRequestedCredit = true;
         prepareRecord().writeCreditRequest(readingCount);

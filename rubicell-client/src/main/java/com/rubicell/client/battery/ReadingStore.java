@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +19,27 @@ import org.jspecify.annotations.Nullable;
 final class ReadingStore {
   private static final int MAX_PACKET_ID = 0xFFFF;
 
+  /** The most deferred slots that get a live message of their own in one report. */
+  private static final int MAX_PROBE_COUNT = 32;
+
   private record ReadingKey(int slot, long second) {}
 
   private final List<? extends BatteryDevice> devices;
   private final ReadingQueue liveReadings = new ReadingQueue();
   private final @Nullable ReadingQueue[] backlogsBySlot;
   private final Int2ObjectArrayMap<ReadingQueue> messagesByPacketId = new Int2ObjectArrayMap<>();
+
+  /**
+   * The slots whose last answered message must be sent again. One reading of an unavailable shard
+   * causes that for a whole message, so these do not share one with other slots.
+   */
+  private final BitSet deferredSlots = new BitSet(0);
+
   private @Nullable Map<ReadingKey, Queue<String>> refusalReasons;
   private long backlogCount;
   private int lastPacketId;
   private int nextBacklogSlot;
+  private int nextProbeSlot;
 
   ReadingStore(List<? extends BatteryDevice> devices) {
     this.devices = devices;
@@ -56,15 +68,67 @@ final class ReadingStore {
     return backlog == null ? 0 : backlog.getReadingCount();
   }
 
-  /** Counts the backlog of the attached slots, up to the size of one credit. */
-  int countSendableBacklog(BitSet attachedSlots) {
+  /**
+   * Returns the slots whose backlog is next. A refused slot's is tried until it is deferred, because the gateway
+   * takes the readings from before a battery left the hub.
+   */
+  BitSet selectBacklogSlots(BitSet attachedSlots, BitSet refusedSlots) {
+    if (backlogCount == 0 || (deferredSlots.isEmpty() && refusedSlots.isEmpty())) {
+      return attachedSlots;
+    }
+    var slots = (BitSet) attachedSlots.clone();
+    slots.or(refusedSlots);
+    slots.andNot(deferredSlots);
+    return countSendableBacklog(slots) > 0 ? slots : attachedSlots;
+  }
+
+  void clearDeferral(int slot) { deferredSlots.clear(slot); }
+
+/** Counts the backlog of {@code slots}, up to the size of one credit. */
+  int countSendableBacklog(BitSet slots) {
     int count = 0;
-    for (int slot = backlogCount == 0 ? -1 : attachedSlots.nextSetBit(0);
+    for (int slot = backlogCount == 0 ? -1 : slots.nextSetBit(0);
         slot >= 0 && count < ProtocolLimits.MAX_CREDIT;
-        slot = attachedSlots.nextSetBit(slot + 1)) {
+        slot = slots.nextSetBit(slot + 1)) {
       count += countBacklog(slot);
     }
     return count;
+  }
+
+  /**
+   * Removes the live readings of deferred slots, and passes them to {@code publisher} in messages.
+   * The slots take turns at having a message of their own, whose answer shows whether their shard
+   * is available.
+   */
+  void takeDeferredReadings(BitSet attachedSlots, Consumer<ReadingQueue> publisher) {
+    if (!deferredSlots.intersects(attachedSlots) || devices.size() == 1) {
+      return;
+    }
+    BitSet probedSlots = selectProbedSlots(attachedSlots);
+    var others = new ReadingQueue();
+    var shared = new ReadingQueue();
+    for (int count = liveReadings.getReadingCount(); count > 0; count--) {
+      int slot = liveReadings.getSlot(0);
+      if (probedSlots.get(slot)) {
+        probedSlots.clear(slot);
+        var probe = new ReadingQueue();
+        liveReadings.moveFirst(probe);
+        publisher.accept(probe);
+      } else if (deferredSlots.get(slot) && attachedSlots.get(slot)) {
+        liveReadings.moveFirst(shared);
+      } else {
+        liveReadings.moveFirst(others);
+      }
+    }
+    others.moveReadings(liveReadings, others.getReadingCount());
+    while (shared.getReadingCount() > 0
+        && getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
+      var message = new ReadingQueue();
+      shared.moveReadings(
+          message, Math.min(shared.getReadingCount(), ProtocolLimits.MESSAGE_READING_COUNT));
+      publisher.accept(message);
+    }
+    moveAllToBacklog(shared);
   }
 
   /** Removes one message of live readings. Those of detached slots go to the backlog. */
@@ -85,14 +149,14 @@ final class ReadingStore {
   }
 
   /** Slots take turns, so that those of an unavailable shard cannot use up every credit. */
-  ReadingQueue takeBacklog(BitSet attachedSlots, int maxCount) {
+  ReadingQueue takeBacklog(BitSet slots, int maxCount) {
     var message = new ReadingQueue();
     for (int turn = 0;
         turn < backlogsBySlot.length && message.getReadingCount() < maxCount;
         turn++) {
       int slot = nextBacklogSlot;
       nextBacklogSlot = (slot + 1) % backlogsBySlot.length;
-      if (!attachedSlots.get(slot)) {
+      if (!slots.get(slot)) {
         continue;
       }
       int count = Math.min(countBacklog(slot), maxCount - message.getReadingCount());
@@ -132,7 +196,11 @@ final class ReadingStore {
       return;
     }
     boolean hasRefusals = reasonCode == PubAck.IMPLEMENTATION_SPECIFIC_ERROR.byteValue();
-    if (!hasRefusals && reasonCode != PubAck.SUCCESS.byteValue()) {
+    boolean isDeferred = !hasRefusals && reasonCode != PubAck.SUCCESS.byteValue();
+    for (int row = 0; row < message.getReadingCount(); row++) {
+      deferredSlots.set(message.getSlot(row), isDeferred);
+    }
+    if (isDeferred) {
       for (int row = 0; refusalReasons != null && row < message.getReadingCount(); row++) {
         takeRefusal(new ReadingKey(message.getSlot(row), message.getSecond(row)));
       }
@@ -156,6 +224,22 @@ final class ReadingStore {
     messagesByPacketId.values().forEach(this::moveAllToBacklog);
     messagesByPacketId.clear();
     refusalReasons = null;
+  }
+
+  private BitSet selectProbedSlots(BitSet attachedSlots) {
+    var slots = new BitSet();
+    int remainingCount =
+        Math.min(
+            MAX_PROBE_COUNT,
+            (ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT - getUnacknowledgedMessageCount()) / 2);
+    for (int turn = 0; turn < devices.size() && remainingCount > 0; turn++) {
+      if (deferredSlots.get(nextProbeSlot) && attachedSlots.get(nextProbeSlot)) {
+        slots.set(nextProbeSlot);
+        remainingCount--;
+      }
+      nextProbeSlot = (nextProbeSlot + 1) % devices.size();
+    }
+    return slots;
   }
 
   private @Nullable String takeRefusal(ReadingKey key) {

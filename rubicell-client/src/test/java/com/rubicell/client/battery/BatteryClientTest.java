@@ -419,6 +419,66 @@ class BatteryClientTest {
     assertEquals(3000.0, movedCount, 400);
   }
 
+  @Test
+  void separatesTheSlotsOfADeferredMessageUntilTheHealthyOnesAreAcknowledged() {
+    BatteryClient hub = connectHub();
+    sendCommand("[{'type':'attached','slot':0},{'type':'attached','slot':1}]");
+    reportBothSlots(hub, 10);
+    sendAcknowledgement(1, 0x97);
+
+    reportBothSlots(hub, 20);
+    sendAcknowledgement(2, 0x97);
+    sendAcknowledgement(3, 0);
+    sendCommand("{'type':'credit','reading_count':2000}");
+    sendAcknowledgement(4, 0);
+
+    assertEquals(List.of("acknowledged 21", "acknowledged 11"), events);
+    sendCommand("{'type':'credit','reading_count':2000}");
+    sendAcknowledgement(5, 0);
+    assertEquals(List.of("acknowledged 10", "acknowledged 20"), events.subList(2, 4));
+  }
+
+  @Test
+  void sendsTheBacklogOfARefusedSlotUntilItIsRejected() {
+    BatteryClient hub = connectHub();
+    sendCommand("[{'type':'attached','slot':0},{'type':'detached','slot':1,'reason':'moved'}]");
+    reportBothSlots(hub, 10);
+
+    sendCommand("{'type':'credit','reading_count':2000}");
+    sendAcknowledgement(2, 0x87);
+    sendCommand("{'type':'credit','reading_count':2000}");
+
+    assertEquals(1, stream.countSent("v1/json/backlog"));
+    sendCommand("[{'type':'attached','slot':1},{'type':'credit','reading_count':2000}]");
+    sendAcknowledgement(3, 0);
+    assertEquals(List.of("acknowledged 11"), events);
+  }
+
+  /** Replaces {@link #client} with a hub of two slots. */
+  private BatteryClient connectHub() {
+    client.close();
+    var hub =
+        new BatteryClient(
+            loop.eventLoop(),
+            new BatteryClientOptions(
+                new Identity(AccessRole.HUB, "h1"),
+                GATEWAYS,
+                0,
+                PayloadFormat.JSON,
+                this::openStream),
+            List.of(new RecordingDevice(), new RecordingDevice()),
+            failures::add);
+    hub.connect();
+    sendTime();
+    return hub;
+  }
+
+  private void reportBothSlots(BatteryClient hub, long firstSecond) {
+    assertTrue(hub.addReading(0, firstSecond, 100, 0));
+    assertTrue(hub.addReading(1, firstSecond + 1, 100, 0));
+    runSeconds(1);
+  }
+
   private void runUntilAttemptCount(int expectedCount) {
     for (int second = 0; second < 160 && attempts.size() < expectedCount; second++) {
       runSeconds(1);

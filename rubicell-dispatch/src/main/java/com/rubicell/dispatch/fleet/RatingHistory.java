@@ -3,16 +3,27 @@ package com.rubicell.dispatch.fleet;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment.FormerRating;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 
-/** The power ratings that batteries had earlier in the correction horizon. */
+/** The power ratings and hubs that batteries had earlier in the correction horizon. */
 public final class RatingHistory {
-  /** The ratings that one entry, journaled in {@code second}, replaced. */
+  /**
+   * The ratings that one entry, journaled in {@code second}, replaced.
+   *
+   * @param formerHubIds for each row, the hub that it took the battery from, or an empty string.
+   *     The list is empty if there is none.
+   */
   public record Change(
-      long second, int[] batteryIndexes, int[] maxChargeWatts, int[] maxDischargeWatts) {}
+      long second,
+      int[] batteryIndexes,
+      int[] maxChargeWatts,
+      int[] maxDischargeWatts,
+      @Since(3) List<String> formerHubIds) {}
 
   /**
    * A change, and for each row a link to that battery's previous change. A link holds a change's
@@ -34,10 +45,21 @@ public final class RatingHistory {
 
   /** Records the present ratings of batteries that an entry at {@code timeMillis} changes. */
   public void recordChange(
-      long timeMillis, int[] batteryIndexes, IntFunction<BatteryRating> ratings) {
+      long timeMillis, RatingChange entry, IntFunction<BatteryRating> ratings) {
+    int[] batteryIndexes = entry.batteryIndexes();
     int rowCount = batteryIndexes.length;
+    List<String> hubIds = new ArrayList<>();
+    for (int row = 0; row < rowCount; row++) {
+      String hubId = ratings.apply(batteryIndexes[row]).hubId();
+      hubIds.add(hubId.equals(entry.ratings().get(row).hubId()) ? "" : hubId);
+    }
     var change =
-        new Change(timeMillis / 1000, batteryIndexes, new int[rowCount], new int[rowCount]);
+        new Change(
+            timeMillis / 1000,
+            batteryIndexes,
+            new int[rowCount],
+            new int[rowCount],
+            hubIds.stream().allMatch(String::isEmpty) ? List.of() : hubIds);
     for (int row = 0; row < rowCount; row++) {
       BatteryRating rating = ratings.apply(batteryIndexes[row]);
       change.maxChargeWatts()[row] = rating.maxChargeWatts();
@@ -61,7 +83,10 @@ public final class RatingHistory {
       int row = (int) link;
       ratings.add(
           new FormerRating(
-              change.second(), change.maxChargeWatts()[row], change.maxDischargeWatts()[row]));
+              change.second(),
+              change.maxChargeWatts()[row],
+              change.maxDischargeWatts()[row],
+              row < change.formerHubIds().size() ? change.formerHubIds().get(row) : ""));
       link = linked.previousLinks()[row];
     }
     return ratings;

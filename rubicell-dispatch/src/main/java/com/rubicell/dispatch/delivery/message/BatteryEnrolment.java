@@ -29,8 +29,12 @@ public record BatteryEnrolment(
     List<FormerRating> formerRatings) {
   public static final long NOT_RETIRED = Long.MAX_VALUE;
 
-  /** A rating that was replaced during {@code lastSecond}. */
-  public record FormerRating(long lastSecond, int maxChargeWatts, int maxDischargeWatts) {}
+  /**
+   * A rating that was replaced during {@code lastSecond}. {@code hubId} is the hub that the battery
+   * then left, or empty.
+   */
+  public record FormerRating(
+      long lastSecond, int maxChargeWatts, int maxDischargeWatts, @Since(3) String hubId) {}
 
   /** Shares the empty list, so that checking a reading touches no other object. */
   public BatteryEnrolment {
@@ -46,6 +50,15 @@ public record BatteryEnrolment(
       ratedWatts = second == former.lastSecond() ? Math.max(ratedWatts, formerWatts) : formerWatts;
     }
     return ratedWatts;
+  }
+
+  /** Returns the last second in which the battery left the hub {@code formerHubId}, or -1. */
+  public long findDepartureSecond(String formerHubId) {
+    return formerRatings.stream()
+        .filter(former -> former.hubId().equals(formerHubId))
+        .mapToLong(FormerRating::lastSecond)
+        .findFirst()
+        .orElse(-1);
   }
 
   /**

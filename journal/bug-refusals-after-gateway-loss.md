@@ -1,4 +1,4 @@
-# Open: feasible instructions are refused after a gateway fails
+# Feasible instructions were refused after a gateway failed
 
 **Found by.** A model that checked the promises under load.
 
@@ -6,4 +6,10 @@
 
 **Command.** `bin/rubicell bench --scale 0.05 --seed 92001 --workload emergency --quiet-s 30 --event 40000,kill,dispatch_leader,2000 --event 55000,kill,gateway,2000 --event 75000,kill,dispatch_leader,2000`
 
-**State.** No fix has been tried, and there is no test.
+**Cause.** The 6 s assumed that the other gateways complete all handshakes in that time. On four busy CPUs, 4,500 batteries took 16 s, and 222 instructions were refused.
+
+**Fix.** The batteries stay available for as long as the rosters grow by 0.5% in 2 s, up to `hold_timeout_s`. If none return, they are `offline` after 6 s as before.
+
+**Cost.** During a slow reconnection, a battery is replaced up to 9 s later. If its lease ends first, its region is below its level. An instruction that needs it gets its power when it returns.
+
+**Test.** `GatewayLossTest`.

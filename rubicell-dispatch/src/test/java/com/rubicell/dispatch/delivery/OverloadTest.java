@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.SimulatedNetwork;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class OverloadTest {
   private final DeliveryCluster cluster = new DeliveryCluster(1, 100, 5);
   private final TestGateway gateway = cluster.gateways.getFirst();
+  private final SimulatedNetwork network = cluster.simulation.getNetwork();
 
   @ParameterizedTest
   @ValueSource(ints = {400, 3000, 7000})
@@ -23,6 +27,75 @@ final class OverloadTest {
     }
     cluster.runForMillis(lagMillis);
     cluster.assertRegionFollows(0, 40);
+  }
+
+  @Test
+  void setpointsDoNotExpireWhileTheirGatewayReadsLate() {
+    cluster.runForMillis(35_000);
+    raiseInputLag(3000, 0);
+    cluster.runForMillis(15_000);
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(500);
+    cluster.assertRegionFollows(0, 1000);
+  }
+
+  @Test
+  void setpointDoesNotWaitForAnAnswerInTheBacklog() {
+    raiseInputLag(7000, 0);
+    cluster.runForMillis(7000);
+    for (int watts = 1000; watts <= 3000; watts += 1000) {
+      cluster.submitInstruction(0, watts);
+      cluster.runForMillis(2000);
+      cluster.assertRegionFollows(0, watts);
+    }
+  }
+
+  @Test
+  void lateAnswersAndLateGrantsTogetherExcludeNoShortLink() {
+    gateway.inputLagMillis = 400;
+    DeliveryCluster.SETTINGS
+        .getDispatchReplicas()
+        .forEach(
+            replica ->
+                network.setLinkDelay(
+                    replica, gateway.environment.getNodeId(), Duration.ofMillis(45)));
+    for (int watts = 1; watts <= 50; watts++) {
+      cluster.submitInstruction(0, watts);
+      cluster.runForMillis(600);
+      cluster.assertRegionFollows(0, watts);
+    }
+  }
+
+  @Test
+  void inputThatAccumulatesInASocketMakesNoLinkSlow() {
+    raiseInputLag(8000, 6500);
+    for (int watts = 1; watts <= 30; watts++) {
+      cluster.submitInstruction(0, watts);
+      cluster.runForMillis(1000);
+      assertTrue(RegionAvailability.isAvailable(cluster.getAvailability(0)), "watts=" + watts);
+    }
+  }
+
+  @Test
+  void grantsDoNotQueueBehindSupersededSetpoints() {
+    for (NodeId replica : DeliveryCluster.SETTINGS.getDispatchReplicas()) {
+      network.setLinkBandwidth(replica, gateway.environment.getNodeId(), 30_000);
+    }
+    for (int watts = 1; watts <= 2000; watts++) {
+      cluster.submitInstruction(0, watts);
+      cluster.runForMillis(3);
+      int delayMillis = 3 * (watts - cluster.batteries.getFirst().getPowerWatts());
+      assertTrue(delayMillis < 3000, "delayMillis=" + delayMillis);
+    }
+  }
+
+  private void raiseInputLag(int lagMillis, int unmeasuredMillis) {
+    while (gateway.inputLagMillis < lagMillis) {
+      gateway.inputLagMillis += 500;
+      gateway.unmeasuredLagMillis =
+          Math.max(0, gateway.inputLagMillis - lagMillis + unmeasuredMillis);
+      cluster.runForMillis(500);
+    }
   }
 
   @Test

@@ -29,6 +29,9 @@ final class TestGateway implements BatterySink {
   /** The time for which each message from a battery waits to be read. */
   int inputLagMillis;
 
+  /** The part of that time which the gateway cannot measure, as in a hub's full socket. */
+  int unmeasuredLagMillis;
+
   final List<Integer> recipientIndexes = new ArrayList<>();
 
   private long queueEndNanos;
@@ -73,7 +76,7 @@ final class TestGateway implements BatterySink {
 
   @Override
   public long getInputLagMillis() {
-    return inputLagMillis;
+    return (long) inputLagMillis - unmeasuredLagMillis;
   }
 
   @Override

@@ -12,6 +12,9 @@ public final class BatteryLink {
     PROBE
   }
 
+  /** From this input lag on, statuses arrive faster than the gateway reads its sockets. */
+  static final int BACKLOG_LAG_MILLIS = BatterySession.STATUS_INTERVAL_MILLIS;
+
   /** A round trip must leave this much of the delivery window for the age of the grant. */
   private static final int GRANT_AGE_ALLOWANCE_MILLIS = 50;
 
@@ -34,6 +37,13 @@ public final class BatteryLink {
   private long referenceMillis = -1;
   private int linkClass = RegionAvailability.MARGINAL_LINK_CLASS;
   private int lastRoundTripMillis;
+
+  /** The least recent round trip, without an increase that input lag could explain. */
+  private int provenRoundTripMillis;
+
+  /** How much longer the latest status took to be read than the quickest one. */
+  private int statusDelayMillis;
+
   private long nextProbeMillis;
   private int failureCount;
   private int slowSampleCount;
@@ -61,7 +71,19 @@ public final class BatteryLink {
       referenceUptimeMillis = uptimeMillis;
       referenceMillis = receiveMillis;
     }
+    statusDelayMillis =
+        Math.clamp(toUptimeMillis(receiveMillis) - uptimeMillis, 0, Integer.MAX_VALUE);
     return isNewBoot;
+  }
+
+  /**
+   * Returns a bound of the time for which this battery's input waits in the gateway. {@code
+   * gatewayLagMillis} covers one read of each socket, but a hub's backlog takes many reads.
+   */
+  long computeInputLagMillis(long gatewayLagMillis) {
+    return gatewayLagMillis < BACKLOG_LAG_MILLIS
+        ? gatewayLagMillis
+        : gatewayLagMillis + statusDelayMillis;
   }
 
   /**
@@ -97,6 +119,11 @@ public final class BatteryLink {
       roundTrip.recordSample(sampleMillis);
     }
     lastRoundTripMillis = sampleMillis;
+    provenRoundTripMillis =
+        Math.clamp(
+            Math.max(provenRoundTripMillis, roundTripMillis - inputLagMillis),
+            0,
+            roundTrip.getMinMillis());
     updateLinkClass(windowMillis);
 
     int limitMillis = Math.max(windowMillis - GRANT_AGE_ALLOWANCE_MILLIS, windowMillis / 2);
@@ -139,7 +166,7 @@ public final class BatteryLink {
         ? 0
         : Math.min(
             computeMaxWindowMillis(windowMillis),
-            roundTrip.getMinMillis() + RoundTripEstimate.MARGIN_MILLIS);
+            provenRoundTripMillis + RoundTripEstimate.MARGIN_MILLIS);
   }
 
   int getLinkClass() {
@@ -180,7 +207,7 @@ public final class BatteryLink {
   }
 
   /** The rest of the delivery window is left for the commit. */
-  private static int computeMaxWindowMillis(int windowMillis) {
+  static int computeMaxWindowMillis(int windowMillis) {
     return windowMillis - Math.min(windowMillis / 4, GRANT_AGE_ALLOWANCE_MILLIS * 3 / 4);
   }
 

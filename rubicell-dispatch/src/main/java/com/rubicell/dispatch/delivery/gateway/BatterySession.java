@@ -353,6 +353,15 @@ public final class BatterySession {
     return attemptCount;
   }
 
+  boolean hasAttemptSince(long timeMillis) {
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      if (attempt.setpointIndex != 0 && attempt.sentMillis > timeMillis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void addAttempt(
       long setpointIndex, long applyByUptimeMillis, long deadlineMillis, long nowMillis) {
     Attempt attempt = firstAttempt;

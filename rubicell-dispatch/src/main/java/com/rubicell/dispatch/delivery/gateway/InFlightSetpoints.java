@@ -46,7 +46,12 @@ final class InFlightSetpoints {
   }
 
   /** After an expiry, more setpoints would only lengthen the queue that may have caused it. */
-  static boolean hasRoom(BatterySession session) {
+  boolean hasRoom(BatterySession session, long nowMillis) {
+    // The missing answers are probably in the gateway's own backlog.
+    if (clock.getInputLagMillis() >= BatteryLink.BACKLOG_LAG_MILLIS
+        && !session.hasAttemptSince(nowMillis - BatteryLink.BACKLOG_LAG_MILLIS)) {
+      return true;
+    }
     BatteryLink link = session.link;
     return session.getAttemptCount()
         <= (link.hasFailed() ? 0 : link.getMinRoundTripMillis() / PIPELINE_INTERVAL_MILLIS);
@@ -57,9 +62,7 @@ final class InFlightSetpoints {
     BatteryLink link = session.link;
     SetpointTimes times = batch.times;
     long deadlineMillis =
-        Math.min(
-            clock.getGrantDeadlineMillis(),
-            nowMillis + link.computeWindowMillis(settings.deliveryWindowMillis()));
+        Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link));
     if (session.appliedIndex == 0
         || clock.toGatewayMillis(session.sent.getTimes().getEndMillis()) < deadlineMillis) {
       session.monitor.recordInterruption();
@@ -84,6 +87,17 @@ final class InFlightSetpoints {
     return sink.sendSetpoint(session, setpoint);
   }
 
+  /**
+   * Input lag ages the uptime mapping, which shortens each window, and delays the expiries from
+   * which a link's estimate would learn that.
+   */
+  private long computeWindowMillis(BatteryLink link) {
+    int windowMillis = settings.deliveryWindowMillis();
+    return clock.getInputLagMillis() >= BatteryLink.BACKLOG_LAG_MILLIS
+        ? BatteryLink.computeMaxWindowMillis(windowMillis)
+        : link.computeWindowMillis(windowMillis);
+  }
+
   void completeAttempt(
       BatterySession session,
       BatterySession.Attempt attempt,
@@ -97,7 +111,7 @@ final class InFlightSetpoints {
     session.link.recordAnswer(
         isExpired ? BatteryLink.Answer.EXPIRED : BatteryLink.Answer.APPLIED,
         roundTripMillis,
-        clock.getInputLagMillis(),
+        session.link.computeInputLagMillis(clock.getInputLagMillis()),
         nowMillis,
         settings.deliveryWindowMillis());
     limiter.recordAnswer(isExpired, nowMillis);

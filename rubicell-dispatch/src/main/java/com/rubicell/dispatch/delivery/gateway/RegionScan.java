@@ -102,7 +102,11 @@ final class RegionScan {
   private BatterySession examineSession(int offset, long nowMillis) {
     BatterySession session = Objects.requireNonNull(region.findSession(offset));
     long inputMillis = nowMillis - clock.getInputLagMillis();
-    long limitMillis = inputMillis - ANSWER_TIMEOUT_MILLIS - windowMillis;
+    long limitMillis =
+        nowMillis
+            - session.link.computeInputLagMillis(clock.getInputLagMillis())
+            - ANSWER_TIMEOUT_MILLIS
+            - windowMillis;
     int attemptCount = session.getAttemptCount();
     session.abandonAttempts(limitMillis);
     if (session.continuations.hasTimedOut(inputMillis)) {

@@ -134,7 +134,7 @@ final class SetpointSender {
         session.link.recordAnswer(
             BatteryLink.Answer.PROBE,
             nowMillis - session.probeSentMillis,
-            clock.getInputLagMillis(),
+            session.link.computeInputLagMillis(clock.getInputLagMillis()),
             nowMillis,
             windowMillis);
         session.probeSentMillis = BatterySession.NO_TIME;
@@ -345,7 +345,7 @@ final class SetpointSender {
     if (!batch.hasPower(row)
         && (!isReporting
             || session.link.isSlow()
-            || (batch.isStop && !InFlightSetpoints.hasRoom(session)))) {
+            || (batch.isStop && !inFlight.hasRoom(session, nowMillis)))) {
       session.recordAttemptsAsUnconfirmed();
       leases.revokeLeases(session);
     }
@@ -396,7 +396,7 @@ final class SetpointSender {
       BatterySession session, SetpointBatch batch, int row, long nowMillis) {
     if (session.link.isSlow()
         || session.link.getLeastWindowMillis(windowMillis) > clock.getRecentWindowMillis()
-        || !(batch.isStop || InFlightSetpoints.hasRoom(session))) {
+        || !(batch.isStop || inFlight.hasRoom(session, nowMillis))) {
       return false;
     }
     if (holdRow(session.region, batch, row, nowMillis)) {

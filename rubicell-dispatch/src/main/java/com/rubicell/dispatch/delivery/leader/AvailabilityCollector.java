@@ -2,7 +2,6 @@ package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.leader.GatewayFeed.RegionRoster;
 import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
-import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -104,8 +103,8 @@ final class AvailabilityCollector {
   }
 
   /** Returns the next changes to journal. The previous entry must have been applied. */
-  Optional<AvailabilityEntry> createEntry(Collection<GatewayFeed> feeds, long leadershipMillis) {
-    AbsenceRule rule = selectAbsenceRule(feeds, leadershipMillis);
+  Optional<AvailabilityEntry> createEntry(Collection<GatewayFeed> feeds, boolean isNewLeader) {
+    AbsenceRule rule = selectAbsenceRule(feeds, isNewLeader);
     List<RegionAvailability> changes = new ArrayList<>();
     int regionCount = host.getRegionCount();
     int comparedCount = 0;
@@ -128,8 +127,7 @@ final class AvailabilityCollector {
     return changes.isEmpty() ? Optional.empty() : Optional.of(new AvailabilityEntry(changes));
   }
 
-  private static AbsenceRule selectAbsenceRule(
-      Collection<GatewayFeed> feeds, long leadershipMillis) {
+  private static AbsenceRule selectAbsenceRule(Collection<GatewayFeed> feeds, boolean isNewLeader) {
     List<Service> unreported =
         feeds.stream().filter(feed -> !feed.hasReported()).map(GatewayFeed::getService).toList();
     if (unreported.contains(Service.NORMAL)) {
@@ -138,9 +136,7 @@ final class AvailabilityCollector {
     if (unreported.contains(Service.AVOIDED)) {
       return AbsenceRule.AVOID;
     }
-    return leadershipMillis < DeliveryTiming.AVOIDANCE_MILLIS
-        ? AbsenceRule.OFFLINE_UNLESS_AVOIDED
-        : AbsenceRule.OFFLINE;
+    return isNewLeader ? AbsenceRule.OFFLINE_UNLESS_AVOIDED : AbsenceRule.OFFLINE;
   }
 
   private MergedRosters mergeRosters(int regionIndex, Collection<GatewayFeed> feeds) {

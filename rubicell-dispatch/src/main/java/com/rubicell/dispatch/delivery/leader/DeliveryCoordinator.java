@@ -5,6 +5,7 @@ import com.rubicell.dispatch.delivery.message.BarrierReport;
 import com.rubicell.dispatch.delivery.message.BatteryLookupRequest;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
@@ -171,6 +172,11 @@ public final class DeliveryCoordinator {
   /** Returns whether a battery may follow older setpoints, although {@code latest} have ended. */
   public boolean isStopRequested(DeliveryKey latest) {
     return leader != null && leader.isStopRequested(latest);
+  }
+
+  /** Returns whether no gateway has been able to send for {@link DeliveryTiming#STALL_MILLIS}. */
+  public boolean isStalled() {
+    return leader != null && leader.isStalled();
   }
 
   /** See {@link ReconnectionWindow#coversEntry}. */

@@ -60,12 +60,14 @@ final class DeliveryLeader {
   private final ArrayDeque<ConfirmedRequests> confirmedRequests = new ArrayDeque<>();
   private final LinkedHashMap<GatewayKey, GatewayReport> queuedReports = new LinkedHashMap<>();
   private final ReconnectionWindow reconnectionWindow;
+  private final ReconnectionRate reconnectionRate = new ReconnectionRate();
 
   /** Cleared in each tick. */
   private final Map<Integer, RegionTelemetry> telemetryByRegion = new TreeMap<>();
 
   private Map<GatewayKey, Long> unconfirmedRequests = new TreeMap<>();
   private int bestGrantAgeMillis = Integer.MAX_VALUE;
+  private int avoidanceMillis = DeliveryTiming.AVOIDANCE_MILLIS;
   private long tickCount;
   private long lastAppendedIndex;
   private long nextUpdateNanos;
@@ -131,6 +133,7 @@ final class DeliveryLeader {
     GatewayFeed feed = getFeed(key);
     feed.silentTickCount = 0;
     feed.recordGrantAge(request.grantAgeMillis(), bestGrantAgeMillis);
+    feed.recordAppliedIndex(request.appliedIndex());
     if (request.hasGap()) {
       feed.rewindTo(request.appliedIndex());
       scheduleUpdates();
@@ -180,8 +183,16 @@ final class DeliveryLeader {
 
   private void applyReport(GatewayKey key, GatewayReport report) {
     GatewayFeed feed = feeds.get(key);
-    if (feed == null || !feed.acceptReport(report, availabilityCollector)) {
+    if (feed == null) {
       return;
+    }
+    boolean hadReported = feed.hasReported();
+    int previousCount = feed.getBatteryCount();
+    if (!feed.acceptReport(report, availabilityCollector)) {
+      return;
+    }
+    if (hadReported) {
+      reconnectionRate.recordGrowth(feed.getBatteryCount() - previousCount);
     }
     BitSet requestedRegions = new BitSet();
     for (GatewayReport.Roster roster : report.rosters()) {
@@ -206,6 +217,10 @@ final class DeliveryLeader {
     return reconnectionWindow.coversEntry(setpointIndex);
   }
 
+  boolean isStalled() {
+    return !feeds.isEmpty() && feeds.values().stream().allMatch(GatewayFeed::isStalled);
+  }
+
   boolean isStopRequested(DeliveryKey latest) {
     return feeds.values().stream()
         .anyMatch(
@@ -225,7 +240,9 @@ final class DeliveryLeader {
     sendConfirmedGrants();
     nextUpdateNanos = environment.getMonotonicNanos() + feeds.size() * UPDATE_SPACING_NANOS;
     for (GatewayFeed feed : feeds.values()) {
-      if (feed.registration == GatewayFeed.Registration.REGISTERED && feed.isBehind()) {
+      if (feed.registration == GatewayFeed.Registration.REGISTERED
+          && feed.isBehind()
+          && !feed.isThrottled()) {
         feed.sendUpdate(new BitSet(), Optional.empty());
       }
     }
@@ -250,16 +267,18 @@ final class DeliveryLeader {
       var grant =
           new GatewayUpdate.Grant(
               state.getAppliedTerm(), requestMillis, journal.getNextEntryTimeMillis());
-      feed.sendUpdate(new BitSet(), Optional.of(grant));
+      feed.sendGrant(grant);
     }
   }
 
   private void handleTick() {
     tickCount++;
     telemetryByRegion.clear();
+    avoidanceMillis = computeAvoidanceMillis();
+    reconnectionRate.recordTick();
     bestGrantAgeMillis = Integer.MAX_VALUE;
     for (GatewayFeed feed : feeds.values()) {
-      if (feed.recordTick(TICK_MILLIS)) {
+      if (feed.recordTick(TICK_MILLIS, avoidanceMillis)) {
         availabilityCollector.invalidateAllRegions();
       }
       bestGrantAgeMillis = Math.min(bestGrantAgeMillis, feed.getGrantAgeMillis());
@@ -302,16 +321,24 @@ final class DeliveryLeader {
       return; // Availability changes without end, and would use up the disk's reserve.
     }
     availabilityCollector
-        .createEntry(feeds.values(), tickCount * TICK_MILLIS)
+        .createEntry(feeds.values(), tickCount * TICK_MILLIS < avoidanceMillis)
         .ifPresent(this::appendEntry);
     limitCollector
         .createEntry(feeds.values(), journal.getNextEntryTimeMillis())
         .ifPresent(this::appendEntry);
   }
 
+  /** A failed gateway's batteries may be waiting for their handshakes while others arrive. */
+  private int computeAvoidanceMillis() {
+    long batteryCount = feeds.values().stream().mapToLong(GatewayFeed::getBatteryCount).sum();
+    return Math.max(
+        DeliveryTiming.AVOIDANCE_MILLIS,
+        reconnectionRate.isHigh(batteryCount) ? settings.holdTimeoutSeconds() * 1000 : 0);
+  }
+
   private boolean isRosterExpired(GatewayFeed feed) {
     return feed.registration == GatewayFeed.Registration.DEREGISTERED
-        && feed.silentTickCount >= DeliveryTiming.AVOIDANCE_MILLIS / TICK_MILLIS;
+        && feed.silentTickCount >= avoidanceMillis / TICK_MILLIS;
   }
 
   private boolean canAppend() {

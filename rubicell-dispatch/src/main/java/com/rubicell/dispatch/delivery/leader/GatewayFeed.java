@@ -81,7 +81,11 @@ final class GatewayFeed {
   private final Map<Integer, RegionCoverage> coverageByRegion = new TreeMap<>();
   private long summaryAgeMillis;
   private int grantAgeMillis = Integer.MAX_VALUE;
+  private boolean hasFailed;
+  private int batteryCount;
   private long sentIndex;
+  private long grantedIndex;
+  private long acknowledgedIndex;
   private long updateSequence;
   private long reportSequence;
   private long reportedIndex;
@@ -125,18 +129,27 @@ final class GatewayFeed {
     return getService() == Service.NORMAL ? grantAgeMillis : Integer.MAX_VALUE;
   }
 
-  /** Returns whether the tick has changed {@link #getService}. */
-  boolean recordTick(int tickMillis) {
+  /**
+   * Returns whether the tick has changed {@link #getService}.
+   *
+   * @param avoidanceMillis the length of an outage from which the service has failed
+   */
+  boolean recordTick(int tickMillis, int avoidanceMillis) {
     Service previous = getService();
     silentTickCount++;
     summaryAgeMillis += tickMillis;
     usableGrants.advanceTime(tickMillis);
     promptGrants.advanceTime(tickMillis);
+    hasFailed =
+        usableGrants.hasFailed()
+            && (hasFailed
+                || (usableGrants.isTimedOut()
+                    && usableGrants.getOutageMillis() >= avoidanceMillis));
     return getService() != previous;
   }
 
   Service getService() {
-    if (usableGrants.hasFailed()) {
+    if (hasFailed) {
       return Service.FAILED;
     }
     return promptGrants.hasOutage() ? Service.AVOIDED : Service.NORMAL;
@@ -195,6 +208,10 @@ final class GatewayFeed {
     return reportSequence > 0;
   }
 
+  int getBatteryCount() {
+    return batteryCount;
+  }
+
   RegionRoster getRoster(int regionIndex) {
     return rosters.getOrDefault(regionIndex, EMPTY_ROSTER);
   }
@@ -228,6 +245,46 @@ final class GatewayFeed {
   /** Makes the next update start after {@code index}, or earlier. */
   void rewindTo(long index) {
     sentIndex = Math.min(sentIndex, index);
+    grantedIndex = Math.min(grantedIndex, index);
+  }
+
+  void recordAppliedIndex(long index) {
+    acknowledgedIndex = Math.max(acknowledgedIndex, index);
+  }
+
+  /**
+   * Returns whether the gateway gets updates only with grants, and one at a time. Its grants may be
+   * late because they queue behind superseded setpoints, which more updates would add to.
+   */
+  boolean isThrottled() {
+    return usableGrants.hasOutage();
+  }
+
+  /** Returns whether the gateway lacks a usable grant, as it mostly has for 2 s. */
+  boolean isStalled() {
+    return usableGrants.getOutageMillis() >= DeliveryTiming.STALL_MILLIS
+        && usableGrants.isTimedOut();
+  }
+
+  void sendGrant(GatewayUpdate.Grant grant) {
+    if (isThrottled() && acknowledgedIndex < grantedIndex) {
+      // An empty update makes the gateway report a gap if the previous one was lost.
+      var update =
+          new GatewayUpdate(
+              key.incarnation(),
+              feedId,
+              ++updateSequence,
+              sentIndex,
+              sentIndex,
+              List.of(),
+              Optional.empty(),
+              Optional.empty(),
+              Optional.empty());
+      environment.sendDeferred(key.getNodeId(), () -> update);
+    } else {
+      sendUpdate(new BitSet(), Optional.of(grant));
+      grantedIndex = sentIndex;
+    }
   }
 
   /** Sends the next update, which also repeats the setpoints of {@code requestedRegions}. */
@@ -272,6 +329,7 @@ final class GatewayFeed {
       formerRosters.put(regionIndex, new FormerRosters(formerOffsets, state.getAppliedIndex()));
       offsets = PackedOffsets.decode(roster.offsets());
     }
+    batteryCount += offsets.length - previous.offsets().length;
     rosters.put(regionIndex, new RegionRoster(roster.offsets(), offsets, roster.states()));
   }
 

@@ -41,7 +41,7 @@ public final class OutageDetector {
     if (hasOutage()) {
       outageMillis += Math.min(elapsedMillis, timeoutMillis);
     }
-    if (sinceServiceMillis > timeoutMillis) {
+    if (isTimedOut()) {
       sinceTimeoutMillis = 0;
       outageMillis = Math.max(outageMillis, timeoutMillis);
       hasFailed = outageMillis >= failureMillis;
@@ -53,6 +53,14 @@ public final class OutageDetector {
 
   public boolean hasOutage() {
     return outageMillis > 0;
+  }
+
+  boolean isTimedOut() {
+    return sinceServiceMillis > timeoutMillis;
+  }
+
+  long getOutageMillis() {
+    return outageMillis;
   }
 
   public boolean hasFailed() {

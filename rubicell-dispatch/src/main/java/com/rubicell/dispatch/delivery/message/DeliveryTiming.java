@@ -14,6 +14,12 @@ public final class DeliveryTiming {
    */
   public static final int AVOIDANCE_MILLIS = 6000;
 
+  /**
+   * Instructions are refused once no gateway has been able to send for this long. A leader that is
+   * the cause hands over sooner.
+   */
+  public static final int STALL_MILLIS = 2000;
+
   private DeliveryTiming() {}
 
   /** Returns the age beyond which the rest of a grant is too short for any link in the field. */

@@ -1,0 +1,65 @@
+package com.rubicell.dispatch.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Gateway 0, which holds the 100 batteries with even indexes, has just been killed. */
+final class GatewayLossTest {
+  private final DeliveryCluster cluster = new DeliveryCluster(1, 100, 5);
+
+  GatewayLossTest() {
+    cluster.runForMillis(10_000);
+    cluster.gateways.getFirst().environment.crash();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batteriesStayAvailableWhileOthersAreStillReconnecting(boolean hasFailover) {
+    for (int index = 0; index < 100; index++) {
+      if (hasFailover && index == 20) {
+        cluster.awaitLeader().environment.pause();
+      }
+      moveBattery(index, 120);
+      assertEquals(0, countOfflineBatteries(), "index=" + index);
+    }
+  }
+
+  @Test
+  void remainingBatteriesAreOfflineOnceNoMoreArrive() {
+    IntStream.range(0, 60).forEach(index -> moveBattery(index, 100));
+    cluster.runForMillis(2500);
+    assertEquals(40, countOfflineBatteries());
+  }
+
+  @Test
+  void remainingBatteriesAreOfflineAfterTheHoldTimeout() {
+    IntStream.range(0, 31).forEach(index -> moveBattery(index, 500));
+    assertEquals(69, countOfflineBatteries());
+  }
+
+  @Test
+  void failoverDefersNoCorrection() {
+    cluster.awaitLeader().environment.pause();
+    for (int tick = 0; tick < 200; tick++) {
+      cluster.runForMillis(100);
+      assertFalse(cluster.awaitLeader().coordinator.isAwaitingReconnection(0), "tick=" + tick);
+    }
+  }
+
+  private void moveBattery(int index, int durationMillis) {
+    cluster.batteries.get(2 * index).connectTo(cluster.gateways.getLast());
+    cluster.runForMillis(durationMillis);
+  }
+
+  private long countOfflineBatteries() {
+    return IntStream.range(0, 200)
+        .filter(index -> cluster.getAvailability(index) == RegionAvailability.OFFLINE)
+        .count();
+  }
+}

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +132,12 @@ public final class BatteryClient {
     }
     this.eventLoop = eventLoop;
     this.options = options;
-    this.devices = List.copyOf(devices);
+    this.devices =
+        IntStream.range(0, devices.size())
+            .<BatteryDevice>mapToObj(
+                slot ->
+                    new GuardedDevice(devices.get(slot), cause -> reportDeviceFailure(slot, cause)))
+            .toList();
     this.failureListener = failureListener;
     this.selector = new GatewaySelector(options.gateways(), options.preferredGateway(), random);
     this.random = random;
@@ -291,11 +297,7 @@ public final class BatteryClient {
 
   void handleSlotDetached(GatewayConnection source, int slot) {
     if (!isAttachedElsewhere(source, slot)) {
-      try {
-        devices.get(slot).handleDetached();
-      } catch (RuntimeException e) {
-        reportDeviceFailure(slot, e);
-      }
+      devices.get(slot).handleDetached();
     }
   }
 
@@ -512,11 +514,7 @@ public final class BatteryClient {
     }
     reportedSecond = second;
     for (int slot = 0; slot < devices.size(); slot++) {
-      try {
-        devices.get(slot).collectReadings();
-      } catch (RuntimeException e) {
-        reportDeviceFailure(slot, e);
-      }
+      devices.get(slot).collectReadings();
     }
     if (connection != null && connection.isEstablished()) {
       connection.sendReport();

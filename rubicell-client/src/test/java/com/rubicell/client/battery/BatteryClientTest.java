@@ -60,6 +60,7 @@ class BatteryClientTest {
   private RecordingStream stream;
   private int chargeWattHours = 5000;
   private Runnable collector = () -> {};
+  private Runnable commandListener = () -> {};
   private Runnable detachmentListener = () -> {};
   private boolean closesNewStreams;
   private boolean refusesConnections;
@@ -148,6 +149,22 @@ class BatteryClientTest {
 
     assertTrue(stream.hasSent("'second':12"));
     assertTrue(failures.getFirst().contains("-1"), failures::toString);
+  }
+
+  @Test
+  void keepsItsConnectionAndLaterCallbacksAfterADeviceThrows() {
+    reportReadings(11, 12);
+    commandListener =
+        () -> {
+          throw new IllegalStateException("device failure");
+        };
+
+    sendCommand(PROBE);
+    sendAcknowledgement(1, 0);
+
+    assertEquals(List.of("acknowledged 11", "acknowledged 12"), events);
+    assertEquals(List.of(true), attachmentChanges);
+    assertEquals(3, failures.size(), failures::toString);
   }
 
   @Test
@@ -617,6 +634,7 @@ class BatteryClientTest {
 
     @Override
     public boolean renewLease(LeaseRenewal renewal) {
+      commandListener.run();
       return false;
     }
 
@@ -639,6 +657,7 @@ class BatteryClientTest {
     @Override
     public void handleReadingAcknowledged(long second, int energyJoules) {
       events.add("acknowledged " + second);
+      commandListener.run();
     }
 
     @Override

@@ -181,7 +181,7 @@ public final class CsvRow {
     if (!isBelowHeader() && resemblesData(fields, requiredColumnCount)) {
       throw new IllegalArgumentException("a row of data is above the header; move or remove it");
     }
-    if (isBelowHeader() && table.isDifferentHeader(record, fields)) {
+    if (table.isDifferentHeader(record, fields)) {
       throw new IllegalArgumentException(
           "a second header differs from the first; import each part by itself");
     }

@@ -129,6 +129,14 @@ final class MarketCsvTest {
   }
 
   @Test
+  void refusesAJoinedFileWhoseFirstPartHasDecimalCommas() {
+    String header = "settlementDate,settlementPeriod,systemSellPrice,systemBuyPrice\n";
+    String file =
+        header.replace(',', ';') + "1970-01-01;1;250,50;250,50\n" + header + "1970-01-02,1,7,7\n";
+    assertError("line 1: a second header", () -> CSV.parseSystemPrices("f", encode(file)));
+  }
+
+  @Test
   void readsAFileInTheHdrFormatOfBmrs() {
     byte[] file = encode("HDR,SYSTEM BUY SELL DATA\nSSB,19700101,2,7.00000,7.00000\nFTR,1\n");
     KnownIssue.expectFailure(

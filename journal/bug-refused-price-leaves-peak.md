@@ -10,4 +10,4 @@
 
 **Cost.** One entry. Later periods get the fixed price, and not the refused one.
 
-**Test.** `MarketInputTest.fixedPricesCarryForwardInPlaceOfRefusedOnes`.
+**Test.** `MarketInputTest.pricesThatAFixedPeriodRefusesCarryForward`. That cost proved to be [a bug](bug-refused-price-reverts-later-prices.md), whose fix replaced this one.

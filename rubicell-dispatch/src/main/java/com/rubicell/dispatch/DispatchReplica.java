@@ -27,6 +27,7 @@ import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
@@ -379,6 +380,7 @@ public final class DispatchReplica implements StateMachine {
           RulesetEntry _,
           Baseline _,
           BidOfferPrices _,
+          CarriedPrices _,
           SystemPrice _,
           SystemPriceVersion _,
           RulesetWithdrawal _,

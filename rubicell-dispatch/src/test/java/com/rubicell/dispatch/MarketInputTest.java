@@ -141,7 +141,7 @@ class MarketInputTest {
   }
 
   @Test
-  void fixedPricesCarryForwardInPlaceOfRefusedOnes() {
+  void pricesThatAFixedPeriodRefusesCarryForward() {
     startGbBalancing();
     long peakPeriod = getCurrentPeriod() + 3;
     bookPeriod(peakPeriod + 1);
@@ -152,11 +152,25 @@ class MarketInputTest {
         getResult(fixture.appendEntry(createPrices(peakPeriod + 1, 121))));
 
     assertEquals(
-        List.of(500L, 120L, 120L),
+        List.of(500L, 120L, 121L),
         List.of(
             findOfferPrice(peakPeriod),
             findOfferPrice(peakPeriod + 1),
             findOfferPrice(peakPeriod + 2)));
+
+    fixture.appendEntry(createPrices(peakPeriod + 1, 120));
+    assertEquals(120, findOfferPrice(peakPeriod + 2));
+  }
+
+  @Test
+  void pricesThatABegunPeriodRefusesCarryForward() {
+    startGbBalancing();
+    long period = getCurrentPeriod();
+
+    assertEquals(
+        Result.PERIOD_HAS_BEGUN, getResult(fixture.appendEntry(createPrices(period, 200))));
+
+    assertEquals(List.of(120L, 200L), List.of(findOfferPrice(period), findOfferPrice(period + 1)));
   }
 
   @Test

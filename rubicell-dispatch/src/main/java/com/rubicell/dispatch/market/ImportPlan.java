@@ -6,6 +6,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
@@ -52,15 +53,17 @@ public final class ImportPlan {
 
   private void planPrices(BidOfferPrices proposal) {
     List<RegionPrices> accepted = new ArrayList<>();
+    List<RegionPrices> carried = new ArrayList<>();
     for (RegionPrices prices : proposal.regions()) {
       int regionIndex = prices.regionIndex();
       Optional<RegionPrices> previous = ledger.findPrices(regionIndex, period, currentPeriod);
       Optional<Result> refusal =
           findRefusal(regionIndex, ledger.acceptsFirstPrices(regionIndex, period, currentPeriod));
-      boolean isImported = ledger.getRegion(regionIndex).hasImportedPrices(period);
+      RegionMarket region = ledger.getRegion(regionIndex);
+      Optional<RegionPrices> imported = region.findImportedPrices(period);
       boolean isEqual = previous.equals(Optional.of(prices));
       Result result;
-      if (refusal.isEmpty() && !isImported) {
+      if (refusal.isEmpty() && imported.isEmpty()) {
         result = Result.ADDED;
       } else {
         result = isEqual ? Result.UNCHANGED : refusal.orElse(Result.CHANGED);
@@ -73,13 +76,19 @@ public final class ImportPlan {
               listPrices(prices));
       if (needsEntry) {
         accepted.add(prices);
-      } else if (!isImported && period >= currentPeriod) {
-        // Only imported prices carry forward, and an earlier period's must end at this row.
-        previous.ifPresent(accepted::add);
+      } else if (period >= currentPeriod && !imported.equals(Optional.of(prices))) {
+        carried.add(prices);
+        // A begun period without an entry of its own would take the carried prices too.
+        if (region.findJournaledPrices(period).isEmpty()) {
+          previous.ifPresent(accepted::add);
+        }
       }
     }
     if (!accepted.isEmpty()) {
       entries.add(new BidOfferPrices(proposal.caller(), period, accepted));
+    }
+    if (!carried.isEmpty()) {
+      entries.add(new CarriedPrices(new BidOfferPrices(proposal.caller(), period, carried)));
     }
   }
 

@@ -4,6 +4,7 @@ import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.ProfilePoints;
@@ -103,6 +104,13 @@ public final class MarketLedger {
           getOrAddRegion(region.regionIndex()).addPrices(prices.period(), region, isImported);
         }
       }
+      case CarriedPrices(BidOfferPrices prices) ->
+          prices
+              .regions()
+              .forEach(
+                  region ->
+                      getOrAddRegion(region.regionIndex())
+                          .addImportedPrices(prices.period(), region));
       case Baseline baseline ->
           groupByRegion(baseline)
               .forEach(

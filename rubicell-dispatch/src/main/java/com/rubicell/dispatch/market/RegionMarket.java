@@ -53,8 +53,12 @@ final class RegionMarket {
   void addPrices(long period, RegionPrices prices, boolean isImported) {
     journaledPrices.put(period, prices);
     if (isImported) {
-      importedPrices.put(period, prices);
+      addImportedPrices(period, prices);
     }
+  }
+
+  void addImportedPrices(long period, RegionPrices prices) {
+    importedPrices.put(period, prices);
   }
 
   void setBaseline(long period, List<Baseline.Segment> segments) {
@@ -88,8 +92,8 @@ final class RegionMarket {
     return importedPrices.isEmpty() ? Long.MAX_VALUE : importedPrices.firstKey();
   }
 
-  boolean hasImportedPrices(long period) {
-    return importedPrices.containsKey(period);
+  Optional<RegionPrices> findImportedPrices(long period) {
+    return Optional.ofNullable(importedPrices.get(period));
   }
 
   Optional<RegionPrices> findJournaledPrices(long period) {

@@ -57,7 +57,8 @@ public sealed interface DispatchEntry
         SystemPriceVersion,
         IdentityRevocation,
         FleetChangeBatching,
-        ExclusionById {
+        ExclusionById,
+        CarriedPrices {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -51,7 +51,8 @@ public enum DispatchEntryType {
   SEAL_DELAY(71, SealDelay.class),
   IDENTITY_REVOCATION(80, IdentityRevocation.class),
   FLEET_CHANGE_BATCHING(46, FleetChangeBatching.class),
-  EXCLUSION_BY_ID(63, ExclusionById.class);
+  EXCLUSION_BY_ID(63, ExclusionById.class),
+  CARRIED_PRICES(53, CarriedPrices.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

@@ -932,6 +932,10 @@ components:
       properties:
         statements: {type: array, items: {$ref: "#/components/schemas/StatementSummary"}}
         truncated: {type: boolean}
+        pending_periods:
+          type: array
+          description: The periods of the requested span for which a published seal yields a correction that is not yet published.
+          items: {type: integer, format: int64}
     StatementSummary:
       type: object
       required: [period, revision, seal, sha256, period_start, settlement_date, settlement_period, net_pence, readings_counted, readings_expected, signers]

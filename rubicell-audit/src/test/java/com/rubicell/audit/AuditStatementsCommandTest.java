@@ -53,7 +53,8 @@ class AuditStatementsCommandTest {
         "/",
         exchange -> {
           time.set(time.get().plusSeconds(86_400));
-          byte[] body = StatementJson.encodeValue(new StatementPage(List.of(summary), false));
+          byte[] body =
+              StatementJson.encodeValue(new StatementPage(List.of(summary), false, List.of()));
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();

@@ -16,6 +16,7 @@ import com.rubicell.verifier.replay.StoreSettlement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -70,8 +71,17 @@ public final class InvoiceCommand implements Callable<Integer> {
     try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
       var client = new StatementClient(apiClient);
       var previousByPeriod = new HashMap<Long, StatementSummary>();
-      for (ListedStatement listed :
-          ListedStatement.markSuperseded(client.listStatements(from, to))) {
+      List<StatementSummary> statements = client.listCompleteStatements(from, to);
+      statements.stream()
+          .max(Comparator.comparingLong(StatementSummary::seal))
+          .ifPresent(
+              newest ->
+                  spec.commandLine()
+                      .getErr()
+                      .printf(
+                          "The checkpoint of this invoice is that of period %s, revision %s (seal %s).%n",
+                          newest.period(), newest.revision(), newest.seal()));
+      for (ListedStatement listed : ListedStatement.markSuperseded(statements)) {
         StatementSummary statement = listed.summary();
         if (statement.seal() <= checkpointSeal) {
           previousByPeriod.put(statement.period(), statement);

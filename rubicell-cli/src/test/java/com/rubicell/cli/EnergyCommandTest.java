@@ -24,7 +24,9 @@ class EnergyCommandTest {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     var page =
         new StatementPage(
-            List.of(createSummary(1, 0), createSummary(1, 1), createSummary(2, 0)), false);
+            List.of(createSummary(1, 0), createSummary(1, 1), createSummary(2, 0)),
+            false,
+            List.of());
     serveBytes(server, "/v1/statements", StatementJson.encodeValue(page));
     serveRows(server, "1/0", "'-a,north,1,2,5,0,0\n");
     serveRows(server, "1/1", "'-a,north,2,2,10,1,0\nb,north,2,2,7,0,0\nc,north,2,2,9,0,0\n");

@@ -55,6 +55,8 @@ class CorrectionSchedulerTest {
         List.of(new ManifestId(1, FAILING_PERIOD), new ManifestId(2, FAILING_PERIOD)),
         store.storage.catalog().listPendingCorrections());
     assertEquals(2, store.storage.catalog().listStatements(8, 8).statements().size());
+    assertEquals(List.of(), store.storage.catalog().listStatements(8, 8).pendingCorrections());
+    assertEquals(2, store.storage.catalog().listStatements(0, 8).pendingCorrections().size());
   }
 
   @Test

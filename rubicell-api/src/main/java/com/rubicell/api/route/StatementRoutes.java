@@ -134,7 +134,13 @@ public final class StatementRoutes {
         JSON,
         StatementJson.encodeValue(
             new ListedStatement.Page(
-                ListedStatement.markSuperseded(page.statements()), page.truncated())));
+                ListedStatement.markSuperseded(page.statements()),
+                page.truncated(),
+                page.pendingCorrections().stream()
+                    .map(StatementPage.PendingCorrection::period)
+                    .distinct()
+                    .sorted()
+                    .toList())));
   }
 
   private void sendBundleFile(ApiRequest request, String name, BlockingResponseStream output)

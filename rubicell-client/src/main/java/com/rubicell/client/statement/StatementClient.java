@@ -1,5 +1,6 @@
 package com.rubicell.client.statement;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.attestation.Checkpoint;
 import com.rubicell.attestation.ConsistencyProof;
 import com.rubicell.attestation.SignedCheckpoint;
@@ -7,7 +8,6 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementJson;
-import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 
@@ -24,6 +26,9 @@ import java.util.function.LongConsumer;
 public final class StatementClient {
   private static final int MAX_RETRIES = 20;
   private static final long RETRY_DELAY_NANOS = 250_000_000;
+
+  /** The required members of a listing. */
+  record Page(List<StatementSummary> statements, boolean truncated) {}
 
   private final ApiClient apiClient;
   private final BundleDownloader downloader;
@@ -58,12 +63,36 @@ public final class StatementClient {
    * an RFC 3339 time or a settlement date.
    */
   public List<StatementSummary> listStatements(String from, String to) throws IOException {
+    return listStatements(from, to, new TreeSet<>());
+  }
+
+  /** As {@link #listStatements}, but throws while a published seal has a correction outstanding. */
+  public List<StatementSummary> listCompleteStatements(String from, String to) throws IOException {
+    var pendingPeriods = new TreeSet<Long>();
+    List<StatementSummary> statements = listStatements(from, to, pendingPeriods);
+    if (!pendingPeriods.isEmpty()) {
+      throw new IOException(
+          "the corrections of "
+              + pendingPeriods.size()
+              + " periods, from period "
+              + pendingPeriods.first()
+              + ", are not yet published; repeat the command later");
+    }
+    return statements;
+  }
+
+  private List<StatementSummary> listStatements(String from, String to, Set<Long> pendingPeriods)
+      throws IOException {
     var statements = new ArrayList<StatementSummary>();
     String nextFrom = from;
     while (true) {
       String path =
           "/v1/statements?from=" + encodeParameter(nextFrom) + "&to=" + encodeParameter(to);
-      StatementPage page = StatementJson.decodeValue(getBody(path), StatementPage.class);
+      byte[] body = getBody(path);
+      StatementJson.decodeValue(body, JsonNode.class)
+          .path("pending_periods")
+          .forEach(period -> pendingPeriods.add(period.asLong()));
+      Page page = StatementJson.decodeValue(body, Page.class);
       statements.addAll(page.statements());
       if (!page.truncated()) {
         return statements;
@@ -93,7 +122,7 @@ public final class StatementClient {
    */
   public StatementSummary getStatementOfEntry(long entryIndex) throws IOException {
     List<StatementSummary> firstPage =
-        StatementJson.decodeValue(getBody("/v1/statements"), StatementPage.class).statements();
+        StatementJson.decodeValue(getBody("/v1/statements"), Page.class).statements();
     long earlierPeriod = firstPage.isEmpty() ? 0 : firstPage.getFirst().period() - 1;
     long step = 1;
     for (; isClosedBeforeEntry(earlierPeriod + step, entryIndex); step *= 2) {

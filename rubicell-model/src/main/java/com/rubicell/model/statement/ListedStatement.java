@@ -11,7 +11,8 @@ import java.util.List;
  */
 public record ListedStatement(@JsonUnwrapped StatementSummary summary, boolean superseded) {
   /** A {@link StatementPage} as the API returns it. */
-  public record Page(List<ListedStatement> statements, boolean truncated) {}
+  public record Page(
+      List<ListedStatement> statements, boolean truncated, List<Long> pendingPeriods) {}
 
   /**
    * {@code summaries} ascend by period and revision, and end each period with its latest revision.

@@ -37,6 +37,7 @@ public final class Catalog {
   private static final Logger LOGGER = LoggerFactory.getLogger(Catalog.class);
   private static final int CACHED_MANIFEST_COUNT = 1024;
   private static final int PAGE_STATEMENT_COUNT = 500;
+  private static final int PAGE_PENDING_COUNT = 50_000;
 
   private final DirectoryArchive store;
   private final Map<Long, SealManifest> openSeals = new TreeMap<>();
@@ -264,13 +265,23 @@ public final class Catalog {
   public synchronized StatementPage listStatements(long fromPeriod, long toPeriod)
       throws IOException {
     var statements = new ArrayList<StatementSummary>();
+    List<StatementPage.PendingCorrection> pending =
+        pendingCorrections.stream()
+            .filter(
+                id ->
+                    id.period() >= fromPeriod
+                        && id.period() <= toPeriod
+                        && !openCorrections.containsKey(id))
+            .limit(PAGE_PENDING_COUNT)
+            .map(id -> new StatementPage.PendingCorrection(id.period(), id.sealNumber()))
+            .toList();
     for (long period : sealNumbersByPeriod.subMap(fromPeriod, true, toPeriod, true).keySet()) {
       if (statements.size() >= PAGE_STATEMENT_COUNT) {
-        return new StatementPage(statements, true);
+        return new StatementPage(statements, true, pending);
       }
       statements.addAll(listRevisions(period));
     }
-    return new StatementPage(statements, false);
+    return new StatementPage(statements, false, pending);
   }
 
   private List<StatementSummary> listRevisions(long period) throws IOException {

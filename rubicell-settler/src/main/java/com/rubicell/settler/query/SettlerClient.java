@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,19 +60,25 @@ public final class SettlerClient implements FileSource {
         new TreeSet<>(
             Comparator.comparingLong(StatementSummary::period)
                 .thenComparingInt(StatementSummary::revision));
+    var pending = new LinkedHashSet<StatementPage.PendingCorrection>();
     long lastCompletePeriod = toPeriod;
     for (SettlerAnswer.Page answer :
         executeQuery(
             new SettlerQuery.ListStatements(fromPeriod, toPeriod), SettlerAnswer.Page.class)) {
       StatementPage page = answer.page();
       statements.addAll(page.statements());
+      pending.addAll(page.pendingCorrections());
       if (page.truncated()) {
         lastCompletePeriod = Math.min(lastCompletePeriod, page.statements().getLast().period());
       }
     }
+    statements.forEach(
+        statement ->
+            pending.remove(
+                new StatementPage.PendingCorrection(statement.period(), statement.seal())));
     long lastPeriod = lastCompletePeriod;
     statements.removeIf(statement -> statement.period() > lastPeriod);
-    return new StatementPage(List.copyOf(statements), lastPeriod < toPeriod);
+    return new StatementPage(List.copyOf(statements), lastPeriod < toPeriod, List.copyOf(pending));
   }
 
   public Optional<BundleListing> findBundle(long period, int revision, boolean includesJournals)

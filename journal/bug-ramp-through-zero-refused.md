@@ -9,4 +9,6 @@
   instruction's entry must keep the operator's points, so a re-split follows it after 250 ms. Shorter segments keep the old bound.
   `SplitterTest` integrates each battery's energy over those setpoints, with the same limits as before.
 - **Cost.** One more re-split for each region of such an immediate instruction.
+- **Remains.** The entry's own setpoints cannot always fit. With five full and five empty batteries, only the full ones can export at the first point and only the
+  empty ones can import at the last. Each then ramps over the whole segment, and moves twice its share of the energy. Only a refusal or another entry format avoids that.
 - **Tests.** `RampResplitTest.acceptsARampThroughZeroThatFitsTheEnergy` and `keepsEveryBatteryInTheDirectionOfARampThroughZero`.

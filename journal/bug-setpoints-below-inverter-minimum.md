@@ -9,4 +9,6 @@
 - **Rejected.** Counting capacities below 100 W as 0 would refuse instructions that the batteries can deliver in turns.
 - **Cost.** One more re-split for such an instruction.
 - **Remains.** Near 0 W on a ramp, each battery's power still passes through the range below 100 W, and a remainder below 100 W may fit nowhere else.
+- **Rejected without trying.** A ramp's lowest sixteenth could run on a sixteenth of the batteries. That takes two of a setpoint's eight points at each end, and
+  columns that the size check at acceptance does not count. It helps neither short ramps nor peaks under 1,600 W a battery. At 2,500 W, a ramp from 0 W loses 0.16% of its energy (computed).
 - **Test.** `MinimumSetpointTest`.

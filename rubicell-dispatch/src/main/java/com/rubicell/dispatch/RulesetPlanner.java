@@ -107,10 +107,7 @@ final class RulesetPlanner {
             && ruleset.hasSpanRule()
             && !state.getMarket().getTimeline().usesMarketInputs(period);
     return IntStream.range(0, needsPrices ? state.getRegionCount() : 0)
-        .filter(
-            index ->
-                state.getMarket().getFirstPricedPeriod(index) > period
-                    && state.getFleet().getRegion(index).hasBatteries());
+        .filter(index -> state.getMarket().getFirstPricedPeriod(index) > period);
   }
 
   /**

@@ -7,7 +7,6 @@ import com.rubicell.dispatch.split.Direction;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -246,11 +245,6 @@ public final class Region {
     var offsetsInService = (BitSet) offsets.clone();
     streamOffsetsOutOfService().forEach(offsetsInService::clear);
     return offsetsInService.stream().mapToLong(offset -> getLimitWatts(offset, direction)).sum();
-  }
-
-  /** Returns whether a battery is in the region, excluded or not. */
-  public boolean hasBatteries() {
-    return countExcluded() > 0 || Arrays.stream(countByState()).sum() > 0;
   }
 
   public int countExcluded() {

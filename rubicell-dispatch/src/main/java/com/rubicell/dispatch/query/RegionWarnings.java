@@ -35,8 +35,7 @@ final class RegionWarnings {
                 + "'; they are settled as accepted unless the operator amends or cancels them");
       }
       if (marketPeriod.isPresent()
-          && state.getMarket().getFirstPricedPeriod(regionIndex) > marketPeriod.getAsLong()
-          && region.hasBatteries()) {
+          && state.getMarket().getFirstPricedPeriod(regionIndex) > marketPeriod.getAsLong()) {
         messages.add(
             "region "
                 + region.getRegionId()

@@ -2,6 +2,7 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
 import com.rubicell.node.cluster.LocalTopology;
@@ -74,6 +75,7 @@ final class ClusterInitCommand implements Callable<Integer> {
             : Objects.requireNonNullElseGet(localOptions, LocalOptions::new).createConfiguration();
     ClusterDirectory directory = ClusterInitializer.createCluster(cluster.getPath(), configuration);
     ClusterCommand.printWarnings(directory);
+    ArchiveSetup.findRequiredStep(directory.configuration()).ifPresent(System.out::println);
     System.out.println(
         "Created cluster "
             + configuration.getSettings().clusterId()

@@ -2,6 +2,7 @@ package com.rubicell.cli;
 
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementJson;
+import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.node.restore.ClusterRestorer;
@@ -58,13 +59,18 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterRestorer restorer = createRestorer(clusterOption.open());
+    ClusterDirectory cluster = clusterOption.open();
+    ClusterRestorer restorer = createRestorer(cluster);
     RestoreReport report = isDryRun ? restorer.checkRestore() : restorer.restoreCluster();
     PrintWriter output = spec.commandLine().getOut();
     if (printsJson) {
       output.println(new String(StatementJson.encodeValue(report), StandardCharsets.UTF_8));
     } else {
       printReport(report, output);
+    }
+    if (restorer.hasEmptyArchive() && !isDryRun) {
+      ArchiveSetup.findRequiredStep(cluster.configuration())
+          .ifPresent(spec.commandLine().getErr()::println);
     }
     return 0;
   }

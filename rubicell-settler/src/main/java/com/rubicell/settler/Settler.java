@@ -12,7 +12,6 @@ import com.rubicell.settler.archive.Archive;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.Archiver;
 import com.rubicell.settler.archive.Catalog;
-import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.DiskReserve;
 import com.rubicell.settler.archive.FileCache;
 import com.rubicell.settler.archive.SealManifest.PublishedStatement;
@@ -40,15 +39,13 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One settler. Each of its tasks has a thread, so neither an unreachable archive nor a correction
  * delays a new period.
  */
 public final class Settler {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Settler.class);
+
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CORRECTION_POLL_INTERVAL = Duration.ofMillis(25);
   private static final int MAX_LISTED_PATH_COUNT = 10;
@@ -77,9 +74,6 @@ public final class Settler {
   private volatile KeyRing keyRing;
   private volatile boolean hasLoadedManifests;
 
-  /** Whether this settler or a peer had archived a seal when this process started. */
-  private volatile boolean hadArchivedSeals;
-
   private volatile long lastSealAtReplayFailure;
   private long lastReportedSeal;
   private boolean hasRepeatedDigests;
@@ -99,9 +93,7 @@ public final class Settler {
     Archive archive =
         context
             .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class)
-            .createSettlerArchive(
-                Objects.requireNonNull(context.getNodeDirectory().getParent()),
-                this::hasArchivedSeals);
+            .createSettlerArchive(Objects.requireNonNull(context.getNodeDirectory().getParent()));
     List<NodeId> peers =
         context.getSettings().getSettlers().stream()
             .filter(node -> !node.equals(context.getNodeId()))
@@ -111,7 +103,6 @@ public final class Settler {
     keyDirectory = new KeyDirectory(context.getNodeId(), context.getNodeDirectory());
     keyRing = keyDirectory.loadKeys();
     Path directory = context.getDataDirectory();
-    hadArchivedSeals = Archiver.readProgress(new DirectoryArchive(directory)) > 0;
     catalog = new Catalog(directory);
     int threadCount = configuration.getReplayThreadCount();
     var regenerator =
@@ -300,13 +291,6 @@ public final class Settler {
    */
   private void fetchManifests() throws IOException {
     catalog.loadLocalManifests();
-    if (!store.isCaughtUp() && !hadArchivedSeals) {
-      try {
-        hadArchivedSeals = Archiver.readProgress(peerClient) > 0;
-      } catch (IOException e) {
-        LOGGER.debug("no peer reported an archived seal: {}", e.getMessage());
-      }
-    }
     boolean reachedMajority = reachability.reachesSettlerMajority();
     boolean isConfirmed = storage.fetcher().fetchAllManifests();
     hasLoadedManifests = true;
@@ -315,10 +299,6 @@ public final class Settler {
         && (isConfirmed || catalog.getLastCompleteSeal() > 0)) {
       store.markCaughtUp();
     }
-  }
-
-  private boolean hasArchivedSeals() {
-    return hadArchivedSeals || archiver.hasArchivedSeals();
   }
 
   private void reloadKeys() throws IOException {

@@ -172,6 +172,21 @@ public final class Registry {
         .orElse(0L);
   }
 
+  /**
+   * Lowers each progress after {@code maxSealNumber} to {@code sealNumber} and its cuts. Only a
+   * restore, whose archive may be an old copy, does this.
+   */
+  public void lowerArchiveProgress(long maxSealNumber, long sealNumber, long[] cutIndexes) {
+    for (ArchiveProgress progress : List.copyOf(progressBySettler.values())) {
+      if (progress.sealNumber() > maxSealNumber) {
+        factBySubject.remove(findSubject(progress).orElseThrow());
+        progressBySettler.put(
+            progress.settlerIndex(),
+            new ArchiveProgress(progress.settlerIndex(), sealNumber, cutIndexes));
+      }
+    }
+  }
+
   public List<String> getRevocationKeys() {
     return Collections.unmodifiableList(revocationKeys);
   }

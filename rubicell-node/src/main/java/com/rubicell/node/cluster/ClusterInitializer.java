@@ -60,6 +60,7 @@ public final class ClusterInitializer {
     if (Files.exists(directory.getAuthorityDirectory()) || Files.exists(root.resolve("hosts"))) {
       throw new IOException(root + " already holds a cluster; choose another directory");
     }
+    ArchiveSetup.createLocalArchive(configuration);
     ClusterSettings settings = configuration.getSettings();
     var authority =
         CertificateAuthority.create(directory.getAuthorityDirectory(), settings.clusterId());

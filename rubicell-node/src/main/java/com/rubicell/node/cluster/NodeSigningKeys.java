@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -29,23 +30,26 @@ final class NodeSigningKeys {
   }
 
   /**
-   * A node that moves keeps its keys, so that auditors' trust files stay valid. They come from the
-   * first of {@code formerDirectories} that has its newest key.
+   * A node that moves keeps its keys, so that auditors' trust files stay valid. Each comes from any
+   * of {@code formerDirectories}, because a rotation after an edit of the hosts writes only to the
+   * new one.
    */
   void writeKeys(NodeId node, List<Path> formerDirectories) throws IOException {
     List<TrustedKey> nodeKeys =
         trustedKeys.stream().filter(key -> key.signer().equals(node)).toList();
     Path outputDirectory = cluster.getNodeDirectory(node);
     if (!nodeKeys.isEmpty()) {
+      var missingKeys = new HashSet<>(nodeKeys.stream().map(TrustedKey::key).toList());
       for (Path directory : formerDirectories) {
-        Map<String, SigningKey> keys = KeyDirectory.readSigningKeys(directory);
-        if (keys.values().stream()
-            .anyMatch(key -> key.getVerificationKey().equals(nodeKeys.getLast().key()))) {
-          for (Map.Entry<String, SigningKey> file : keys.entrySet()) {
+        for (Map.Entry<String, SigningKey> file :
+            KeyDirectory.readSigningKeys(directory).entrySet()) {
+          if (missingKeys.remove(file.getValue().getVerificationKey())) {
             PrivateFiles.write(outputDirectory.resolve(file.getKey()), file.getValue().toPem());
           }
-          return;
         }
+      }
+      if (!missingKeys.contains(nodeKeys.getLast().key())) {
+        return;
       }
       if (node.role() == NodeRole.SETTLER) {
         throw new IOException(

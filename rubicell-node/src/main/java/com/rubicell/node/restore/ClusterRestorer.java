@@ -9,12 +9,14 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeRole;
@@ -89,6 +91,10 @@ public final class ClusterRestorer {
     lastArchivedSeal = new ArchivedHistory(List.of(archive), trustFile).findLastSignedSeal();
   }
 
+  public boolean hasEmptyArchive() {
+    return sources.getLastArchivedSeal() == 0;
+  }
+
   /** Does everything that {@link #restoreCluster} does, except for writing. */
   public RestoreReport checkRestore() throws IOException {
     try (var locks = new NodeLocks()) {
@@ -102,6 +108,9 @@ public final class ClusterRestorer {
       locks.acquireLocks(cluster, /* createsFiles= */ true);
       try (var stagingArea = new StagingArea(oldCluster, cluster)) {
         RestoreReport report = rebuildJournals(stagingArea::createSeeders);
+        if (hasEmptyArchive()) {
+          ArchiveSetup.createLocalArchive(cluster.configuration());
+        }
         stagingArea.installDirectories();
         return report;
       }
@@ -142,6 +151,8 @@ public final class ClusterRestorer {
     if (!acceptsGaps) {
       sources.requireArchive(state.getRegistry());
     }
+    sources.requireSigningKeys(signedSealNumber + 1);
+    lowerArchiveProgress(state);
     LostRestrictions restrictions = readLostRestrictions(state, signedSealNumber);
     boolean isComplete =
         intersectsEveryMajority(dispatch)
@@ -192,6 +203,17 @@ public final class ClusterRestorer {
         restrictions.missingPaths(),
         missingSeals,
         ignoredDisks);
+  }
+
+  /** The new replicas must keep the entries that the archive lacks, whatever settlers reported. */
+  private void lowerArchiveProgress(DispatchReplica state) {
+    Optional<Seal> seal = lastArchivedSeal.map(StoredSeal::seal);
+    state
+        .getRegistry()
+        .lowerArchiveProgress(
+            sources.getLastArchivedSeal(),
+            seal.map(Seal::number).orElse(0L),
+            seal.map(Seal::cuts).orElse(List.of()).stream().mapToLong(Cut::index).toArray());
   }
 
   private void scanTails() throws IOException {

@@ -36,7 +36,7 @@ record LostRestrictions(List<DispatchEntry> entries, List<String> missingPaths) 
       if (epoch == firstEpoch) {
         journal
             .getTailRestrictions()
-            .forEach(entry -> entryByIndex.put(entry.header().index(), entry));
+            .forEach(entry -> entryByIndex.putIfAbsent(entry.header().index(), entry));
       }
       archived
           .lostIndexByPath()
@@ -48,8 +48,7 @@ record LostRestrictions(List<DispatchEntry> entries, List<String> missingPaths) 
               });
       // The journal may have a deposed leader's entry at the same index.
       entryByIndex.values().stream()
-          .filter(
-              entry -> !journal.hasTailEntry(entry.header().index(), entry.header().computeHash()))
+          .filter(entry -> !journal.hasRestriction(entry.header()))
           .forEach(entry -> entries.add(DispatchEntry.decode(entry).orElseThrow()));
     }
     return new LostRestrictions(entries, missingPaths);

@@ -49,7 +49,7 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
 
   private final NavigableMap<Long, Gap> gapByLastIndex = new TreeMap<>();
   private final Set<String> sourceNames = new TreeSet<>();
-  private final List<Entry> tailRestrictions = new ArrayList<>();
+  private final Map<Long, Entry> restrictionByIndex = new TreeMap<>();
   private Optional<EntryHeader> lastHeader = Optional.empty();
   private long commitIndex;
 
@@ -106,13 +106,26 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
 
   private void recordRestriction(Entry entry) {
     if (UnsealedRestrictions.isRestriction(entry)) {
-      tailRestrictions.add(entry);
+      restrictionByIndex.put(entry.header().index(), entry);
     }
   }
 
   /** Returns the exclusions and revocations of the tail, including those that follow a gap. */
   List<Entry> getTailRestrictions() {
-    return tailRestrictions;
+    return List.copyOf(restrictionByIndex.values());
+  }
+
+  /**
+   * Returns whether the tail has that restriction. An earlier restore may have changed its entry
+   * hash.
+   */
+  boolean hasRestriction(EntryHeader header) {
+    Entry entry = restrictionByIndex.get(header.index());
+    return entry != null
+        && header.index() <= getLastIndex()
+        && entry.header().term() == header.term()
+        && entry.header().timeMillis() == header.timeMillis()
+        && entry.header().payloadHash().equals(header.payloadHash());
   }
 
   /**

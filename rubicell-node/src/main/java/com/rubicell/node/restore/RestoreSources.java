@@ -1,6 +1,7 @@
 package com.rubicell.node.restore;
 
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.attestation.TrustedKey;
 import com.rubicell.dispatch.fleet.Registry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.KeyAnnouncement;
@@ -13,10 +14,13 @@ import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.history.ArchivedHistory;
+import com.rubicell.settler.signing.KeyDirectory;
+import com.rubicell.settler.signing.KeyRing;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -54,6 +58,11 @@ final class RestoreSources {
   /** Returns the archive, each host's own archive directory, and each settler's data directory. */
   List<FileSource> getStores() {
     return stores;
+  }
+
+  /** Returns the last seal in any archive, or 0. */
+  long getLastArchivedSeal() {
+    return lastArchivedSeal;
   }
 
   TrustFile getTrustFile() {
@@ -99,15 +108,7 @@ final class RestoreSources {
               .noneMatch(
                   key ->
                       key.firstSeal() > signedSealNumber + 1
-                          || announcement
-                              .payloadHash()
-                              .equals(
-                                  Digest.compute(
-                                      new KeyAnnouncement(
-                                              settler.toString(),
-                                              key.key().toBytes(),
-                                              key.firstSeal())
-                                          .encode())))) {
+                          || isAnnouncementOf(announcement, key))) {
         throw new IOException(
             "the trust file "
                 + cluster.getTrustFile()
@@ -118,6 +119,55 @@ final class RestoreSources {
                 + " announces. Use a cluster directory from after that rotate-key. If none exists, copy the auditors' trust file there and to each settler's directory, and rotate that key again after the restore");
       }
     }
+  }
+
+  /** A seal that is signed again may need keys that were deleted after their rotation. */
+  void requireSigningKeys(long firstUnsignedSeal) throws IOException {
+    List<NodeId> settlers = cluster.getTopology().getNodes(NodeRole.SETTLER);
+    var keyRings = new ArrayList<KeyRing>();
+    for (NodeId settler : settlers) {
+      keyRings.add(
+          new KeyDirectory(settler, cluster.getNodeDirectory(settler)).loadKeys(trustFile));
+    }
+    for (TrustedKey key : trustFile.keys()) {
+      long sealNumber = Math.max(firstUnsignedSeal, key.firstSeal());
+      List<NodeId> settlersWithoutKey =
+          keyRings.stream()
+              .filter(keyRing -> lacksRetiredKey(keyRing, sealNumber))
+              .map(KeyRing::settler)
+              .toList();
+      if (2 * settlersWithoutKey.size() >= settlers.size()) {
+        throw new IOException(
+            "seal "
+                + sealNumber
+                + " must be signed after the restore, but the directories of "
+                + settlersWithoutKey
+                + " lack their retired keys for it. Put those signing-key*.pem files back. If they are deleted, lower the first-seal of each one's next key to "
+                + sealNumber
+                + " in "
+                + cluster.getTrustFile()
+                + ", and copy that file to each settler's directory and to the auditors");
+      }
+    }
+  }
+
+  private boolean lacksRetiredKey(KeyRing keyRing, long sealNumber) {
+    return keyRing.findSigningKey(sealNumber).isEmpty()
+        && trustFile.keys().stream()
+            .anyMatch(
+                key -> key.signer().equals(keyRing.settler()) && key.firstSeal() > sealNumber);
+  }
+
+  /** The trust file may start {@code key} earlier than it was announced to. */
+  private static boolean isAnnouncementOf(Registry.Fact announcement, TrustedKey key) {
+    String subject = announcement.subject();
+    long firstSeal = Long.parseLong(subject.substring(subject.lastIndexOf('/') + 1));
+    return announcement
+        .payloadHash()
+        .equals(
+            Digest.compute(
+                new KeyAnnouncement(key.signer().toString(), key.key().toBytes(), firstSeal)
+                    .encode()));
   }
 
   private IOException createArchiveError(String finding) {

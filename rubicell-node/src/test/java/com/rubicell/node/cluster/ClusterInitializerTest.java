@@ -59,6 +59,18 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void movesTheCurrentKeyOfASettlerThatWasRotatedAfterTheEdit() throws IOException {
+    Path newDirectory =
+        Files.createDirectories(cluster.root().resolve("hosts/127.0.0.2/" + SETTLER));
+    cluster.writeTrustFile(new KeyDirectory(SETTLER, newDirectory).addKey(readTrustFile(), 10));
+
+    moveNodes("127.0.0.2", SETTLER);
+
+    assertTrue(getKeyDirectory().loadKeys().findSigningKey(9).isPresent());
+    assertTrue(getKeyDirectory().loadKeys().findSigningKey(10).isPresent());
+  }
+
+  @Test
   void refusesToMoveASettlerWhoseKeyIsLost() throws IOException {
     Files.delete(resolveKeyFile(SETTLER));
 

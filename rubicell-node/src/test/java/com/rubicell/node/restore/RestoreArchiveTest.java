@@ -1,17 +1,23 @@
 package com.rubicell.node.restore;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.VerificationKey;
 import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.consensus.storage.SnapshotFiles;
+import com.rubicell.dispatch.fleet.Registry;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -167,6 +173,62 @@ class RestoreArchiveTest extends RestoreFixture {
     assertEquals(
         List.of(cluster.getDataDirectory(NodeId.parse("settler-0")).toString()),
         createRestorer(true).checkRestore().journals().getFirst().sources());
+  }
+
+  @Test
+  void lowersTheArchiveProgressToTheLastSealOfAnOldArchive() throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    Files.delete(getArchive().rootDirectory().resolve("manifests/0000000002.json"));
+    var progress = new ArchiveProgress(0, 2, new long[] {3, 2});
+    appendEntry(dispatchLog, 1, progress);
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+    writeReplica("metering-0-0", shardLog, shardLog.size());
+
+    openRestorer().restoreCluster();
+
+    var builder = new SnapshotBuilder(settings, JournalIds.DISPATCH);
+    builder.restoreSnapshot(
+        SnapshotFiles.readSnapshot(
+                Replicas.openDisk(cluster.getDataDirectory(NodeId.parse("dispatch-4"))))
+            .orElseThrow());
+    Registry registry = builder.getDispatchReplica().getRegistry();
+    assertEquals(2, registry.getArchivedIndex(JournalIds.DISPATCH, 1));
+    assertEquals(1, registry.getArchivedIndex(SHARD, 1));
+    assertEquals(Optional.empty(), registry.findFact(progress));
+  }
+
+  @Test
+  void createsALostLocalArchiveAgain() throws IOException {
+    publishSeals(cluster.getDataDirectory(NodeId.parse("settler-0")));
+    Directories.deleteRecursively(cluster.root().resolve("archive"));
+
+    createRestorer(true).restoreCluster();
+
+    assertTrue(Files.isDirectory(cluster.root().resolve("archive/manifests")));
+  }
+
+  @Test
+  void refusesIfMostSettlersLackTheRetiredKeyOfAnUnsignedSeal() throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
+    for (NodeId settler : settings.getSettlers().subList(0, 2)) {
+      assertEquals(2, openRestorer().checkRestore().lastSeal());
+      trustFile = new KeyDirectory(settler, cluster.getNodeDirectory(settler)).addKey(trustFile, 9);
+      cluster.writeTrustFile(trustFile);
+      Files.delete(cluster.getNodeDirectory(settler).resolve(SigningKey.FILE_NAME));
+    }
+
+    appendEntry(
+        dispatchLog,
+        1,
+        new KeyAnnouncement("settler-1", trustFile.keys().getLast().key().toBytes(), 9));
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+
+    assertRefused("seal 3 must be signed");
+
+    Files.writeString(
+        cluster.getTrustFile(), trustFile.format().replace("first-seal: 9", "first-seal: 3"));
+    assertEquals(2, openRestorer().checkRestore().lastSeal());
   }
 
   @Test

@@ -23,6 +23,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exclusions and revocations that a settler archived, and that no surviving replica holds. */
 class RestoreRestrictionsTest extends RestoreFixture {
@@ -63,10 +65,17 @@ class RestoreRestrictionsTest extends RestoreFixture {
     assertEquals(List.of(exclusion), restoreEntries(ExclusionById.class, false));
   }
 
-  @Test
-  void repeatsARestrictionAtTheIndexOfADeposedLeadersEntry() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsARestrictionAtTheIndexOfADeposedLeadersEntry(boolean isRestriction)
+      throws IOException {
     var deposedLog = new ArrayList<>(dispatchLog);
-    appendEntry(deposedLog, 1, new AvailabilityEntry(List.of()));
+    appendEntry(
+        deposedLog,
+        1,
+        isRestriction
+            ? new BatteryExclusion("test", true, new int[] {0})
+            : new AvailabilityEntry(List.of()));
     writeReplica("dispatch-0", deposedLog, 2);
     List<Revocation> revocations = appendRevocations(1);
     archiveRestrictions();
@@ -137,6 +146,19 @@ class RestoreRestrictionsTest extends RestoreFixture {
     damagePayload("dispatch-0", dispatchLog, 3);
 
     assertEquals(revocations, restoreEntries(Revocation.class, true));
+  }
+
+  @Test
+  void doesNotRepeatAnExclusionThatAnEarlierRestoreRehashed() throws IOException {
+    appendReadings(0);
+    appendSeal(1);
+    appendEntry(dispatchLog, 1, new BatteryExclusion("test", true, new int[] {0}));
+    appendEntry(dispatchLog, 1, new BatteryExclusion("test", false, new int[] {0}));
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+    archiveRestrictions();
+    assertEquals(List.of(1L), openRestorer().restoreCluster().annulledSeals());
+
+    assertEquals(0, openRestorer().restoreCluster().repeatedRestrictionCount());
   }
 
   private List<Revocation> appendRevocations(int count) {

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,14 +54,24 @@ public record ArchiveConfiguration(
   }
 
   /** Creates the client of a settler, for which a hung or unmounted archive is an outage. */
-  public Archive createSettlerArchive(Path baseDirectory, BooleanSupplier hasArchivedSeals) {
-    Archive archive = createArchive(baseDirectory);
-    if (archive instanceof DirectoryArchive mounted
-        && directory != null
-        && Path.of(directory).isAbsolute()) {
-      archive = new MountedArchive(mounted, hasArchivedSeals);
-    }
-    return new TimeoutArchive(archive, CALL_TIMEOUT);
+  public Archive createSettlerArchive(Path baseDirectory) {
+    return new TimeoutArchive(
+        findAbsoluteDirectory()
+            .<Archive>map(root -> new MountedArchive(new DirectoryArchive(root)))
+            .orElseGet(() -> createArchive(baseDirectory)),
+        CALL_TIMEOUT);
+  }
+
+  /** Returns the directory without which settlers take the archive for an empty mount point. */
+  public Optional<Path> findMountMarker() {
+    return findAbsoluteDirectory().map(root -> root.resolve(ManifestFiles.DIRECTORY));
+  }
+
+  private Optional<Path> findAbsoluteDirectory() {
+    return Optional.ofNullable(directory)
+        .map(Path::of)
+        .filter(Path::isAbsolute)
+        .map(Path::normalize);
   }
 
   /** Returns the directory that holds the archive unless a bucket does. */

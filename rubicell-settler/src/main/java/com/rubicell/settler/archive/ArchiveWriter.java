@@ -32,6 +32,7 @@ public final class ArchiveWriter {
   private final Set<StoredFile> lostFiles = ConcurrentHashMap.newKeySet();
   private final Set<ManifestId> refusedManifests = ConcurrentHashMap.newKeySet();
   private final AtomicLong repairCount = new AtomicLong();
+  private volatile boolean hasCheckedConditionalWrites;
 
   public ArchiveWriter(
       Path storeDirectory,
@@ -174,6 +175,26 @@ public final class ArchiveWriter {
             throw e;
           }
         });
+  }
+
+  /**
+   * Throws if the archive lets the manifest {@code id} be created again. It writes the bytes that
+   * are already there, until the check has passed once.
+   */
+  void checkConditionalWrites(ManifestId id) throws IOException {
+    if (hasCheckedConditionalWrites) {
+      return;
+    }
+    Optional<EncodedManifest> local = readLocalManifest(id);
+    if (local.isPresent()
+        && Arrays.equals(local.get().bytes(), archive.readFile(id.formatPath()).orElse(null))) {
+      if (archive.createFile(id.formatPath(), local.get().bytes())) {
+        throw new IOException(
+            archive
+                + " ignores If-None-Match, so settlers can replace each other's manifests; use storage with conditional writes");
+      }
+      hasCheckedConditionalWrites = true;
+    }
   }
 
   private boolean hasIntactFile(StoredFile file) throws IOException {

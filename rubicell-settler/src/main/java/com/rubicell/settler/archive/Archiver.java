@@ -41,7 +41,7 @@ public final class Archiver {
   }
 
   /** Returns the last seal that the settler with {@code store} knows to be fully archived, or 0. */
-  public static long readProgress(FileSource store) throws IOException {
+  static long readProgress(FileSource store) throws IOException {
     try (InputStream input =
         store.openFile(PROGRESS_PATH).orElseGet(InputStream::nullInputStream)) {
       return Long.parseLong(new String(input.readAllBytes(), StandardCharsets.UTF_8));
@@ -59,10 +59,6 @@ public final class Archiver {
 
   public long getLastArchivedSeal() {
     return lastArchivedSeal;
-  }
-
-  public boolean hasArchivedSeals() {
-    return highestArchivedSeal > 0;
   }
 
   long getLastFullyArchivedSeal() {

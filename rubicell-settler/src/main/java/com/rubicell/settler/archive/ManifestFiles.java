@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class ManifestFiles {
   static final String DIRECTORY = "manifests/";
   private static final int FORMAT_VERSION = 2;
+  private static final String CORRECTED_PERIODS = "corrected_periods";
   private static final int MAX_BYTES = 256 << 20;
 
   /** How far beyond a missing manifest to look for evidence that it was lost, not unwritten. */
@@ -32,7 +33,7 @@ public final class ManifestFiles {
    */
   record Document(int formatVersion, String sha256, ObjectNode manifest) {}
 
-  /** A manifest is from a later release, or its {@code format_version} is damaged. */
+  /** A manifest is from a later release. */
   static final class UnknownVersionException extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -44,8 +45,7 @@ public final class ManifestFiles {
   private ManifestFiles() {}
 
   static EncodedManifest encodeManifest(Manifest manifest) throws IOException {
-    ObjectNode json =
-        StatementJson.decodeValue(StatementJson.encodeValue(manifest), ObjectNode.class);
+    ObjectNode json = convertToJson(manifest);
     return new EncodedManifest(
         manifest,
         StatementJson.encodeValue(new Document(FORMAT_VERSION, computeChecksum(json), json)));
@@ -94,7 +94,8 @@ public final class ManifestFiles {
     int version;
     try {
       version = StatementJson.decodeValue(bytes, Version.class).formatVersion();
-      if (version >= 1 && version <= FORMAT_VERSION) {
+      if (version <= FORMAT_VERSION || hasKnownLayout(bytes, id)) {
+        requireMatchingVersion(StatementJson.decodeValue(bytes, Document.class), id);
         return Optional.of(new EncodedManifest(decodeManifest(bytes, id), bytes));
       }
     } catch (IOException e) {
@@ -141,14 +142,49 @@ public final class ManifestFiles {
     return source.hasFile(ManifestId.forSeal(sealNumber).formatPath());
   }
 
+  /**
+   * Returns whether all but {@code format_version} is as this release or an earlier one writes it.
+   * A later version must differ in more than that.
+   */
+  private static boolean hasKnownLayout(byte[] bytes, ManifestId id) {
+    try {
+      Document document = StatementJson.decodeValue(bytes, Document.class);
+      if (!convertToJson(document).equals(StatementJson.decodeValue(bytes, ObjectNode.class))) {
+        return false;
+      }
+      addAbsentFields(document.manifest(), id);
+      return convertToJson(decodeManifest(bytes, id)).equals(document.manifest());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** The checksum does not cover {@code format_version}, but the content determines it. */
+  private static void requireMatchingVersion(Document document, ManifestId id) throws IOException {
+    int expectedVersion =
+        id.isSeal() && !document.manifest().has(CORRECTED_PERIODS) ? 1 : FORMAT_VERSION;
+    if (document.formatVersion() != expectedVersion) {
+      throw new IOException(
+          "format_version must be "
+              + expectedVersion
+              + " for this content, but was "
+              + document.formatVersion());
+    }
+  }
+
+  /** Adds the fields that version 1 lacks. */
+  private static void addAbsentFields(ObjectNode manifest, ManifestId id) {
+    if (id.isSeal()) {
+      manifest.withArrayProperty(CORRECTED_PERIODS);
+    }
+  }
+
   private static Manifest decodeManifest(byte[] bytes, ManifestId id) throws IOException {
     Document document = StatementJson.decodeValue(bytes, Document.class);
     if (!document.sha256().equals(computeChecksum(document.manifest()))) {
       throw new IOException("the content does not match its sha256");
     }
-    if (document.formatVersion() == 1) {
-      document.manifest().withArrayProperty("corrected_periods");
-    }
+    addAbsentFields(document.manifest(), id);
     Class<? extends Manifest> type = id.isSeal() ? SealManifest.class : CorrectionManifest.class;
     Manifest manifest =
         StatementJson.decodeValue(StatementJson.encodeValue(document.manifest()), type);
@@ -156,6 +192,10 @@ public final class ManifestFiles {
       throw new IOException("the content is that of " + manifest.computeId().formatPath());
     }
     return manifest;
+  }
+
+  private static ObjectNode convertToJson(Object value) throws IOException {
+    return StatementJson.decodeValue(StatementJson.encodeValue(value), ObjectNode.class);
   }
 
   private static String computeChecksum(ObjectNode manifest) throws IOException {

@@ -5,15 +5,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 
 /**
- * A directory that may be a mount point. Once the cluster has archived a seal, one without a
- * manifest directory is taken for an outage: what was written there would be on the host's own
- * disk, and hidden by the next mount.
+ * A directory that may be a mount point. One without a manifest directory is taken for an outage:
+ * what was written there would be on the host's own disk, and hidden by the next mount.
  */
-public record MountedArchive(DirectoryArchive directory, BooleanSupplier hasArchivedSeals)
-    implements Archive {
+public record MountedArchive(DirectoryArchive directory) implements Archive {
   @Override
   public Optional<InputStream> openFile(String path) throws IOException {
     requireMount();
@@ -39,10 +36,9 @@ public record MountedArchive(DirectoryArchive directory, BooleanSupplier hasArch
 
   private void requireMount() throws IOException {
     Path manifestDirectory = directory.rootDirectory().resolve(ManifestFiles.DIRECTORY);
-    if (hasArchivedSeals.getAsBoolean() && Files.notExists(manifestDirectory)) {
+    if (Files.notExists(manifestDirectory)) {
       throw new IOException(
-          "seals have been archived, but "
-              + manifestDirectory
+          manifestDirectory
               + " does not exist. Mount the archive, or create that directory to fill a new one");
     }
   }

@@ -67,5 +67,6 @@ public record Storage(
         evictor.evictFiles();
       }
     } while (hasAdvanced);
+    writer.checkConditionalWrites(ManifestId.forSeal(archiver.getLastArchivedSeal()));
   }
 }

@@ -23,16 +23,21 @@ public record KeyDirectory(NodeId settler, Path nodeDirectory) {
 
   public KeyRing loadKeys() throws IOException {
     try {
-      return new KeyRing(
-          settler,
-          TrustInputs.readTrustFile(nodeDirectory.resolve(TrustFile.FILE_NAME)),
-          Stream.concat(
-                  readSigningKeys(nodeDirectory).values().stream(),
-                  readSigningKeys(nodeDirectory.resolve(RETAINED_DIRECTORY)).values().stream())
-              .toList());
+      return loadKeys(TrustInputs.readTrustFile(nodeDirectory.resolve(TrustFile.FILE_NAME)));
     } catch (AttestationException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  /** Uses {@code trustFile} in place of the directory's own. */
+  public KeyRing loadKeys(TrustFile trustFile) throws IOException {
+    return new KeyRing(
+        settler,
+        trustFile,
+        Stream.concat(
+                readSigningKeys(nodeDirectory).values().stream(),
+                readSigningKeys(nodeDirectory.resolve(RETAINED_DIRECTORY)).values().stream())
+            .toList());
   }
 
   /**

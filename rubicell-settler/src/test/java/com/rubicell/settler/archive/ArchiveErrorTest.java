@@ -1,6 +1,7 @@
 package com.rubicell.settler.archive;
 
 import static com.rubicell.settler.archive.TestStore.NO_PEERS;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -8,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.protocol.Digest;
-import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive of three seals whose reads fail or block. */
 class ArchiveErrorTest {
@@ -109,7 +111,8 @@ class ArchiveErrorTest {
   void namesAManifestOfAnUnknownVersion() throws IOException {
     Path file = objects.resolvePath(FIRST_MANIFEST);
     Files.writeString(
-        file, Files.readString(file).replace("\"format_version\":2", "\"format_version\":3"));
+        file,
+        Files.readString(file).replace("\"format_version\":2", "\"format_version\":3,\"added\":1"));
 
     assertThrows(IOException.class, store::checkWholeArchive);
 
@@ -138,22 +141,17 @@ class ArchiveErrorTest {
     assertEquals(expected, restarted.catalog.getManifest(3));
   }
 
-  @Test
-  void repairsAManifestWhoseVersionIsDamaged() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 6})
+  void repairsAManifestWhoseVersionIsDamaged(int version) throws IOException {
     Path file = objects.resolvePath(FIRST_MANIFEST);
     String expected = Files.readString(file);
-    Files.writeString(file, expected.replace("\"format_version\":2", "\"format_version\":3"));
+    Files.writeString(
+        file, expected.replace("\"format_version\":2", "\"format_version\":" + version));
 
-    try {
-      store.checkWholeArchive();
-    } catch (ManifestFiles.UnknownVersionException _) {
-      // The content of the file decides the result.
-    }
+    store.checkWholeArchive();
 
-    String actual = Files.readString(file);
-    KnownIssue.expectFailure(
-        "a manifest whose format_version is damaged is not repaired",
-        () -> assertEquals(expected, actual));
+    assertEquals(expected, Files.readString(file));
   }
 
   @Test
@@ -161,15 +159,12 @@ class ArchiveErrorTest {
     TestStore newStore = createEmptyStore(mountPoint, NO_PEERS);
     newStore.completeNextSeal(10);
 
-    try {
-      newStore.archiveAllSeals();
-    } catch (IOException _) {
-      // A missing mount should be reported as an outage.
-    }
+    assertThrows(IOException.class, newStore::archiveAllSeals);
+    assertArrayEquals(new String[0], mountPoint.toFile().list());
 
-    KnownIssue.expectFailure(
-        "an archive directory that was never mounted is taken for a new archive",
-        () -> assertFalse(Files.exists(mountPoint.resolve(FIRST_MANIFEST))));
+    Files.createDirectory(mountPoint.resolve("manifests"));
+    newStore.archiveAllSeals();
+    assertTrue(Files.exists(mountPoint.resolve(FIRST_MANIFEST)));
   }
 
   /** A settler that reaches a majority answers listings once its last seal is confirmed. */
@@ -186,9 +181,20 @@ class ArchiveErrorTest {
     boolean isConfirmed = replacement.storage.fetcher().fetchAllManifests();
 
     assertEquals(0, replacement.catalog.getLastCompleteSeal());
-    KnownIssue.expectFailure(
-        "two settlers with empty disks and an unmounted archive omit published statements",
-        () -> assertFalse(isConfirmed));
+    assertFalse(isConfirmed);
+  }
+
+  @Test
+  void archivesButFailsWhileTheStorageIgnoresConditionalWrites() throws IOException {
+    archive.ignoresConditions = true;
+    store.completeNextSeal(10);
+
+    var error = assertThrows(IOException.class, store::archiveAllSeals);
+    assertTrue(error.toString().contains("If-None-Match"), error::toString);
+    assertEquals(4, store.archiver.getLastArchivedSeal());
+
+    archive.ignoresConditions = false;
+    store.archiveAllSeals();
   }
 
   @Test
@@ -215,7 +221,7 @@ class ArchiveErrorTest {
   private TestStore createEmptyStore(Path mountPoint, FileSource peers) throws IOException {
     Archive unmountedArchive =
         new ArchiveConfiguration(mountPoint.toString(), null, null, null, null, null)
-            .createSettlerArchive(directory, /* hasArchivedSeals= */ () -> false);
+            .createSettlerArchive(directory);
     return new TestStore(directory.resolve("empty-store"), unmountedArchive, peers);
   }
 
@@ -225,6 +231,7 @@ class ArchiveErrorTest {
     CompletableFuture<Boolean> readPermission = CompletableFuture.completedFuture(true);
     boolean isUnavailable;
     boolean isReadOnly;
+    boolean ignoresConditions;
 
     @Override
     public Optional<InputStream> openFile(String path) throws IOException {
@@ -247,7 +254,7 @@ class ArchiveErrorTest {
 
     @Override
     public boolean createFile(String path, byte[] content) throws IOException {
-      return objects.createFile(path, content);
+      return objects.createFile(path, content) || ignoresConditions;
     }
   }
 }

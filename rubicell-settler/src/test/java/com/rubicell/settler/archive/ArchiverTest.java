@@ -151,7 +151,7 @@ class ArchiverTest {
     Files.writeString(
         resolveManifest(1), text.replace("\"size_bytes\":1000", "\"size_bytes\":1001"));
     assertManifestIsRefused("does not match its sha256", TRUST_FILE);
-    String newerText = text.replace("\"format_version\":2", "\"format_version\":3");
+    String newerText = text.replace("\"format_version\":2", "\"format_version\":3,\"added\":1");
     Files.writeString(resolveManifest(1), newerText);
     assertManifestIsRefused("format_version must be from 1 to 2, but was 3", TRUST_FILE);
     assertFailure("but was 3", store::checkWholeArchive);

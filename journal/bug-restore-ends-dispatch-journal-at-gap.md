@@ -1,28 +1,30 @@
-# A restore ends the dispatch journal at a gap (open)
+# A restore ended the dispatch journal at a gap
 
-## How it showed
+## Found
 
-The model that wrote `restore.md` listed it as open. If a committed dispatch entry after the last signed seal has no intact
-copy, `--accept-gaps` discards the later entries too. A unit test shows it.
+The model that wrote `restore.md` listed it as open. If a committed dispatch entry after the last signed seal had no intact copy,
+`--accept-gaps` discarded the later entries too. A first attempt kept only exclusions and revocations.
 
 ## Cause
 
-Later entries depend on the lost one, whose type is unknown.
+Later entries may depend on the lost one, whose type is unknown. One that names a lost battery or region would fail the replay and
+stop all statements.
 
 ## Fix
 
-Partial: exclusions and revocations after the gap are now journaled again. The other entries stay only in the renamed
-directories, and the report names their range.
+Entries keep their indexes, and each is checked against the state that the surviving ones give. Batteries, regions and shards are
+numbered in order, so a reference past a lost one is out of range and cannot name another. Only such entries are discarded, and
+the report lists them.
 
-Keeping them was rejected by argument, and was not built. A later instruction may depend on a lost price, ruleset or move, so
-it would be signed into a wrong statement, or fail the replay and stop all statements. A later enrolment may belong to an
-import whose reserves are lost, so its batteries would export through them.
+A cease takes the place of the gap and of a discarded instruction, so nothing is billed for longer than it ran. An import that
+spans a gap loses its end entry, so the new leader repeats its lost steps, such as reserves.
 
 ## Cost
 
-None.
+Later receipts no longer match their entry hashes. A lost ruleset, price or move is missing from the statements that follow it, as
+it is after any restore.
 
 ## Test
 
-`RestoreRestrictionsTest.keepsARestrictionAfterAGapInTheDispatchJournal` passes.
-`ClusterRestorerTest.keepsTheDispatchEntriesAfterAnAcceptedGap` is expected to fail.
+`ClusterRestorerTest.keepsTheDispatchEntriesAfterAnAcceptedGap`, `endsInstructionsAtAGapAndKeepsTheLaterOnes` and
+`discardsAndNamesOnlyTheEntriesThatDependOnAGap`.

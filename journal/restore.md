@@ -50,6 +50,6 @@ seconds of `restore --dry-run` from the archive alone, in three alternating runs
 - Surviving shards turned out to be evidence too. A reading that names an instruction beyond the recovered dispatch journal
   shows that its disks are old copies, so the journal is then not reported as complete.
 
-## Still open
+## Gaps
 
-A gap in the dispatch journal after its last snapshot ends that journal, since later entries depend on the lost state.
+At first, a gap in the dispatch journal ended that journal. See [the fix](bug-restore-ends-dispatch-journal-at-gap.md).

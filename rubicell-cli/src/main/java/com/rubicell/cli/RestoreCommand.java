@@ -158,7 +158,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     report
         .annulledSeals()
-        .forEach(seal -> lost.add("seal " + seal + ", which covers lost readings"));
+        .forEach(
+            seal -> lost.add("seal " + seal + ", which covers lost readings or dispatch entries"));
     if (!report.missingSeals().isEmpty()) {
       lost.add(
           "the entries and statements of "
@@ -171,6 +172,16 @@ public final class RestoreCommand implements Callable<Integer> {
     report
         .missingRestrictions()
         .forEach(path -> lost.add("the exclusion or revocation in " + path));
+    report
+        .discardedEntries()
+        .forEach(
+            entry ->
+                lost.add(
+                    "dispatch entry "
+                        + entry.index()
+                        + " ("
+                        + entry.type()
+                        + "), which depends on a lost one"));
     report.lostInstructionIds().forEach(id -> lost.add("acknowledged instruction " + id));
     printSection("Recovered", recovered, output);
     printSection("Kept, but not known to have been acknowledged", uncertain, output);

@@ -72,6 +72,7 @@ import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.Since;
 import com.rubicell.protocol.VersionedCodec;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.RulesetTimeline;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -198,7 +199,11 @@ public final class DispatchReplica implements StateMachine {
     return state.getShardCount();
   }
 
-  /** Returns the applied administrative state, which the caller must not modify. */
+  public RulesetTimeline copyRulesets() {
+    return state.getMarket().getTimeline().copy();
+  }
+
+  /** Returns the applied administrative state, which only a restore may modify. */
   public Registry getRegistry() {
     return state.getRegistry();
   }

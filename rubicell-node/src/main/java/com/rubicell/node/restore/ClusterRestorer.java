@@ -7,14 +7,8 @@ import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.model.column.IntColumn;
-import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.dispatch.ExclusionExpiry;
-import com.rubicell.model.dispatch.Instruction;
-import com.rubicell.model.dispatch.InstructionRequest;
-import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.ClusterDirectory;
@@ -27,14 +21,12 @@ import com.rubicell.settler.snapshot.ArchivedSnapshots;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -123,7 +115,8 @@ public final class ClusterRestorer {
     RecoveredJournal dispatch = journals.get(JournalIds.DISPATCH);
     Optional<Seal> signedSeal = history.findLastSignedSeal().map(StoredSeal::seal);
     long signedSealNumber = signedSeal.map(Seal::number).orElse(0L);
-    long lastUnchangedIndex = dispatchTail.findLastReplayableIndex(journals);
+    long lastUnchangedIndex =
+        Math.min(dispatchTail.findLastReplayableIndex(journals), dispatch.getLastContiguousIndex());
     List<Long> annulledSeals = dispatchTail.listSealsAfter(lastUnchangedIndex);
     long lastSealNumber =
         signedSealNumber + dispatchTail.listSealsAfter(0).size() - annulledSeals.size();
@@ -138,14 +131,16 @@ public final class ClusterRestorer {
     }
 
     var builder = new SnapshotBuilder(settings, JournalIds.DISPATCH);
+    DispatchReplica state = builder.getDispatchReplica();
+    var dependencies = new EntryDependencies(state, settings);
+    var gapEditor = new DispatchGapEditor(dispatch, dependencies);
     var rebuilder =
         new JournalRebuilder(dispatch, builder, seedersOfJournal.apply(JournalIds.DISPATCH));
     long snapshotIndex =
         rebuilder.copyEntries(
             findFirstLogIndex(dispatch),
             lastUnchangedIndex,
-            entry -> DispatchTail.annulLaterSeal(entry, lastSealNumber));
-    DispatchReplica state = builder.getDispatchReplica();
+            entry -> gapEditor.editEntry(DispatchTail.annulLaterSeal(entry, lastSealNumber)));
     requireMatchingConfiguration(state);
     sources.requireCurrentTrustFile(state.getRegistry(), signedSealNumber);
     if (!acceptsGaps) {
@@ -165,11 +160,13 @@ public final class ClusterRestorer {
         isComplete
             ? journals.stream().mapToLong(RecoveredJournal::getLastTimeMillis).max().orElseThrow()
             : dispatch.getLastTimeMillis();
+    // The first leader journals the new epoch, because its time must follow every lost instruction.
     for (DispatchEntry entry :
         Stream.concat(
-                createFirstEntries(state, idleMillis).stream(),
-                restrictions.entries().stream()
-                    .map(entry -> removeUnenrolledBatteries(entry, state.getBatteryCount())))
+                FleetCease.createCease(
+                    state, "rubicell-restore-epoch-" + settings.epoch(), idleMillis)
+                    .stream(),
+                restrictions.entries().stream().map(dependencies::removeUnenrolledBatteries))
             .toList()) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }
@@ -186,14 +183,17 @@ public final class ClusterRestorer {
                   idleMillis,
                   seedersOfJournal.apply(JournalIds.forShard(shard)))));
     }
+    Set<String> discardedIds = gapEditor.getDiscardedInstructionIds();
+    dispatchTail.removeInstructions(discardedIds);
     return new RestoreReport(
         settings.epoch(),
         signedSealNumber,
         signedSeal.map(Seal::lastClosedPeriod).orElse(-1L),
         Instant.ofEpochMilli(idleMillis).toString(),
         reports,
-        dispatch.listUnmatchedReceipts(receipts).stream()
-            .map(Receipt::instructionId)
+        Stream.concat(
+                dispatch.listUnmatchedReceipts(receipts).stream().map(Receipt::instructionId),
+                discardedIds.stream())
             .distinct()
             .toList(),
         dispatchTail.listInstructionIdsAfter(dispatch.getCommitIndex()),
@@ -202,6 +202,7 @@ public final class ClusterRestorer {
         restrictions.entries().size(),
         restrictions.missingPaths(),
         missingSeals,
+        gapEditor.getDiscardedEntries(),
         ignoredDisks);
   }
 
@@ -277,62 +278,6 @@ public final class ClusterRestorer {
               + ". Supply one, or pass --accept-gaps and repeat it after the restore; with --dry-run, that lists every such object");
     }
     return restrictions;
-  }
-
-  private static DispatchEntry removeUnenrolledBatteries(DispatchEntry entry, int batteryCount) {
-    UnaryOperator<int[]> filter =
-        indexes -> Arrays.stream(indexes).filter(index -> index < batteryCount).toArray();
-    return switch (entry) {
-      case BatteryExclusion(String caller, boolean excluded, int[] indexes) ->
-          new BatteryExclusion(caller, excluded, filter.apply(indexes));
-      case ExclusionExpiry(long untilMillis, int[] indexes) ->
-          new ExclusionExpiry(untilMillis, filter.apply(indexes));
-      default -> entry;
-    };
-  }
-
-  /**
-   * Returns a cease that ends every instruction and booking. The first leader journals the new
-   * epoch, because that entry's time must follow every lost instruction.
-   */
-  private List<DispatchEntry> createFirstEntries(DispatchReplica state, long timeMillis) {
-    var entries = new ArrayList<DispatchEntry>();
-    int[] regionSizes = state.listRegionSizes();
-    if (regionSizes.length > 0) {
-      var cease =
-          new InstructionRequest(
-              "rubicell-restore-epoch-" + settings.epoch(),
-              timeMillis,
-              List.of(),
-              /* price= */ 0,
-              Optional.empty(),
-              new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS},
-              new long[2]);
-      List<RegionSplit> splits =
-          IntStream.range(0, regionSizes.length)
-              .mapToObj(
-                  region ->
-                      new RegionSplit(
-                          region,
-                          cease.totalWatts(),
-                          new byte[cease.totalWatts().length],
-                          List.of(IntColumn.encode(new int[regionSizes[region]]))))
-              .toList();
-      entries.add(
-          new Instruction(
-              cease.instructionId(),
-              CALLER,
-              cease.computeDigest(),
-              timeMillis,
-              cease.price(),
-              /* requestsAllRegions= */ true,
-              cease.startAtMillis(),
-              timeMillis,
-              cease.pointOffsetsMillis(),
-              cease.totalWatts(),
-              splits));
-    }
-    return entries;
   }
 
   /** The new logs hold every unsigned entry, and every unarchived one that the old logs held. */

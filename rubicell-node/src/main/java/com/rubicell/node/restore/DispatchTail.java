@@ -5,10 +5,13 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.StatementDigest;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The seals and instructions of the dispatch journal after the last signed seal. */
@@ -21,14 +24,16 @@ final class DispatchTail {
     switch (DispatchEntry.decode(entry).orElse(null)) {
       case null -> {}
       case Seal seal -> sealByIndex.put(index, seal);
-      case Cancellation cancellation ->
-          instructionIdByIndex.put(index, cancellation.instructionId());
       case DispatchEntry other ->
-          other
-              .findInstruction()
-              .ifPresent(
-                  instruction -> instructionIdByIndex.put(index, instruction.instructionId()));
+          findInstructionId(other).ifPresent(id -> instructionIdByIndex.put(index, id));
     }
+  }
+
+  /** Returns the id of an accepted instruction or cancellation. */
+  static Optional<String> findInstructionId(DispatchEntry entry) {
+    return entry instanceof Cancellation cancellation
+        ? Optional.of(cancellation.instructionId())
+        : entry.findInstruction().map(Instruction::instructionId);
   }
 
   /** Returns the index before the first seal that covers an entry which {@code journals} lack. */
@@ -45,6 +50,10 @@ final class DispatchTail {
         .mapToLong(seal -> seal.getKey() - 1)
         .findFirst()
         .orElse(Long.MAX_VALUE);
+  }
+
+  void removeInstructions(Set<String> instructionIds) {
+    instructionIdByIndex.values().removeIf(instructionIds::contains);
   }
 
   List<Long> listSealsAfter(long index) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class JournalRebuilder {
   private final SnapshotBuilder builder;
   private Cut end;
   private long lastTerm = 1;
+  private long lastTimeMillis;
   private @Nullable EntryHeader lastHeader;
 
   JournalRebuilder(RecoveredJournal journal, SnapshotBuilder builder, List<ReplicaSeeder> seeders) {
@@ -67,38 +69,55 @@ final class JournalRebuilder {
         journal.findSnapshot(Math.min(lastUnchangedIndex, journal.getLastContiguousIndex()));
     snapshot.ifPresent(builder::restoreSnapshot);
     long snapshotIndex = snapshot.map(present -> present.lastHeader().index()).orElse(0L);
-    journal.readEntries(
-        Math.max(1, Math.min(firstLogIndex, snapshotIndex)),
-        snapshotIndex,
+    snapshot.ifPresent(present -> recordPosition(present.lastHeader()));
+    Consumer<Entry> copier =
         stored -> {
           long index = stored.header().index();
           Entry entry =
               index <= journal.getSignedEnd().index()
                   ? stored
                   : linkEntry(index <= lastUnchangedIndex ? stored : editor.apply(stored));
-          lastTerm = entry.header().term();
+          recordPosition(entry.header());
           if (index > snapshotIndex) {
             builder.applyEntry(entry);
           }
           if (index >= firstLogIndex) {
             writeEntry(entry);
           }
+        };
+    journal.readEntries(
+        Math.max(1, Math.min(firstLogIndex, snapshotIndex)),
+        snapshotIndex,
+        stored -> {
+          // Readings and later entries refer to dispatch entries by index, so a gap is filled.
+          while (end.journalId() == JournalIds.DISPATCH
+              && end.index() + 1 < stored.header().index()) {
+            copier.accept(createNextEntry(NO_OPERATION_TYPE, lastTimeMillis, new byte[0]));
+          }
+          copier.accept(stored);
         });
     return snapshotIndex;
   }
 
+  private void recordPosition(EntryHeader header) {
+    lastTerm = header.term();
+    lastTimeMillis = header.timeMillis();
+  }
+
+  private Entry createNextEntry(int type, long timeMillis, byte[] payload) {
+    return Entry.create(
+        end.journalId(),
+        end.index() + 1,
+        lastTerm,
+        timeMillis,
+        type,
+        EntryHeader.NO_PERIOD,
+        payload,
+        end.hash());
+  }
+
   void appendEntry(int type, long timeMillis, byte[] payload) {
-    Entry entry =
-        linkEntry(
-            Entry.create(
-                end.journalId(),
-                end.index() + 1,
-                lastTerm,
-                timeMillis,
-                type,
-                EntryHeader.NO_PERIOD,
-                payload,
-                end.hash()));
+    Entry entry = linkEntry(createNextEntry(type, timeMillis, payload));
     builder.applyEntry(entry);
     writeEntry(entry);
   }

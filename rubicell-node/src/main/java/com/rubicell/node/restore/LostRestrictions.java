@@ -8,6 +8,7 @@ import com.rubicell.settler.history.ArchivedRestrictions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -33,16 +34,12 @@ record LostRestrictions(List<DispatchEntry> entries, List<String> missingPaths) 
           ArchivedRestrictions.readRestrictions(stores, settlers, epoch, signedSealNumber);
       var entryByIndex = new TreeMap<Long, Entry>();
       archived.entries().forEach(entry -> entryByIndex.put(entry.header().index(), entry));
-      if (epoch == firstEpoch) {
-        journal
-            .getTailRestrictions()
-            .forEach(entry -> entryByIndex.putIfAbsent(entry.header().index(), entry));
-      }
+      Set<Long> recoveredIndexes = epoch == firstEpoch ? journal.getRestrictionIndexes() : Set.of();
       archived
           .lostIndexByPath()
           .forEach(
               (path, index) -> {
-                if (!entryByIndex.containsKey(index)) {
+                if (!entryByIndex.containsKey(index) && !recoveredIndexes.contains(index)) {
                   missingPaths.add(path);
                 }
               });

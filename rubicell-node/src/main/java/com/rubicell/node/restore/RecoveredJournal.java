@@ -30,7 +30,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -67,8 +66,8 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   }
 
   /**
-   * Determines the tail, and passes its entries to {@code consumer}. Readings are independent of
-   * each other, so a shard continues after a gap. The dispatch journal ends before one.
+   * Determines the tail, and passes its entries to {@code consumer}. It continues after a gap,
+   * unless that holds the genesis entry.
    */
   void scanTail(Consumer<Entry> consumer) throws IOException {
     JournalMerger merger = openMerger();
@@ -84,15 +83,7 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
         lastHeader = Optional.of(entry.get().header());
         recordRestriction(entry.get());
         consumer.accept(entry.get());
-      } else if (index > recordedCommitIndex) {
-        break;
-      } else if (journalId == JournalIds.DISPATCH) {
-        addGap(index, recordedCommitIndex);
-        JournalMerger laterEntries = openMerger();
-        LongStream.rangeClosed(index + 1, recordedCommitIndex)
-            .forEach(
-                laterIndex ->
-                    laterEntries.readEntry(laterIndex).ifPresent(this::recordRestriction));
+      } else if (index > recordedCommitIndex || (journalId == JournalIds.DISPATCH && index == 1)) {
         break;
       } else {
         addGap(index, index);
@@ -110,9 +101,13 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
     }
   }
 
-  /** Returns the exclusions and revocations of the tail, including those that follow a gap. */
-  List<Entry> getTailRestrictions() {
-    return List.copyOf(restrictionByIndex.values());
+  Set<Long> getRestrictionIndexes() {
+    return restrictionByIndex.keySet();
+  }
+
+  /** Returns whether the tail has a gap at {@code index}. */
+  boolean isLostEntry(long index) {
+    return !hashByIndex.containsKey(index);
   }
 
   /**
@@ -122,7 +117,6 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   boolean hasRestriction(EntryHeader header) {
     Entry entry = restrictionByIndex.get(header.index());
     return entry != null
-        && header.index() <= getLastIndex()
         && entry.header().term() == header.term()
         && entry.header().timeMillis() == header.timeMillis()
         && entry.header().payloadHash().equals(header.payloadHash());

@@ -8,14 +8,16 @@ import java.util.List;
  * @param lastSeal the last signed seal, or 0
  * @param lastPeriod the last period that it closed, or -1
  * @param idleFrom the journal time at which the restore ends every instruction
- * @param lostInstructionIds the instructions of receipts that no surviving copy holds
+ * @param lostInstructionIds the instructions of receipts that no surviving copy holds, and those of
+ *     {@code discardedEntries}
  * @param uncertainInstructionIds the instructions in the dispatch journal's uncertain tail
- * @param annulledSeals unsigned seals that were removed, because they cover lost readings
- * @param rehashedInstructionIds the instructions after the first annulled seal. They are kept, but
- *     no longer have the entry hash of their receipts.
+ * @param annulledSeals unsigned seals that were removed, because they cover lost entries
+ * @param rehashedInstructionIds the instructions after the first gap or annulled seal. They are
+ *     kept, but no longer have the entry hash of their receipts.
  * @param repeatedRestrictionCount the lost exclusions and revocations that were journaled again
  * @param missingRestrictions the archive objects of those that have no intact copy
  * @param missingSeals signed seals whose entries are in no archive and on no disk
+ * @param discardedEntries the dispatch entries that depend on a lost one
  * @param ignoredDisks the reason for each replica whose data was not used
  */
 public record RestoreReport(
@@ -31,7 +33,11 @@ public record RestoreReport(
     int repeatedRestrictionCount,
     List<String> missingRestrictions,
     List<Long> missingSeals,
+    List<DiscardedEntry> discardedEntries,
     List<String> ignoredDisks) {
+
+  /** An intact dispatch entry that refers to something in a gap. */
+  public record DiscardedEntry(long index, String type) {}
 
   /** Entries that no copy holds intact, although a later entry is known to be committed. */
   public record Gap(long firstIndex, long lastIndex) {}

@@ -5,14 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
-import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,9 +106,73 @@ class ClusterRestorerTest extends RestoreFixture {
 
     List<Digest> payloadHashes =
         readLog("dispatch-1").stream().map(entry -> entry.header().payloadHash()).toList();
-    KnownIssue.expectFailure(
-        "a restore ends the dispatch journal at a gap",
-        () -> assertTrue(payloadHashes.contains(dispatchLog.getLast().header().payloadHash())));
+    assertTrue(payloadHashes.contains(dispatchLog.getLast().header().payloadHash()));
+  }
+
+  @Test
+  void endsInstructionsAtAGapAndKeepsTheLaterOnes() throws IOException {
+    appendInstruction("before", 1000);
+    appendInstruction("lost", 0);
+    appendInstruction("after", 2000);
+    writeReplica("dispatch-0", dispatchLog, 5);
+    damagePayload("dispatch-0", dispatchLog, 4);
+
+    RestoreReport report = createRestorer(true).restoreCluster();
+
+    List<Entry> restoredLog = readLog("dispatch-1");
+    var cease = (Instruction) DispatchEntry.decode(restoredLog.get(3)).orElseThrow();
+    assertArrayEquals(new long[2], cease.totalWatts());
+    assertEquals(dispatchLog.get(2).header().timeMillis(), cease.startMillis());
+    assertArrayEquals(dispatchLog.get(4).payload(), restoredLog.get(4).payload());
+    assertEquals(List.of(new Gap(4, 4)), report.journals().getFirst().gaps());
+    assertEquals(List.of("after"), report.rehashedInstructionIds());
+  }
+
+  @Test
+  void discardsAndNamesOnlyTheEntriesThatDependOnAGap() throws IOException {
+    enrolBattery(1, List.of());
+    enrolBattery(2, List.of());
+    appendInstruction("dependent", 1000, 1000, 1000);
+    appendEntry(dispatchLog, 1, new ReserveChange("test", new int[] {2}, new int[] {100}));
+    appendEntry(dispatchLog, 1, new ReserveChange("test", new int[] {0}, new int[] {100}));
+    appendReadings(0);
+    appendSeal(1);
+    writeReplica("dispatch-0", dispatchLog, 8);
+    writeReplica("metering-0-0", shardLog, 1);
+    damagePayload("dispatch-0", dispatchLog, 3);
+
+    RestoreReport report = createRestorer(true).restoreCluster();
+
+    assertEquals(
+        List.of(4L, 5L, 6L),
+        report.discardedEntries().stream().map(RestoreReport.DiscardedEntry::index).toList());
+    assertEquals(List.of("dependent"), report.lostInstructionIds());
+    assertEquals(List.of(), report.rehashedInstructionIds());
+    assertEquals(List.of(1L), report.annulledSeals());
+    assertArrayEquals(dispatchLog.get(6).payload(), readLog("dispatch-1").get(6).payload());
+  }
+
+  private void appendInstruction(String instructionId, int... setpointWatts) {
+    long[] levels = new long[2];
+    Arrays.fill(levels, Arrays.stream(setpointWatts).sum());
+    long startMillis = timeMillis + 1000;
+    appendEntry(
+        dispatchLog,
+        1,
+        new Instruction(
+            instructionId,
+            "test",
+            Digest.ZERO,
+            startMillis,
+            /* price= */ 0,
+            /* requestsAllRegions= */ true,
+            Optional.empty(),
+            startMillis,
+            new int[] {0, 60_000},
+            levels,
+            List.of(
+                new RegionSplit(
+                    0, levels, new byte[2], List.of(IntColumn.encode(setpointWatts))))));
   }
 
   @Test

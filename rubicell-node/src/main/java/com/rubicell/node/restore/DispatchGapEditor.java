@@ -1,0 +1,135 @@
+package com.rubicell.node.restore;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.DeliveryEntry;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.ExclusionExpiry;
+import com.rubicell.model.dispatch.FleetImportEnd;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.SealDelay;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Continues the dispatch journal after a gap. Each entry keeps its index, and its payload unless it
+ * depends on a lost one. A cease takes the place of whatever may have ended an instruction, so
+ * nothing is billed for longer than it ran.
+ */
+final class DispatchGapEditor {
+  private final RecoveredJournal journal;
+  private final EntryDependencies dependencies;
+  private final Set<Long> replacedIndexes = new HashSet<>();
+  private final List<RestoreReport.DiscardedEntry> discardedEntries = new ArrayList<>();
+  private final Set<String> discardedInstructionIds = new LinkedHashSet<>();
+  private long lastCeaseIndex;
+  private boolean isImportIncomplete;
+  private boolean needsCease = true;
+
+  DispatchGapEditor(RecoveredJournal journal, EntryDependencies dependencies) {
+    this.journal = journal;
+    this.dependencies = dependencies;
+  }
+
+  /**
+   * Must be called in order, with each earlier result applied to the state. A lost entry is passed
+   * as an empty one.
+   */
+  Entry editEntry(Entry entry) {
+    EntryHeader header = entry.header();
+    if (journal.isLostEntry(header.index())) {
+      return replaceEntry(entry, /* mayEndInstructions= */ true);
+    }
+    Optional<DispatchEntry> decoded =
+        replacedIndexes.isEmpty() ? Optional.empty() : DispatchEntry.decode(entry);
+    if (decoded.isEmpty()) {
+      return entry;
+    }
+    DispatchEntry payload = dependencies.removeUnenrolledBatteries(decoded.get());
+    boolean refersToLostEntry = refersToLostEntry(payload);
+    if (!refersToLostEntry && dependencies.canApplyEntry(payload, header.timeMillis())) {
+      needsCease |= payload.findInstruction().isPresent();
+      return switch (payload) {
+        case BatteryExclusion _, ExclusionExpiry _ ->
+            JournalRebuilder.replacePayload(
+                entry, header.type(), header.period(), payload.encode());
+        // The first leader then repeats the import's lost steps, and skips the others.
+        case FleetImportEnd _ when isImportIncomplete -> JournalRebuilder.annulEntry(entry);
+        case FleetImportPart _ -> {
+          isImportIncomplete = false;
+          yield entry;
+        }
+        case SealDelay _ -> JournalRebuilder.annulEntry(entry);
+        default -> entry;
+      };
+    }
+    discardedEntries.add(
+        new RestoreReport.DiscardedEntry(
+            header.index(),
+            DispatchEntryType.findByNumber(header.type())
+                .orElseThrow()
+                .name()
+                .toLowerCase(Locale.ROOT)));
+    Optional<String> instructionId = DispatchTail.findInstructionId(payload);
+    instructionId.ifPresent(discardedInstructionIds::add);
+    return replaceEntry(entry, instructionId.isPresent() && !refersToLostEntry);
+  }
+
+  List<RestoreReport.DiscardedEntry> getDiscardedEntries() {
+    return discardedEntries;
+  }
+
+  Set<String> getDiscardedInstructionIds() {
+    return discardedInstructionIds;
+  }
+
+  private boolean refersToLostEntry(DispatchEntry payload) {
+    return switch (payload) {
+      case Cancellation cancellation -> replacedIndexes.contains(cancellation.targetIndex());
+      case DeliveryEntry deliveries ->
+          refersToLostEntry(SparseDeliveryEntry.convertEntry(deliveries));
+      case SparseDeliveryEntry deliveries ->
+          deliveries.regions().stream()
+              .anyMatch(region -> replacedIndexes.contains(region.delivery().setpointIndex()));
+      default ->
+          payload
+              .findResplit()
+              .map(Resplit::instructionIndex)
+              .filter(index -> index < lastCeaseIndex || replacedIndexes.contains(index))
+              .isPresent();
+    };
+  }
+
+  private Entry replaceEntry(Entry entry, boolean mayEndInstructions) {
+    EntryHeader header = entry.header();
+    replacedIndexes.add(header.index());
+    isImportIncomplete = true;
+    if (!mayEndInstructions || !needsCease) {
+      return JournalRebuilder.annulEntry(entry);
+    }
+    needsCease = false;
+    lastCeaseIndex = header.index();
+    return FleetCease.createCease(
+            dependencies.state(),
+            "rubicell-restore-epoch-"
+                + dependencies.settings().epoch()
+                + "-entry-"
+                + header.index(),
+            header.timeMillis())
+        .map(
+            cease ->
+                JournalRebuilder.replacePayload(
+                    entry, cease.getType(), cease.getHeaderPeriod(), cease.encode()))
+        .orElseGet(() -> JournalRebuilder.annulEntry(entry));
+  }
+}

@@ -1,0 +1,138 @@
+package com.rubicell.node.restore;
+
+import com.rubicell.dispatch.DispatchReplica;
+import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.ExclusionExpiry;
+import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.PowerLimitEntry;
+import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.RatingRestatement;
+import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.ReserveChange;
+import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.RulesetWithdrawal;
+import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.SpanInstruction;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.settlement.RulesetTimeline;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whether all that a dispatch entry refers to has survived, so that replicas can apply it
+ * and settlers can replay it.
+ */
+record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
+  /**
+   * Returns {@code entry} without the batteries whose enrolment is lost, if it is an exclusion or
+   * its end.
+   */
+  DispatchEntry removeUnenrolledBatteries(DispatchEntry entry) {
+    UnaryOperator<int[]> filter =
+        indexes ->
+            Arrays.stream(indexes).filter(index -> index < state.getBatteryCount()).toArray();
+    return switch (entry) {
+      case BatteryExclusion(String caller, boolean excluded, int[] indexes) ->
+          new BatteryExclusion(caller, excluded, filter.apply(indexes));
+      case ExclusionExpiry(long untilMillis, int[] indexes) ->
+          new ExclusionExpiry(untilMillis, filter.apply(indexes));
+      default -> entry;
+    };
+  }
+
+  /**
+   * Tests the batteries, regions, shards and rulesets of {@code entry}. Indexes are assigned in
+   * order, so one that follows a lost one is out of range, and never names something else.
+   */
+  boolean canApplyEntry(DispatchEntry entry, long timeMillis) {
+    return switch (entry) {
+      case Enrolment enrolment ->
+          enrolment.firstBatteryIndex() == state.getBatteryCount()
+              && enrolment.batteries().stream()
+                  .allMatch(battery -> battery.shard() < state.getShardCount())
+              && hasRegions(
+                  enrolment.batteries().stream().mapToInt(Enrolment.Battery::regionIndex),
+                  enrolment.newRegionIds().size());
+      case BatteryMove move ->
+          hasBatteries(move.batteryIndexes())
+              && hasRegions(Arrays.stream(move.regionIndexes()), move.newRegionIds().size());
+      case BatteryRetirement retirement -> hasBatteries(retirement.batteryIndexes());
+      case RatingChange change -> hasBatteries(change.batteryIndexes());
+      case ReserveChange change -> hasBatteries(change.batteryIndexes());
+      case RatingRestatement restatement ->
+          restatement.firstBatteryIndex() + restatement.maxChargeWatts().length
+              <= state.getBatteryCount();
+      case ShardAddition addition -> addition.shard() == state.getShardCount();
+      case Baseline baseline ->
+          hasRegions(baseline.segments().stream().mapToInt(Baseline.Segment::regionIndex), 0);
+      case BidOfferPrices prices ->
+          hasRegions(
+              prices.regions().stream().mapToInt(BidOfferPrices.RegionPrices::regionIndex), 0);
+      case RulesetEntry _, RulesetWithdrawal _ -> leavesValidRulesets(entry);
+      case Instruction instruction -> hasSplitOffsets(instruction.regions());
+      case SpanInstruction span ->
+          hasSpanRule(timeMillis) && hasSplitOffsets(span.instruction().regions());
+      case Cancellation cancellation ->
+          hasSpanRule(timeMillis) && hasSplitOffsets(cancellation.stops());
+      case AvailabilityEntry availability -> hasChangedOffsets(availability.regions());
+      case PowerLimitEntry limits -> hasChangedOffsets(limits.regions());
+      default -> hasSplitOffsets(entry.findResplit().map(Resplit::split).stream().toList());
+    };
+  }
+
+  private boolean hasBatteries(int[] batteryIndexes) {
+    return Arrays.stream(batteryIndexes).allMatch(index -> index < state.getBatteryCount());
+  }
+
+  private boolean hasRegions(IntStream regionIndexes, int newRegionCount) {
+    return regionIndexes.max().orElse(-1) < state.listRegionSizes().length + newRegionCount;
+  }
+
+  private boolean hasSplitOffsets(List<RegionSplit> splits) {
+    int[] sizes = state.listRegionSizes();
+    return splits.stream()
+        .allMatch(
+            split ->
+                split.regionIndex() < sizes.length
+                    && split.decodeSetpoints(0).length <= sizes[split.regionIndex()]);
+  }
+
+  private boolean hasChangedOffsets(List<RegionAvailability> regions) {
+    int[] sizes = state.listRegionSizes();
+    return regions.stream()
+        .allMatch(
+            region ->
+                region.regionIndex() < sizes.length
+                    && Arrays.stream(region.offsets())
+                        .allMatch(offset -> offset < sizes[region.regionIndex()]));
+  }
+
+  private boolean hasSpanRule(long timeMillis) {
+    return timeMillis / 1000 / settings.periodSeconds()
+        >= state.copyRulesets().getFirstSpanRulePeriod();
+  }
+
+  private boolean leavesValidRulesets(DispatchEntry entry) {
+    RulesetTimeline rulesets = state.copyRulesets();
+    try {
+      rulesets.applyEntry(entry);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    return rulesets
+        .findRuleset(settings.settlementStartSecond() / settings.periodSeconds())
+        .isPresent();
+  }
+}

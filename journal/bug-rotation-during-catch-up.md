@@ -13,8 +13,7 @@ The command added three to the last published seal, and assumed that three seals
 
 It counts from the dispatch journal's last seal, and adds the seals that can be overdue after an outage.
 
-Not fixed: if an administrator copies the files to a separate host only after the first seal, that settler has signed
-with a key that the new trust file excludes.
+Files that reach a host only after the first seal were [another bug](bug-late-rotation-files.md).
 
 ## Cost
 

@@ -1,7 +1,9 @@
 package com.rubicell.cli;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.attestation.TrustedKey;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.statement.StatementClient;
 import com.rubicell.dispatch.seal.SealCoordinator;
@@ -17,6 +19,7 @@ import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -62,11 +65,12 @@ final class RotateKeyCommand implements Callable<Integer> {
       throw new IllegalArgumentException(settler + " is not a settler of this cluster");
     }
     long firstSeal = chooseFirstSeal(cluster.configuration().getSettings());
+    TrustFile previous;
     TrustFile trustFile;
     try {
+      previous = TrustInputs.readTrustFile(cluster.getTrustFile());
       trustFile =
-          new KeyDirectory(settler, cluster.getNodeDirectory(settler))
-              .addKey(TrustInputs.readTrustFile(cluster.getTrustFile()), firstSeal);
+          new KeyDirectory(settler, cluster.getNodeDirectory(settler)).addKey(previous, firstSeal);
     } catch (AttestationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -75,6 +79,7 @@ final class RotateKeyCommand implements Callable<Integer> {
       PrivateFiles.write(
           cluster.getNodeDirectory(node).resolve(TrustFile.FILE_NAME), trustFile.format());
     }
+    retireKeys(previous, settler, firstSeal);
     spec.commandLine()
         .getOut()
         .printf(
@@ -100,6 +105,30 @@ final class RotateKeyCommand implements Callable<Integer> {
                 .max()
                 .orElse(settings.settlementStartSecond() / settings.periodSeconds());
     return Math.max(0, currentPeriod - lastPeriod) / SealCoordinator.MAX_PERIODS_PER_SEAL;
+  }
+
+  /**
+   * Journals the end of each of the settler's earlier keys, which also completes a rotation that
+   * failed at this step. The leader ignores a repetition.
+   */
+  private void retireKeys(TrustFile previous, NodeId settler, long firstSeal) throws IOException {
+    try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+      for (TrustedKey key : previous.keys()) {
+        if (key.signer().equals(settler)) {
+          apiClient.postJson(
+              "/v1/revocations",
+              JsonNodeFactory.instance
+                  .objectNode()
+                  .put("signing_key", HexFormat.of().formatHex(key.key().toBytes()))
+                  .put("first_seal", Math.min(key.lastSeal(), firstSeal - 1) + 1));
+        }
+      }
+    } catch (IOException e) {
+      throw new IOException(
+          "the new key is written, but the retirement of the old one is not journaled; repeat the command: "
+              + e.getMessage(),
+          e);
+    }
   }
 
   private long chooseFirstSeal(ClusterSettings settings) throws IOException {

@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.configuration.ClusterConfiguration;
@@ -8,6 +9,8 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
 import com.rubicell.node.cluster.LocalTopology;
 import com.rubicell.verifier.trust.TrustInputs;
+import com.sun.net.httpserver.Filter;
+import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,6 +18,8 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Scanner;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +40,16 @@ class RotateKeyCommandTest {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     serveJson(server, "/v1/regions", "{\"last_seal\":" + lastSeal + "}");
     serveJson(server, "/v1/statements", "{\"statements\":[],\"truncated\":false}");
+    var retirement = new AtomicReference<>("");
+    serveJson(server, "/v1/revocations", "{\"index\":1}")
+        .getFilters()
+        .add(
+            Filter.beforeHandler(
+                "record",
+                exchange ->
+                    retirement.set(
+                        new Scanner(exchange.getRequestBody(), StandardCharsets.UTF_8)
+                            .nextLine())));
     server.start();
     try {
       String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
@@ -49,10 +64,13 @@ class RotateKeyCommandTest {
     assertEquals(
         expectedFirstSeal,
         TrustInputs.readTrustFile(cluster.getTrustFile()).keys().getLast().firstSeal());
+    assertTrue(
+        retirement.toString().contains("\"first_seal\":" + expectedFirstSeal),
+        retirement::toString);
   }
 
-  private static void serveJson(HttpServer server, String path, String json) {
-    server.createContext(
+  private static HttpContext serveJson(HttpServer server, String path, String json) {
+    return server.createContext(
         path,
         exchange -> {
           try (exchange) {

@@ -20,11 +20,13 @@ public final class SettlerNode {
     var leaderTracker = new LeaderTracker(environment, settings);
     var dispatchClient = new DispatchClient(environment, settings, leaderTracker);
     LinkHealthReporter.registerSource(context, leaderTracker::listLinkHealth);
-    var _ = new RevocationFollower(environment, leaderTracker, context.getRevocations()::revoke);
+    var revocations =
+        new RevocationFollower(environment, leaderTracker, context.getRevocations()::revoke);
     Settler.startSettler(
         context,
         new JournalSubscriber(environment, settings),
         dispatchClient,
-        () -> leaderTracker.listLinkHealth().getFirst().roundTripMillis().isPresent());
+        () -> leaderTracker.listLinkHealth().getFirst().roundTripMillis().isPresent(),
+        revocations::hasLoaded);
   }
 }

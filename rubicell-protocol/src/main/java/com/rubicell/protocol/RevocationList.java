@@ -1,12 +1,12 @@
 package com.rubicell.protocol;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.Stream;
 
 /**
  * Decides which certificates a set of revocations covers. Thread-safe.
@@ -23,15 +23,22 @@ public final class RevocationList {
 
   private final NavigableSet<BigInteger> serialNumbers = new ConcurrentSkipListSet<>();
   private final Map<String, Long> issuedUntilSecondByIdentity = new ConcurrentSkipListMap<>();
+  private final Map<String, Long> retirementSealByPublicKey = new ConcurrentSkipListMap<>();
 
   /**
    * Adds a revocation, and returns whether it is new.
    *
    * @param key a hexadecimal serial number, or {@code role:name@second} for every certificate that
-   *     was issued to an identity up to a Unix second
-   * @throws NumberFormatException if {@code key} has neither form
+   *     was issued to an identity up to a Unix second, or {@code publicKey#firstSeal} for a signing
+   *     key
+   * @throws NumberFormatException if {@code key} has none of these forms
    */
   public synchronized boolean addKey(String key) {
+    int sealIndex = key.indexOf('#');
+    if (sealIndex >= 0) {
+      return addRetirement(
+          key.substring(0, sealIndex), Long.parseLong(key.substring(sealIndex + 1)));
+    }
     int separatorIndex = key.indexOf('@');
     if (separatorIndex < 0) {
       return serialNumbers.add(new BigInteger(key, 16));
@@ -47,11 +54,24 @@ public final class RevocationList {
 
   /** Returns keys from which {@link #addKey} rebuilds this list. */
   public List<String> listKeys() {
-    return Stream.concat(
-            serialNumbers.stream().map(serialNumber -> serialNumber.toString(16)),
-            issuedUntilSecondByIdentity.entrySet().stream()
-                .map(entry -> entry.getKey() + "@" + entry.getValue()))
-        .toList();
+    var keys = new ArrayList<String>();
+    serialNumbers.forEach(serialNumber -> keys.add(serialNumber.toString(16)));
+    issuedUntilSecondByIdentity.forEach((identity, second) -> keys.add(identity + "@" + second));
+    retirementSealByPublicKey.forEach((publicKey, seal) -> keys.add(publicKey + "#" + seal));
+    return keys;
+  }
+
+  /** Returns the first seal that a hexadecimal key must not sign, or {@link Long#MAX_VALUE}. */
+  public long getRetirementSeal(String publicKey) {
+    return retirementSealByPublicKey.getOrDefault(publicKey, Long.MAX_VALUE);
+  }
+
+  private boolean addRetirement(String publicKey, long firstSeal) {
+    if (firstSeal >= getRetirementSeal(publicKey)) {
+      return false;
+    }
+    retirementSealByPublicKey.put(publicKey, firstSeal);
+    return true;
   }
 
   /** {@code identity} is the certificate's {@code role:name}. */

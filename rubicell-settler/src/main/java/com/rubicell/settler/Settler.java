@@ -82,7 +82,8 @@ public final class Settler {
       NodeContext context,
       JournalSubscriber subscriber,
       DispatchClient dispatchClient,
-      BooleanSupplier reachesDispatchMajority)
+      BooleanSupplier reachesDispatchMajority,
+      BooleanSupplier hasLoadedRevocations)
       throws IOException {
     this.context = context;
     this.environment = context.getEnvironment();
@@ -117,7 +118,7 @@ public final class Settler {
             new SnapshotClient(environment),
             sources,
             catalog,
-            () -> keyRing);
+            this::getUnretiredKeys);
     restrictions =
         new UnsealedRestrictions(
             archive, context.getSettings().epoch(), context.getNodeId(), directory);
@@ -130,9 +131,17 @@ public final class Settler {
             configuration.getRetainedSealCount());
     archiver = storage.archiver();
     archiveCheckBytesPerSecond = configuration.getArchiveCheckBytesPerSecond();
+    // A key may have been retired while this settler was down.
     publisher =
         new Publisher(
-            environment, context.getSettings().clusterId(), peers, () -> keyRing, catalog);
+            environment,
+            context.getSettings().clusterId(),
+            peers,
+            () ->
+                hasLoadedRevocations.getAsBoolean()
+                    ? getUnretiredKeys()
+                    : keyRing.applyRetirements(_ -> 0),
+            catalog);
     corrections =
         new CorrectionScheduler(
             storage,
@@ -147,9 +156,12 @@ public final class Settler {
       NodeContext context,
       JournalSubscriber subscriber,
       DispatchClient dispatchClient,
-      BooleanSupplier reachesDispatchMajority)
+      BooleanSupplier reachesDispatchMajority,
+      BooleanSupplier hasLoadedRevocations)
       throws IOException {
-    var settler = new Settler(context, subscriber, dispatchClient, reachesDispatchMajority);
+    var settler =
+        new Settler(
+            context, subscriber, dispatchClient, reachesDispatchMajority, hasLoadedRevocations);
     QueryServer.startServer(context.getEnvironment(), settler.store, Thread::startVirtualThread);
     context.setStatusSource(settler::getStatus);
     settler.registerGauge("complete.seal", settler.catalog::getLastCompleteSeal);
@@ -253,7 +265,8 @@ public final class Settler {
     if (hasLoadedManifests && !store.isCaughtUp()) {
       details.put("catch_up_failure", "too few of the peers and the archive confirm the last seal");
     }
-    boolean canSign = keyRing.findSigningKey(catalog.getLastCompleteSeal() + 1).isPresent();
+    boolean canSign =
+        getUnretiredKeys().findSigningKey(catalog.getLastCompleteSeal() + 1).isPresent();
     boolean isInMinority = disagreeingPeers.size() > context.getSettings().settlerCount() / 2;
     boolean isStuck =
         details.containsKey("replay_failure")
@@ -301,6 +314,11 @@ public final class Settler {
     }
   }
 
+  /** The journal has a rotation before its first seal, but its files may arrive later. */
+  private KeyRing getUnretiredKeys() {
+    return keyRing.applyRetirements(context.getRevocations()::getRetirementSeal);
+  }
+
   private void reloadKeys() throws IOException {
     keyRing = keyDirectory.loadKeys();
     keyDirectory.retainKeys(keyRing, hasLoadedManifests ? catalog.getFirstUnfinishedSeal() : 0);
@@ -308,7 +326,7 @@ public final class Settler {
 
   private Optional<String> findMissingKey() {
     return Stream.of(catalog.getLastCompleteSeal() + 1, catalog.getFirstUnfinishedSeal())
-        .filter(seal -> store.isCaughtUp() && keyRing.findSigningKey(seal).isEmpty())
+        .filter(seal -> store.isCaughtUp() && getUnretiredKeys().findSigningKey(seal).isEmpty())
         .findFirst()
         .map(
             seal ->

@@ -52,6 +52,11 @@ public final class Revocations {
     listeners.add(listener);
   }
 
+  /** See {@link RevocationList#getRetirementSeal}. */
+  public long getRetirementSeal(String publicKey) {
+    return list.getRetirementSeal(publicKey);
+  }
+
   public List<String> listKeys() {
     return list.listKeys();
   }

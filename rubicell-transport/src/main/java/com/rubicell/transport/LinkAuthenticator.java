@@ -5,6 +5,7 @@ import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
 import com.rubicell.security.Revocations;
@@ -18,6 +19,9 @@ final class LinkAuthenticator {
   private final ClusterSettings settings;
   private final Revocations revocations;
   private final Installations installations;
+
+  /** The hello of a replica that a restore has given a later epoch than this node has. */
+  private volatile Optional<LinkHello> restoredReplicaHello = Optional.empty();
 
   LinkAuthenticator(
       NodeId localNode,
@@ -46,14 +50,11 @@ final class LinkAuthenticator {
   /** Decodes a hello, and throws {@link FormatException} unless it is meant for this node. */
   LinkHello decodeHello(ByteBuf frame) {
     LinkHello hello = LinkHello.decode(frame);
-    if (!hello.clusterId().equals(settings.clusterId())
-        || hello.epoch() != settings.epoch()
-        || !hello.destination().equals(localNode)) {
+    if (!hello.clusterId().equals(settings.clusterId()) || !hello.destination().equals(localNode)) {
+
       throw new FormatException(
           "expected clusterId "
               + settings.clusterId()
-              + ", epoch "
-              + settings.epoch()
               + " and destination "
               + localNode
               + ", but got "
@@ -96,6 +97,36 @@ final class LinkAuthenticator {
         installations.getTimeMillis(hello.source()));
     requireLatest(
         localNode, installations.getTimeMillis(localNode), hello.destinationInstallationMillis());
+  }
+
+  /**
+   * Records the answer of {@code peer}, which this node reached at its configured address. Only a
+   * replica counts, because its disk fixes its epoch.
+   */
+  void recordAnswer(NodeId peer, LinkHello hello) {
+    if (hello.epoch() > settings.epoch()
+        && (peer.role() == NodeRole.DISPATCH || peer.role() == NodeRole.METERING)) {
+      restoredReplicaHello = Optional.of(hello);
+    }
+  }
+
+  /**
+   * Throws {@link FormatException} unless both ends have the same epoch, and no restore is known to
+   * have ended it.
+   */
+  void checkEpoch(LinkHello hello) {
+    LinkHello decisive = restoredReplicaHello.orElse(hello);
+    if (decisive.epoch() != settings.epoch()) {
+      throw new FormatException(
+          localNode
+              + " has epoch "
+              + settings.epoch()
+              + ", but "
+              + decisive.source()
+              + " has epoch "
+              + decisive.epoch()
+              + "; stop the node of the earlier epoch, and install its restored directory");
+    }
   }
 
   private static void requireLatest(NodeId node, long timeMillis, long latestTimeMillis) {

@@ -353,6 +353,7 @@ final class PeerLinks {
         if (peerCertificate != null) {
           authenticator.checkValidity(peerCertificate);
         }
+        authenticator.checkEpoch(hello);
         authenticator.checkInstallations(hello);
       } catch (FormatException e) {
         Objects.requireNonNull(readyChannel).pipeline().fireExceptionCaught(e);
@@ -389,7 +390,10 @@ final class PeerLinks {
       var acceptedKey = new LinkKey(hello.source(), hello.lane());
       if (key == null) {
         sendHello(channel, acceptedKey); // Also tells a replaced peer why it is refused.
+      } else {
+        authenticator.recordAnswer(key.peer(), hello);
       }
+      authenticator.checkEpoch(hello);
       authenticator.checkInstallations(hello);
       if (isClosed) {
         return; // The write failed.

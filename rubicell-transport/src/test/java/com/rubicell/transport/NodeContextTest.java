@@ -233,6 +233,33 @@ class NodeContextTest {
   }
 
   @Test
+  void closesEveryLinkOnceAReplicaAnswersWithALaterEpoch() throws Exception {
+    NodeId replica = NodeId.parse("dispatch-0");
+    Path file = directory.resolve("cluster.toml");
+    Path restoredDirectory = directory.resolve("restored").resolve(replica.toString());
+    issueCredentials(AccessRole.NODE, replica.toString()).save(restoredDirectory);
+    Files.writeString(
+        restoredDirectory.resolveSibling("cluster.toml"),
+        Files.readString(file).replace("base_port", "epoch = 2\nbase_port"));
+    nodes.add(new NodeContext(restoredDirectory, received::add));
+    nodes.getLast().start(_ -> {});
+    Credentials credentials = issueCredentials(AccessRole.NODE, CLIENT.toString());
+    try (Socket socket = sendMessages(credentials, createHello(), new Echo(new byte[0]))) {
+      assertTrue(readHelloAndAnswer(socket));
+
+      Environment environment = server.getEnvironment();
+      environment.execute(
+          () ->
+              environment.scheduleRepeating(
+                  TimeUnit.MILLISECONDS.toNanos(100),
+                  () -> environment.send(replica, new Echo(new byte[0]))));
+
+      assertEquals(-1, socket.getInputStream().read());
+    }
+    assertFalse(isAnswered(credentials, createHello(), new Echo(new byte[0])));
+  }
+
+  @Test
   void servesANewerReleaseAndSurvivesItsUnknownMessages() throws Exception {
     assertTrue(
         isAnswered(

@@ -12,12 +12,15 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.model.dispatch.SigningKeyRetirement;
 import com.rubicell.security.Identity;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 
-/** Revokes one certificate or an identity's certificates, and lists the revocations. */
+/**
+ * Revokes one certificate, an identity's certificates or a signing key, and lists the revocations.
+ */
 final class RevocationRoute {
   /** A later time would also revoke the certificate that is issued as a replacement. */
   private static final long MAX_CLOCK_LEAD_SECONDS = 60;
@@ -50,7 +53,9 @@ final class RevocationRoute {
           DispatchEntry entry =
               body.has("identity")
                   ? parseIdentity(caller, body, answer)
-                  : parseSerialNumber(caller, body, answer);
+                  : body.has("signing_key")
+                      ? parseSigningKey(caller, body)
+                      : parseSerialNumber(caller, body, answer);
           access.sendCommands(
               request,
               List.of(new DispatchRequest.Append(entry)).iterator(),
@@ -70,6 +75,14 @@ final class RevocationRoute {
     }
     answer.put("serial_number", serialNumber);
     return new Revocation(caller, serialNumber);
+  }
+
+  private static SigningKeyRetirement parseSigningKey(String caller, JsonNode body) {
+    var fields = new JsonFields(body, List.of("signing_key", "first_seal"));
+    return new SigningKeyRetirement(
+        caller,
+        fields.getText("signing_key"),
+        fields.getInteger("first_seal", 1, Integer.MAX_VALUE));
   }
 
   private static IdentityRevocation parseIdentity(String caller, JsonNode body, ObjectNode answer) {

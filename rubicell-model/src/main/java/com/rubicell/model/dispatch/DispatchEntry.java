@@ -58,7 +58,8 @@ public sealed interface DispatchEntry
         IdentityRevocation,
         FleetChangeBatching,
         ExclusionById,
-        CarriedPrices {
+        CarriedPrices,
+        SigningKeyRetirement {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

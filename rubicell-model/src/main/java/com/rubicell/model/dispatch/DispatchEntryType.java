@@ -52,7 +52,8 @@ public enum DispatchEntryType {
   IDENTITY_REVOCATION(80, IdentityRevocation.class),
   FLEET_CHANGE_BATCHING(46, FleetChangeBatching.class),
   EXCLUSION_BY_ID(63, ExclusionById.class),
-  CARRIED_PRICES(53, CarriedPrices.class);
+  CARRIED_PRICES(53, CarriedPrices.class),
+  SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

@@ -4,11 +4,14 @@ import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.protocol.NodeId;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** A settler's private keys. The trust file alone decides which of them signs for a seal. */
+/** A settler's private keys. The trust file decides which of them signs for a seal. */
 public record KeyRing(NodeId settler, TrustFile trustFile, List<SigningKey> signingKeys) {
   public Optional<SigningKey> findSigningKey(long sealNumber) {
     return listTrustedKeys(sealNumber)
@@ -17,6 +20,28 @@ public record KeyRing(NodeId settler, TrustFile trustFile, List<SigningKey> sign
             trusted ->
                 signingKeys.stream().filter(key -> key.getVerificationKey().equals(trusted.key())))
         .findFirst();
+  }
+
+  /**
+   * Returns this ring without trust in any key from the seal that {@code retirementSealOfKey} gives
+   * for its hexadecimal form.
+   */
+  public KeyRing applyRetirements(ToLongFunction<String> retirementSealOfKey) {
+    var keys = new ArrayList<TrustedKey>();
+    for (TrustedKey key : trustFile.keys()) {
+      long retirementSeal =
+          retirementSealOfKey.applyAsLong(HexFormat.of().formatHex(key.key().toBytes()));
+      if (key.firstSeal() < retirementSeal) {
+        keys.add(
+            new TrustedKey(
+                key.signer(),
+                key.key(),
+                key.firstSeal(),
+                Math.min(key.lastSeal(), retirementSeal - 1)));
+      }
+    }
+    return new KeyRing(
+        settler, new TrustFile(trustFile.clusterId(), trustFile.threshold(), keys), signingKeys);
   }
 
   Optional<TrustedKey> findSigner(long sealNumber, byte[] message, byte[] signature) {

@@ -21,6 +21,9 @@ import java.util.function.Supplier;
  * <p>A settler signs only what it computed itself, and offers that to its peers until it has a
  * quorum. It ignores an offer for a subject that it has not reached: its own later offer gets the
  * peer's signatures in reply. Memory therefore does not depend on how far a peer is ahead.
+ *
+ * <p>Its own trust file may be outdated, so its own signature counts only once a peer has returned
+ * it.
  */
 public final class SignatureExchange {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -40,6 +43,7 @@ public final class SignatureExchange {
   private record PendingProposal(
       Proposal proposal,
       Map<NodeId, VerifiedSignature> signatures,
+      Map<NodeId, VerifiedSignature> receivedSignatures,
       Consumer<List<VerifiedSignature>> quorumHandler) {}
 
   private final Environment environment;
@@ -64,7 +68,7 @@ public final class SignatureExchange {
    * Signs {@code proposal}, and calls {@code quorumHandler} once, with signatures in signer order.
    */
   public void submitProposal(Proposal proposal, Consumer<List<VerifiedSignature>> quorumHandler) {
-    var pending = new PendingProposal(proposal, new TreeMap<>(), quorumHandler);
+    var pending = new PendingProposal(proposal, new TreeMap<>(), new TreeMap<>(), quorumHandler);
     pendingProposals.put(proposal.subject(), pending);
     offerProposal(pending);
   }
@@ -75,13 +79,16 @@ public final class SignatureExchange {
 
   private void offerProposal(PendingProposal pending) {
     Proposal proposal = pending.proposal();
-    // The key for this seal may be installed only after the first attempt.
-    if (!pending.signatures().containsKey(environment.getNodeId())) {
-      keyRing
-          .get()
-          .findSigningKey(proposal.subject().sealNumber())
-          .ifPresent(key -> addSignature(pending, key.signMessage(proposal.message())));
-    }
+    // The key for this seal may be installed, or replaced, only after the first attempt.
+    keyRing
+        .get()
+        .findSigningKey(proposal.subject().sealNumber())
+        .ifPresent(
+            key ->
+                addSignature(
+                    pending,
+                    key.signMessage(proposal.message()),
+                    /* isReceived= */ peers.isEmpty()));
     var offer = new SignatureOffer(attachSignatures(pending), false);
     peers.forEach(peer -> environment.send(peer, offer));
     completeIfQuorum(pending);
@@ -94,18 +101,23 @@ public final class SignatureExchange {
       listener
           .findCompletedProposal(subject)
           .ifPresent(completed -> compareAndReply(peer, offer, completed));
-    } else if (compareAndReply(peer, offer, attachSignatures(pending))) {
-      offer.proposal().signatures().forEach(signature -> addSignature(pending, signature));
+    } else {
+      if (pending.proposal().hasSameResult(offer.proposal())) {
+        offer
+            .proposal()
+            .signatures()
+            .forEach(signature -> addSignature(pending, signature, /* isReceived= */ true));
+      }
+      compareAndReply(peer, offer, attachSignatures(pending));
       completeIfQuorum(pending);
     }
   }
 
-  private boolean compareAndReply(NodeId peer, SignatureOffer offer, Proposal localProposal) {
+  private void compareAndReply(NodeId peer, SignatureOffer offer, Proposal localProposal) {
     if (!offer.isReply()) {
       environment.send(peer, new SignatureOffer(localProposal, true));
     }
-    boolean isSameResult = localProposal.hasSameResult(offer.proposal());
-    if (!isSameResult) {
+    if (!localProposal.hasSameResult(offer.proposal())) {
       listener.handleDisagreement(
           peer,
           localProposal.subject(),
@@ -116,24 +128,33 @@ public final class SignatureExchange {
               + " has "
               + offer.proposal().describeResult());
     }
-    return isSameResult;
   }
 
-  private void addSignature(PendingProposal pending, byte[] signature) {
+  private void addSignature(PendingProposal pending, byte[] signature, boolean isReceived) {
     Proposal proposal = pending.proposal();
     keyRing
         .get()
         .findSigner(proposal.subject().sealNumber(), proposal.message(), signature)
         .ifPresent(
-            key -> pending.signatures().put(key.signer(), new VerifiedSignature(key, signature)));
+            key -> {
+              var verified = new VerifiedSignature(key, signature);
+              pending.signatures().put(key.signer(), verified);
+              if (isReceived) {
+                pending.receivedSignatures().put(key.signer(), verified);
+              }
+            });
   }
 
   private void completeIfQuorum(PendingProposal pending) {
     // Two quorums must intersect, even if the trust file accepts fewer signatures.
     int majority = (peers.size() + 1) / 2 + 1;
-    if (pending.signatures().size() >= Math.max(majority, keyRing.get().trustFile().threshold())) {
+    if (pending.receivedSignatures().size()
+        >= Math.max(majority, keyRing.get().trustFile().threshold())) {
       pendingProposals.remove(pending.proposal().subject());
-      pending.quorumHandler().accept(List.copyOf(pending.signatures().values()));
+      // Peers would otherwise get their own signatures back only with their next offer.
+      var result = new SignatureOffer(attachSignatures(pending), true);
+      peers.forEach(peer -> environment.send(peer, result));
+      pending.quorumHandler().accept(List.copyOf(pending.receivedSignatures().values()));
     }
   }
 

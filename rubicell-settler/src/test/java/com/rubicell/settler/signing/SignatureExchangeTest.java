@@ -5,16 +5,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
+import com.rubicell.model.dispatch.SigningKeyRetirement;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.RevocationList;
 import com.rubicell.settler.signing.SignatureExchange.VerifiedSignature;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.NetworkConditions;
 import com.rubicell.testkit.Simulation;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +42,7 @@ class SignatureExchangeTest {
       new Proposal(SUBJECT, new byte[] {1}, Digest.compute(new byte[0]), List.of());
 
   private final Simulation simulation;
+  private final RevocationList revocations = new RevocationList();
   private final List<Participant> settlers;
   private TrustFile trustFile =
       new TrustFile(
@@ -108,9 +111,29 @@ class SignatureExchangeTest {
         trustFile.rotateKey(NODES.get(0), newKey.getVerificationKey(), SUBJECT.sealNumber());
     submitAndRun(0, CORRECT);
     submitAndRun(1, CORRECT);
-    KnownIssue.expectFailure(
-        "a settler that gets a rotation late publishes with its retired key",
-        () -> assertCompletionCounts(0, 0, 0));
+    assertCompletionCounts(0, 0, 0);
+
+    settlers.get(0).outdatedTrustFile = Optional.empty();
+    settlers.get(0).signingKeys.add(newKey);
+    runSimulation();
+    assertCompletionCounts(1, 1, 0);
+  }
+
+  @Test
+  void doesNotUseARetiredKeyThatEveryTrustFileStillLists() {
+    revocations.addKey(
+        new SigningKeyRetirement(
+                "test",
+                HexFormat.of().formatHex(KEYS.get(0).getVerificationKey().toBytes()),
+                SUBJECT.sealNumber())
+            .getKey());
+
+    submitAndRun(0, CORRECT);
+    submitAndRun(1, CORRECT);
+    assertCompletionCounts(0, 0, 0);
+
+    submitAndRun(2, CORRECT);
+    assertCompletionCounts(1, 1, 1);
   }
 
   @Test
@@ -157,7 +180,9 @@ class SignatureExchangeTest {
           new SignatureExchange(
               simulation.startNode(node),
               NODES.stream().filter(peer -> !peer.equals(node)).toList(),
-              () -> new KeyRing(node, outdatedTrustFile.orElse(trustFile), signingKeys),
+              () ->
+                  new KeyRing(node, outdatedTrustFile.orElse(trustFile), signingKeys)
+                      .applyRetirements(revocations::getRetirementSeal),
               this);
     }
 

@@ -1,0 +1,24 @@
+# A majority of the old epoch could run beside a restored cluster
+
+## Found
+
+A model that tested the operator's tools suspected it from the code. In a test of the links, a node kept serving peers of its own
+epoch although a replica had a later one.
+
+## Cause
+
+Nodes of different epochs only refused each other, and the refusal did not say why.
+
+## Fix
+
+A node answers a hello of another epoch before it closes the link. One that gets a later epoch from a replica refuses all links
+until it restarts. Only answers from configured addresses count, so a restored copy on other hosts cannot stop the original.
+
+## Cost
+
+The result is not stored, so a node of the old epoch works from each start until its first such answer. It never gets one if every
+replica has moved.
+
+## Test
+
+`NodeContextTest.closesEveryLinkOnceAReplicaAnswersWithALaterEpoch`.

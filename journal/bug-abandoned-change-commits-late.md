@@ -9,6 +9,7 @@
   It issues a new ticket instead, so concurrent callers see no error.
 - **Not chosen:** a deadline in the command. The api node would set it only after its pause, and it does not cover a node that is killed while its message is delayed.
 - **Limit:** the api node must see the caller's close or stream reset before the ticket arrives. A proxy that delivers an abandoned request late, and keeps its connection
-  open, makes it a new request.
+  open, makes it a new request. No server can tell the two apart: an administrative request has no time or version, so
+  the bytes and their arrival are those of a caller who has just repeated the change, which must apply.
 - **Cost:** one more round trip to the leader for each administrative request, whose first command is sent twice. Instructions need no ticket.
 - **Tests:** `CallPreconditionsTest`, `OperatorApiTest.ignoresAChangeThatItsCallerAbandonedWhileTheNodeWasPaused`.

@@ -34,6 +34,8 @@ requirement 2 with a single old disk. For five replicas, let B and C stand for t
 | A timeout or a lease | The executions have the same timing. |
 | A marker of a clean shutdown | D may hold it. |
 | A tells B its final state at SIGTERM | After t0, A may start, be resumed truthfully with C, and commit e. It also does nothing for a crash. |
+| The same, and A refuses `cluster resume` after such a shutdown | Safe, but only for a clean shutdown. If B is then lost and C returns, two intact disks of three need a restore. |
+| The same, and B vouches only for a time that `cluster resume` waits out | Committed entries would depend on clock rates and pauses. |
 | While C is silent, A and B commit that every quorum must include B | This gives up requirement 1: if C returns and B is then lost before they undo it, a running majority stops. |
 | Api nodes or settlers remember the last commit | They may be on B's side of the cut. If commits wait for them, they are further replicas, and the argument applies to that larger set. |
 

@@ -13,7 +13,8 @@ the error shrank by 50 ms a second, and not at all if it exceeded 1,000 s.
 
 ## Fix
 
-After a restart of all replicas, a node whose clock has never agreed with journal time *disputes* it.
+After a restart of all replicas, a node that most hosts have outvoted, and whose clock has never agreed with journal time, *disputes* it.
+The first version lacked the first condition, so a node that joined after a wrong step of all hosts made journal time follow that step.
 
 - A cease or cancellation is accepted if it is on time by a disputing clock, or by the leader's wall clock when most hosts agree with that.
 - Once every running node agrees with a disputing clock, nothing supports journal time any more, and the replicas step to that clock.

@@ -14,7 +14,7 @@ although the leader knew the clocks of every api node and gateway. A stopped hos
 
 ## Fix
 
-- A local time follows a small error only while its wall clock is within 100 ms of the hosts' median.
+- A local time follows a small error only while its wall clock is within 100 ms of most hosts.
 - While a replica is silent, journal time moves toward most running hosts, as far as any confirmed replica's time. This covers a drift of the monotonic clock too, as when chrony slews.
 - A silent node's sample is ignored once all running nodes of other hosts contradict it.
 

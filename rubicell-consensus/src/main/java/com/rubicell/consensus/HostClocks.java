@@ -26,6 +26,9 @@ final class HostClocks {
   /** The nodes whose wall clock has agreed with the replica's time at least once. */
   private final Set<NodeId> agreedNodes = new TreeSet<>();
 
+  /** Those that never have, and were heard while most hosts agreed with that time. */
+  private final Set<NodeId> outvotedNodes = new TreeSet<>();
+
   private Function<NodeId, String> hostResolver = NodeId::toString;
 
   HostClocks(Environment environment) {
@@ -52,14 +55,24 @@ final class HostClocks {
     }
   }
 
-  void recordAgreement(NodeId node) {
-    agreedNodes.add(node);
+  /** Compares the wall clock of {@code node} with the replica's time. */
+  void recordVote(NodeId node, long offsetMillis, long localOffsetMillis, long nowMillis) {
+    if (isNear(offsetMillis, localOffsetMillis)) {
+      agreedNodes.add(node);
+      outvotedNodes.remove(node);
+    } else if (!agreedNodes.contains(node)
+        && !outvotedNodes.contains(node)
+        && isNear(
+            MedianRange.compute(listRunningHostOffsets(nowMillis)).clampOffset(localOffsetMillis),
+            localOffsetMillis)) {
+      outvotedNodes.add(node);
+    }
   }
 
-  /** Returns the clocks of the running nodes without any {@link #recordAgreement}. */
-  LongStream streamDisagreeingOffsets(long nowMillis) {
+  /** Returns the clocks of the running nodes that were outvoted, and have not agreed since. */
+  LongStream streamOutvotedOffsets(long nowMillis) {
     Map<NodeId, Long> offsets = collectRunningOffsets(nowMillis);
-    offsets.keySet().removeAll(agreedNodes);
+    offsets.keySet().retainAll(outvotedNodes);
     return offsets.values().stream().mapToLong(Long::longValue);
   }
 

@@ -45,8 +45,8 @@ import org.slf4j.LoggerFactory;
  * hosts choose among the confirmed local times.
  *
  * <p>After a restart of all replicas, journal time rests on wall clocks alone. It is
- * <em>disputed</em> by each node that has never agreed with it, and steps to such a node's clock
- * once every running node has that time.
+ * <em>disputed</em> by each node that was outvoted and has never agreed with it, and steps to such
+ * a node's clock once every running node has that time.
  */
 final class JournalClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalClock.class);
@@ -71,6 +71,7 @@ final class JournalClock {
 
   private final HostClocks hosts;
   private final Environment environment;
+  private final int replicaCount;
   private final Map<Integer, RemoteClock> clocksByPeer = new TreeMap<>();
   private final Set<Integer> confirmedPeers = new TreeSet<>();
   private IntFunction<String> peerHostResolver = Integer::toString;
@@ -97,7 +98,8 @@ final class JournalClock {
   private long stepCount;
   private boolean hasReportedStep;
 
-  JournalClock(Environment environment) {
+  JournalClock(Environment environment, int replicaCount) {
+    this.replicaCount = replicaCount;
     this.environment = environment;
     hosts = new HostClocks(environment);
     slewedUntilMillis = getMonotonicMillis();
@@ -186,13 +188,10 @@ final class JournalClock {
   void recordWallClock(NodeId node, long timeMillis, long wallClockMillis) {
     long nowMillis = getMonotonicMillis();
     hosts.recordSample(node, timeMillis - nowMillis, wallClockMillis - timeMillis, nowMillis);
-    recordAgreement(node, wallClockMillis - nowMillis);
-    recordAgreement(environment.getNodeId(), environment.getWallClockMillis() - nowMillis);
-  }
-
-  private void recordAgreement(NodeId node, long offsetMillis) {
-    if (hasRecovered && isNear(offsetMillis, localOffsetMillis)) {
-      hosts.recordAgreement(node);
+    if (hasRecovered && isAfterFullRestart) {
+      hosts.recordVote(node, wallClockMillis - nowMillis, localOffsetMillis, nowMillis);
+      long ownMillis = environment.getWallClockMillis() - nowMillis;
+      hosts.recordVote(environment.getNodeId(), ownMillis, localOffsetMillis, nowMillis);
     }
   }
 
@@ -201,28 +200,22 @@ final class JournalClock {
     long nowMillis = getMonotonicMillis();
     long ownMillis = environment.getWallClockMillis() - nowMillis;
     MedianRange median = MedianRange.compute(hosts.listRunningHostOffsets(nowMillis));
-    boolean hasMajority =
-        isNear(median.lowerMillis(), ownMillis) && isNear(median.upperMillis(), ownMillis);
-    return LongStream.concat(
-            streamDisputingOffsets(nowMillis),
-            hasMajority ? LongStream.of(ownMillis) : LongStream.empty())
+    // The two differ in a tie. Without this host on either side, they may only show network delay.
+    LongStream medianOffsets =
+        isNear(median.lowerMillis(), ownMillis) || isNear(median.upperMillis(), ownMillis)
+            ? LongStream.of(median.lowerMillis(), median.upperMillis()).distinct()
+            : LongStream.empty();
+    return LongStream.concat(hosts.streamOutvotedOffsets(nowMillis), medianOffsets)
         .map(offsetMillis -> nowMillis + offsetMillis)
         .filter(timeMillis -> !isNear(timeMillis, journalTimeMillis))
         .toArray();
   }
 
-  private LongStream streamDisputingOffsets(long nowMillis) {
-    return hasRecovered && isAfterFullRestart
-        ? hosts.streamDisagreeingOffsets(nowMillis)
-        : LongStream.empty();
-  }
-
   private boolean isDisputeResolved(long wallOffsetMillis, long nowMillis) {
     return !isNear(wallOffsetMillis, localOffsetMillis)
-        && streamDisputingOffsets(nowMillis).findAny().isPresent()
+        && hosts.streamOutvotedOffsets(nowMillis).findAny().isPresent()
         // A replica that is cut off would be unanimous by itself.
-        && 2 * listOffsetsMillis(0, nowMillis - MAX_SAMPLE_AGE_MILLIS).length
-            > clocksByPeer.size() + 1
+        && 2 * listOffsetsMillis(0, nowMillis - MAX_SAMPLE_AGE_MILLIS).length > replicaCount
         && hosts.isUnanimous(wallOffsetMillis, nowMillis);
   }
 
@@ -320,7 +313,8 @@ final class JournalClock {
     MedianRange median = computeHostMedian(Long.MIN_VALUE).orElseThrow();
     long wallOffsetMillis = localOffsetMillis + errorMillis;
     if (Math.abs(errorMillis) < MIN_REPORTED_STEP_MILLIS
-        && Math.abs(median.clampOffset(wallOffsetMillis) - wallOffsetMillis) <= JITTER_MILLIS) {
+        && wallOffsetMillis - median.lowerMillis() <= JITTER_MILLIS
+        && median.upperMillis() - wallOffsetMillis <= JITTER_MILLIS) {
       return true;
     }
     long hostLeadMillis = median.clampOffset(localOffsetMillis) - localOffsetMillis;
@@ -345,7 +339,7 @@ final class JournalClock {
     long offsetMillis = localMillis - monotonicMillis;
     long minReceiveMillis = monotonicMillis - MAX_SAMPLE_AGE_MILLIS;
     long[] offsetsMillis = listOffsetsMillis(offsetMillis, minReceiveMillis);
-    boolean hasSilentPeer = offsetsMillis.length <= clocksByPeer.size();
+    boolean hasSilentPeer = offsetsMillis.length < replicaCount;
     if (hasSilentPeer && 2 * countMaxSamplesPerHost(minReceiveMillis) >= offsetsMillis.length) {
       offsetsMillis = listOffsetsMillis(offsetMillis, Long.MIN_VALUE);
     }

@@ -46,7 +46,7 @@ final class ReplicaState {
     this.environment = environment;
     this.options = options;
     this.log = log;
-    this.clock = new JournalClock(environment);
+    this.clock = new JournalClock(environment, replicas.size());
     this.replicas = replicas;
     self = replicas.indexOf(environment.getNodeId());
     peers = replicas.stream().filter(replica -> !replica.equals(environment.getNodeId())).toList();

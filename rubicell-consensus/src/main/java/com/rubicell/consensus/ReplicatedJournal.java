@@ -35,9 +35,9 @@ public interface ReplicatedJournal {
   long getNextEntryTimeMillis();
 
   /**
-   * Returns the wall clocks that are a second or more from journal time, and may be right: this
-   * host's if most hosts agree with it, and after a restart of all replicas those that have never
-   * agreed with journal time. It is empty while all clocks agree.
+   * Returns the wall clocks that are a second or more from journal time, and may be right: that of
+   * most hosts if this one is among them, both in a tie, and those that were outvoted at a restart
+   * of all replicas.
    */
   long[] listAlternativeTimesMillis();
 

@@ -214,7 +214,7 @@ class ElectionTest {
 
   @Test
   void samplesThatWaitedDuringAPauseDoNotHoldJournalTimeBack() {
-    JournalClock clock = new JournalClock(leader.getEnvironment());
+    JournalClock clock = new JournalClock(leader.getEnvironment(), 3);
     long sampleMillis = cluster.simulation.getTimeMillis();
     IntStream.of(1, 2).forEach(peer -> clock.recordSample(peer, sampleMillis, true));
     cluster.runForMillis(12_000);

@@ -147,6 +147,21 @@ class HostClocksTest {
     assertEquals(1, cluster.waitForLeader().getJournal().listAlternativeTimesMillis().length);
   }
 
+  @Test
+  void nodeThatJoinsAfterAStepOfAllClocksDoesNotDisputeJournalTime() {
+    startReplicas(0, 0, 0);
+    cluster.commitEntries(1);
+    cluster.runForMillis(1_000);
+    setAllClocks(2_000_000);
+    cluster.runForMillis(3_000);
+
+    var gateway = cluster.simulation.startNode(NodeId.of(NodeRole.GATEWAY, 4));
+    gateway.setWallClockOffsetMillis(2_000_000);
+    new LeaderTracker(gateway, cluster.settings).track(JournalIds.DISPATCH, _ -> {});
+
+    assertLastingOffset(0);
+  }
+
   private void setAllClocks(long offsetMillis) {
     gateways.forEach(gateway -> gateway.setWallClockOffsetMillis(offsetMillis));
     cluster.replicas.forEach(

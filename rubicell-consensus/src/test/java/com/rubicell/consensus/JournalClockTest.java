@@ -50,14 +50,14 @@ class JournalClockTest {
     assertEquals(
         (double) THIRTY_DAYS_MILLIS, (double) leader.getJournal().getClockOffsetMillis(), 3);
 
-    JournalClock restarted = new JournalClock(leader.getEnvironment());
+    JournalClock restarted = new JournalClock(leader.getEnvironment(), 5);
     assertEquals(leader.getEnvironment().getWallClockMillis(), restarted.getLocalTimeMillis());
   }
 
   @Test
   void clockThatStartedWrongStepsToItsPeersOnceCorrected() {
     setOffset(List.of(leader), -THIRTY_DAYS_MILLIS);
-    JournalClock clock = new JournalClock(leader.getEnvironment());
+    JournalClock clock = new JournalClock(leader.getEnvironment(), 5);
     clock.recordSample(1, cluster.simulation.getTimeMillis(), /* isPeerConfirmed= */ true);
     clock.recordSample(2, cluster.simulation.getTimeMillis(), /* isPeerConfirmed= */ true);
 
@@ -164,6 +164,43 @@ class JournalClockTest {
       cluster.runForMillis(100);
     }
     assertEquals(0, measureLeadMillis(), 100);
+  }
+
+  @ParameterizedTest(name = "driftPpm={0}, hasThirdHost={1}")
+  @CsvSource({"0, false", "-40000, true"})
+  void driftingHostIsNotTheMedianOfReplicasThatNeverHeardTheFifth(
+      int driftPpm, boolean hasThirdHost) {
+    if (hasThirdHost) {
+      new LeaderTracker(
+              cluster.simulation.startNode(NodeId.of(NodeRole.GATEWAY, 6)), cluster.settings)
+          .track(JournalIds.DISPATCH, _ -> {});
+    }
+    restartFourReplicasAndDriftOneHost(driftPpm);
+    assertEquals(0, measureLeadMillis(), 100);
+  }
+
+  @Test
+  void eitherClockOfOnlyTwoHostsMayBeRight() {
+    restartFourReplicasAndDriftOneHost(-40_000);
+    long[] timesMillis = cluster.waitForLeader().getJournal().listAlternativeTimesMillis();
+    assertEquals(1, timesMillis.length);
+    assertEquals(0, (double) (timesMillis[0] - cluster.simulation.getTimeMillis()), 100);
+  }
+
+  /** The wall clock of the first host loses 2 s, and its monotonic clock has {@code driftPpm}. */
+  private void restartFourReplicasAndDriftOneHost(int driftPpm) {
+    cluster.runForMillis(1_000);
+    cluster.replicas.getLast().losePower();
+    for (SimulatedReplica replica : cluster.replicas.subList(0, 4)) {
+      restartReplicas(List.of(replica), 0);
+      replica.getJournal().setHostResolver(node -> "host-" + node.index() / 2);
+    }
+    List<SimulatedReplica> drifting = cluster.replicas.subList(0, 2);
+    drifting.forEach(replica -> replica.getEnvironment().setClockDriftPpm(driftPpm));
+    for (int step = 1; step <= 500; step++) {
+      setOffset(drifting, -4L * step);
+      cluster.runForMillis(100);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.rubicell.metering;
 
+import com.rubicell.consensus.storage.RangeReader;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.model.column.Varints;
 import com.rubicell.protocol.Digest;
@@ -55,7 +56,8 @@ public record IntervalFile(
   }
 
   Source createDiskSource(Disk disk) {
-    return (offset, length) -> disk.read(getName(), offset, length);
+    return (offset, length) ->
+        RangeReader.createForRepair(disk).readRange(getName(), offset, length);
   }
 
   /** Encodes {@code start, end, start, end, ...}, which must not be empty. */
@@ -115,7 +117,7 @@ public record IntervalFile(
 
   /** Reads the whole file with a blocking call; returns nothing if it is absent or corrupt. */
   Optional<byte[]> readContent(Disk disk) {
-    return Optional.of(disk.read(getName(), 0, byteCount))
+    return Optional.of(createDiskSource(disk).readBytes(0, byteCount))
         .filter(content -> Digest.compute(content).equals(digest));
   }
 

@@ -111,6 +111,19 @@ class PagedDeduplicationTest {
   }
 
   @Test
+  void leaderRepairsAnUnreadableFileBeforeItAnswers() {
+    List<Reading> readings = commitPagedReadings();
+    NodeId leader = fixture.waitForLeader(0);
+    List<String> expectedFiles = listIntactFiles(leader);
+    expectedFiles.forEach(name -> fixture.getDisk(leader).failReadsAt(name, 5));
+
+    fixture.commitReadings(readings);
+
+    assertEquals(readings, readSortedJournal());
+    assertEquals(expectedFiles, listIntactFiles(leader));
+  }
+
+  @Test
   void scrubRepairsAFileThatNothingReads() {
     commitPagedReadings();
     NodeId replica = REPLICAS.getLast();

@@ -6,7 +6,7 @@ import org.slf4j.LoggerFactory;
 
 /** Reads a part of a file, as {@link Disk#read} does. */
 @FunctionalInterface
-interface RangeReader {
+public interface RangeReader {
   byte[] readRange(String name, long offset, int length);
 
   /**

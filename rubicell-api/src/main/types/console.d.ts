@@ -13,12 +13,16 @@ interface Overview {
   status?: ClusterStatus;
 }
 
-interface ClusterStatus {
+interface EventPage {
+  outcomes: Outcome[];
+  notices: Notice[];
+  event_range?: [firstIndex: number, lastIndex: number];
+}
+
+interface ClusterStatus extends EventPage {
   time_ms: number;
   has_quorum: boolean;
   fleet?: { index: number; regions: RegionStatus[] };
-  outcomes: Outcome[];
-  notices: Notice[];
   schedule: { booking_count: number; bookings: Booking[] };
   nodes: NodeReport[];
   history: [seconds: number[], instructedWatts: (number | null)[], meteredWatts: (number | null)[]];
@@ -114,6 +118,7 @@ interface SettlementDay {
   period_s: number;
   first_period: number;
   last_period: number;
+  first_settled_period: number;
   current_period: number;
 }
 

@@ -11,12 +11,17 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Identity;
+import com.rubicell.settlement.LondonCalendar;
+import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +155,54 @@ final class ConsoleAccuracyTest {
   @Test
   void statesTheTimeThatTheRefusalCountCovers() throws Exception {
     browser.waitForText("#refusal-count", "watched since \\d\\d:\\d\\d:\\d\\d");
+  }
+
+  @Test
+  void countsARefusalThatALargeBatchPushesOutOfTheSample() throws Exception {
+    browser.openRoute("control-room?refusals=1");
+    browser.waitForText("#live-data:not(.stale) #refusal-count", "watched since");
+    // The first is final, as expired. The others are accepted, and change nothing.
+    Instant now = Instant.now();
+    String batch =
+        IntStream.range(0, 200)
+            .mapToObj(
+                index ->
+                    """
+                    {"instruction_id": "batch-%d", "issued_at": "%s", "regions": ["west"], "cease": true}"""
+                        .formatted(index, index == 0 ? now.minusSeconds(10) : now))
+            .collect(Collectors.joining(",", "{\"instructions\": [", "]}"));
+    fixture
+        .apiClient
+        .send("POST", "/v1/instruction-batches", "", batch.getBytes(UTF_8))
+        .requireSuccess();
+    browser.waitForText("#instructions", "batch-0 ");
+  }
+
+  @Test
+  void savesTheReceiptOfACease() throws Exception {
+    confirmCease();
+    browser.waitForText("dialog a", "receipt");
+    Path file = directory.resolve(browser.findElement("dialog a").getDomAttribute("download"));
+    TestCluster.waitUntil("the receipt is saved", () -> Files.exists(file) && Files.size(file) > 0);
+    assertEquals(
+        file.getFileName().toString(),
+        TrustInputs.readReceipts(file).getFirst().instructionId() + ".json");
+  }
+
+  @Test
+  void expectsNoStatementBeforeTheSettlementStart() throws Exception {
+    browser.driver.executeScript(
+        """
+        return Promise.all([import('/day-totals.js'), import('/api.js')]).then(async ([totals, api]) => {
+          const day = await api.fetchJson('/day?date=' + arguments[0]);
+          totals.renderDayTotals({...day, current_period: arguments[1] + 1}, [{net_pence: '0', revision: 0, readings_counted: 1, readings_expected: 1}]);
+        });
+        """,
+        LondonCalendar.computeSettlementDate(fixture.cluster.getSettings().settlementStartSecond())
+            .toString(),
+        fixture.cluster.getSettings().settlementStartSecond() / SettlingCluster.PERIOD_SECONDS);
+    String text = String.valueOf(browser.findElement("#day-metrics").getDomProperty("textContent"));
+    assertTrue(text.contains("of 1 that have ended"), text);
   }
 
   @Test

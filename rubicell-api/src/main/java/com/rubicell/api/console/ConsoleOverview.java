@@ -39,9 +39,9 @@ final class ConsoleOverview {
     ObjectNode status = json.putObject("status");
     status.put("time_ms", latest.timeMillis()).put("has_quorum", latest.hasQuorum());
     latest.fleet().ifPresent(fleet -> status.set("fleet", FleetRoutes.formatFleet(fleet)));
-    ArrayNode outcomes = status.putArray("outcomes");
-    ArrayNode notices = status.putArray("notices");
-    latest.events().ifPresent(reply -> addEvents(reply, outcomes, notices));
+    status.putArray("outcomes");
+    status.putArray("notices");
+    latest.events().ifPresent(reply -> status.setAll(formatEvents(reply)));
     status.set("schedule", ConsoleSchedule.formatBookings(latest.schedules(), regionId));
     ArrayNode nodes = status.putArray("nodes");
     latest
@@ -107,8 +107,14 @@ final class ConsoleOverview {
     return columns;
   }
 
-  /** Adds each event but a statement to {@code outcomes} or {@code notices}, newest first. */
-  private static void addEvents(Events reply, ArrayNode outcomes, ArrayNode notices) {
+  /** Lists each event but a statement in {@code outcomes} or {@code notices}, newest first. */
+  static ObjectNode formatEvents(Events reply) {
+    ObjectNode page = JsonNodeFactory.instance.objectNode();
+    ArrayNode outcomes = page.putArray("outcomes");
+    ArrayNode notices = page.putArray("notices");
+    page.putArray("event_range")
+        .add(reply.events().isEmpty() ? 0 : reply.events().getFirst().index())
+        .add(reply.events().isEmpty() ? 0 : reply.events().getLast().index());
     Set<Long> unsentIndexes = new HashSet<>();
     for (EventStatus status : reply.events().reversed()) {
       ObjectNode json = OutcomeFormatter.formatEvent(status, reply);
@@ -128,6 +134,7 @@ final class ConsoleOverview {
         case DispatchEvent.StatementPublished _ -> {}
       }
     }
+    return page;
   }
 
   /** Counts all api nodes' acknowledgements in the window, by upper bound in milliseconds. */

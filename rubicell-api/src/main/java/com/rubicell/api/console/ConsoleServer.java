@@ -5,10 +5,13 @@ import com.rubicell.api.ApiException;
 import com.rubicell.api.ApiRequest;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.CallerLimits;
+import com.rubicell.api.DispatchAccess;
 import com.rubicell.api.HttpListeners;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.StatementRoutes;
 import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
 import com.rubicell.settlement.LondonCalendar;
@@ -22,6 +25,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -102,6 +106,18 @@ public final class ConsoleServer {
                 ConsoleOverview.formatOverview(
                         monitor.pollSamples(), request.findParameter("region"), getCurrentTime())
                     .put("journal_time_ms", monitor.estimateJournalTimeMillis())));
+    var access = new DispatchAccess(node.getEnvironment(), client);
+    router.addGet(
+        "/events?after",
+        ApiRouter.READERS,
+        request ->
+            access.sendQuery(
+                request,
+                new DispatchRequest.ListEvents(
+                    Optional.of(request.getLongParameter("after", 0, 0, Long.MAX_VALUE)),
+                    DispatchRequest.ListEvents.MAX_LIMIT),
+                DispatchReply.Events.class,
+                ConsoleOverview::formatEvents));
     router.addGet("/day?date", ApiRouter.READERS, this::sendDay);
     router.addPost(
         InstructionRoutes.CONSOLE_CEASE_PATH,
@@ -153,6 +169,7 @@ public final class ConsoleServer {
             .put(
                 "last_period",
                 LondonCalendar.computeDayStartSecond(date.plusDays(1)) / periodSeconds - 1)
+            .put("first_settled_period", node.getSettings().settlementStartSecond() / periodSeconds)
             .put("current_period", currentSecond / periodSeconds));
   }
 

@@ -105,7 +105,10 @@ export class CeaseDialog {
         body: this.#body,
         signal: AbortSignal.timeout(TIMEOUT_MILLIS),
       });
-      this.#followDelivery(await response.json());
+      /** @type {Outcome} */
+      const acceptance = await response.json();
+      this.#followDelivery(acceptance);
+      this.#saveReceipt(acceptance);
       this.#confirmButton.hidden = true;
     } catch (error) {
       const isFinalRefusal = error instanceof ApiError && error.isFinalRefusal;
@@ -120,6 +123,21 @@ export class CeaseDialog {
       );
       this.#confirmButton.textContent = "Retry";
     }
+  }
+
+  /**
+   * An audit fails on an instruction without a receipt, and only this answer has it.
+   * @param {Outcome} acceptance
+   */
+  #saveReceipt(acceptance) {
+    const content = new Blob([`${JSON.stringify(acceptance)}\n`], { type: "application/json" });
+    const link = createElement(
+      "a",
+      { href: URL.createObjectURL(content), download: `${acceptance.instruction_id}.json` },
+      "Download the receipt again",
+    );
+    this.#result.after(createElement("p", {}, link));
+    link.click();
   }
 
   /** @param {Outcome} acceptance */

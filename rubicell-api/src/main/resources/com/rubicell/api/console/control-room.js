@@ -23,6 +23,9 @@ const chart = createPowerChart(getElement("power-chart"));
 /** Journal time, by which a cease is dated, minus this browser's clock. */
 let clockOffsetMillis = 0;
 
+/** @type {number | undefined} */
+let lastEventIndex;
+
 /** @type {string[]} Regions are never removed, so these outlast a loss of quorum. */
 let regionIds = [];
 
@@ -118,8 +121,32 @@ async function refreshOverview(signal) {
   );
   renderNodes(status);
   renderLatency(status.latency);
-  renderSchedule(status);
-  await refreshOutcomes(status.outcomes, journalMillis, signal);
+  const missed = await fetchMissedEvents(status, signal);
+  renderSchedule({ ...status, notices: status.notices.concat(missed.notices) });
+  await refreshOutcomes(status.outcomes.concat(missed.outcomes), journalMillis, signal);
+}
+
+/**
+ * Returns the events between the previous sample and this one, newest first.
+ * @param {EventPage} sample
+ * @param {AbortSignal} signal
+ * @returns {Promise<EventPage>}
+ */
+async function fetchMissedEvents({ event_range: range }, signal) {
+  const firstIndex = range?.[0] ?? 0;
+  /** @type {EventPage} */
+  const page =
+    lastEventIndex !== undefined && lastEventIndex < firstIndex
+      ? await fetchJson(`/events?after=${lastEventIndex}`, signal)
+      : { outcomes: [], notices: [] };
+  if (page.event_range && page.event_range[1] < firstIndex) {
+    stopWatchingRefusals();
+  }
+  lastEventIndex = range?.[1] ?? lastEventIndex;
+  return {
+    outcomes: page.outcomes.filter(({ index }) => index < firstIndex),
+    notices: page.notices.filter(({ index }) => index < firstIndex),
+  };
 }
 
 /** @param {RegionStatus[]} regions @param {LatencyBucket[]} latency */

@@ -70,7 +70,9 @@ export function renderDayTotals(day, summaries) {
   const countedReadings = sumValues(latest, (summary) => summary.readings_counted);
   const expectedReadings = sumValues(latest, (summary) => summary.readings_expected);
   const incompleteCount = latest.filter(isIncomplete).length;
-  const endedCount = Math.min(day.current_period, day.last_period + 1) - day.first_period;
+  const endedCount =
+    Math.min(day.current_period, day.last_period + 1) -
+    Math.max(day.first_period, day.first_settled_period);
   const missingCount = endedCount - latest.length;
   updateChildren(container, [
     createMetric(

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
@@ -64,6 +65,22 @@ class EnrolmentChangeTest {
     KnownIssue.expectFailure(
         "a moved battery misses a booking's start",
         () -> assertEquals(5_000, fixture.sumPowerWatts("north-0")));
+  }
+
+  @Test
+  void importSkipsAnEqualRowUntilItsBatterysRetirementTakesEffect() {
+    var rows = List.of(new FleetImportPart.Row("north-0", "north", DispatchFixture.RATING));
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-0")));
+
+    assertEquals(new DispatchReply.Imported(1, 0, 0, 0), fixture.importRows(rows, true));
+    assertInstanceOf(
+        DispatchReply.Rejected.class,
+        fixture.importRows(
+            List.of(new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING)), true));
+    fixture.runForMillis(DispatchFixture.PERIOD_SECONDS * 1000L);
+    assertInstanceOf(DispatchReply.Rejected.class, fixture.importRows(rows, true));
   }
 
   private void changeRating(String batteryId, BatteryRating rating) {

@@ -67,7 +67,9 @@ public final class StagedImport {
     }
     Battery battery = fleet.getBattery(index);
     if (battery.plannedRegionIndex() == Battery.NO_REGION) {
-      return Optional.of("the battery is retired, and an id is never reused");
+      return !battery.retired() && matchesBattery(fleet, index, battery.regionIndex(), row)
+          ? Optional.empty()
+          : Optional.of("the battery is retired, and an id is never reused");
     }
     int reserveWattHours = row.reserveWattHours().orElse(fleet.getReserveWattHours(index));
     if (reserveWattHours > row.rating().capacityWattHours()) {
@@ -79,10 +81,7 @@ public final class StagedImport {
     }
     String regionId = fleet.getRegion(battery.plannedRegionIndex()).getRegionId();
     BatteryRating rating = battery.rating();
-    if (allowChanges
-        || (regionId.equals(row.regionId())
-            && rating.equals(row.rating())
-            && !changesReserve(fleet, index, row))) {
+    if (allowChanges || matchesBattery(fleet, index, battery.plannedRegionIndex(), row)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -99,6 +98,12 @@ public final class StagedImport {
             + " and hub_id '"
             + rating.hubId()
             + "', and this import allows no changes");
+  }
+
+  private static boolean matchesBattery(Fleet fleet, int index, int regionIndex, Row row) {
+    return fleet.getRegion(regionIndex).getRegionId().equals(row.regionId())
+        && fleet.getBattery(index).rating().equals(row.rating())
+        && !changesReserve(fleet, index, row);
   }
 
   /**

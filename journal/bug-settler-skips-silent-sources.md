@@ -27,6 +27,4 @@ settler have been down since its start.
 in the suite.
 The test's final form was not run against the old code.
 
-An empty mount point still confirms an empty history to a settler whose disk is empty. The expected failure
-`ArchiveErrorTest.doesNotConfirmAnEmptyHistoryFromAnEmptyMountPoint` shows that confirmation. The incomplete listing that
-follows from it was not reproduced on a cluster.
+An empty mount point also [confirmed an empty history](bug-unmounted-archive.md).

@@ -285,7 +285,8 @@ public final class Settler {
     int journalCount = 1 + context.getSettings().meteringShardCount();
     try (var feed = new EntryFeed(environment, subscriber);
         var session = new ReplaySession(store, feed, publisher, journalWriter, publicationDelays)) {
-      var listener = restrictions.createListener(session.getLastSealNumber());
+      var listener =
+          restrictions.createListener(session.getLastSealNumber()).andThen(store::recordEntry);
       if (store.isCaughtUp()) {
         session.runSession(journalCount, listener, replayLoop::clearFailure);
       } else {

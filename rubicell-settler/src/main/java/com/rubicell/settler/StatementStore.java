@@ -4,14 +4,18 @@ import com.rubicell.attestation.Attestation;
 import com.rubicell.attestation.ConsistencyProof;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.SignedCheckpoint;
+import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.BundleListing.Document;
 import com.rubicell.model.statement.BundleListing.FileReference;
 import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settler.archive.Catalog;
@@ -30,6 +34,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Resolves a settler's files for the replay and for queries. Thread-safe. */
@@ -40,6 +46,7 @@ final class StatementStore implements PublishedContent {
   private final int replayThreadCount;
   private final StoreSettlement settlement;
   private final ReproducedFiles reproducedFiles;
+  private final Set<StatementDigest> missingStatements = ConcurrentHashMap.newKeySet();
   private volatile boolean isCaughtUp;
 
   StatementStore(Path directory, Catalog catalog, FileCache cache, int replayThreadCount) {
@@ -81,6 +88,24 @@ final class StatementStore implements PublishedContent {
   public StatementPage listStatements(long fromPeriod, long toPeriod) throws IOException {
     requireCaughtUp();
     return catalog.listStatements(fromPeriod, toPeriod);
+  }
+
+  /** Records a committed entry of any journal, which the replay may not have reached. */
+  void recordEntry(Entry entry) {
+    if (entry.header().journalId() == JournalIds.DISPATCH
+        && entry.header().type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
+      missingStatements.add(RecordCodec.of(StatementDigest.class).decode(entry.payload()));
+    }
+  }
+
+  /** Peers' probes call this too, which keeps the set small. */
+  @Override
+  public List<StatementDigest> listMissingStatements(long fromPeriod, long toPeriod) {
+    missingStatements.removeIf(
+        digest -> catalog.hasStatement(digest.sealNumber(), digest.period()));
+    return missingStatements.stream()
+        .filter(digest -> digest.period() >= fromPeriod && digest.period() <= toPeriod)
+        .toList();
   }
 
   @Override

@@ -3,7 +3,9 @@ package com.rubicell.consensus.storage;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import java.util.Arrays;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the frames of one segment sequentially, with blocking calls. */
@@ -53,6 +55,29 @@ final class SegmentCursor {
       offset += SegmentFormat.computeFrameBytes(header);
     }
     return header != null;
+  }
+
+  /**
+   * Reads to the end of the segment, and returns the offset of each frame with an intact header, by
+   * entry index. It searches past damage byte by byte.
+   */
+  NavigableMap<Long, Long> findRemainingFrames(long sizeBytes) {
+    var offsetByIndex = new TreeMap<Long, Long>();
+    long lastOffset = sizeBytes - SegmentFormat.FRAME_PREFIX_BYTES;
+    while (offset <= lastOffset) {
+      byte[] prefix = readBytes(offset, SegmentFormat.FRAME_PREFIX_BYTES);
+      if (ChecksummedCodec.wrapLittleEndian(prefix).getInt() == EntryHeader.FORMAT_VERSION
+          && SegmentFormat.isHeaderIntact(prefix)) {
+        EntryHeader header = EntryHeader.decode(prefix, 0);
+        if (offsetByIndex.ceilingKey(header.index()) == null) {
+          offsetByIndex.put(header.index(), offset);
+        }
+        offset += SegmentFormat.computeFrameBytes(header);
+      } else {
+        offset++;
+      }
+    }
+    return offsetByIndex;
   }
 
   private static @Nullable EntryHeader decodeHeader(byte[] prefix, long expectedIndex) {

@@ -2,8 +2,10 @@ package com.rubicell.consensus.storage;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.disk.Disk;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The log of a stopped replica, read with blocking calls. Nothing on its disk is modified. */
 public final class StoredLog {
@@ -11,8 +13,11 @@ public final class StoredLog {
   private final NavigableSet<Long> segments;
   private final SegmentReader reader;
   private final LogTail tail;
+  private final Disk disk;
+  private final Map<Long, Map<Long, Long>> frameOffsetsBySegment = new TreeMap<>();
 
   private StoredLog(Disk disk, ReplicaMetadata metadata) {
+    this.disk = disk;
     this.metadata = metadata;
     segments = SegmentFormat.FILE_NAME.listIndexes(disk);
     reader = new SegmentReader(disk::read);
@@ -48,6 +53,21 @@ public final class StoredLog {
         .filter(segmentIndex -> segmentIndex >= metadata.anchor().firstIndex())
         .flatMap(
             segmentIndex ->
-                reader.readEntries(segmentIndex, index, index, 1).entries().stream().findFirst());
+                reader.readEntries(segmentIndex, index, index, 1).entries().stream()
+                    .findFirst()
+                    .or(() -> searchDamagedSegment(segmentIndex, index)));
+  }
+
+  /** A damaged header hides the offsets of all later frames from a sequential read. */
+  private Optional<Entry> searchDamagedSegment(long segmentIndex, long index) {
+    Map<Long, Long> offsetByIndex =
+        frameOffsetsBySegment.computeIfAbsent(
+            segmentIndex,
+            _ ->
+                new SegmentCursor(disk::read, segmentIndex, 0)
+                    .findRemainingFrames(
+                        disk.getSize(SegmentFormat.FILE_NAME.formatName(segmentIndex))));
+    return Optional.ofNullable(offsetByIndex.get(index))
+        .flatMap(offset -> new SegmentCursor(disk::read, segmentIndex, offset).readEntry(index));
   }
 }

@@ -8,6 +8,7 @@ import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.ExclusionExpiry;
@@ -80,6 +81,7 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
       case BidOfferPrices prices ->
           hasRegions(
               prices.regions().stream().mapToInt(BidOfferPrices.RegionPrices::regionIndex), 0);
+      case CarriedPrices carried -> canApplyEntry(carried.prices(), timeMillis);
       case RulesetEntry _, RulesetWithdrawal _ -> leavesValidRulesets(entry);
       case Instruction instruction -> hasSplitOffsets(instruction.regions());
       case SpanInstruction span ->

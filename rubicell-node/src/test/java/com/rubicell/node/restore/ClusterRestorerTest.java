@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.consensus.storage.SegmentFormat;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
@@ -15,7 +16,10 @@ import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.NodeId;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -107,6 +111,25 @@ class ClusterRestorerTest extends RestoreFixture {
     List<Digest> payloadHashes =
         readLog("dispatch-1").stream().map(entry -> entry.header().payloadHash()).toList();
     assertTrue(payloadHashes.contains(dispatchLog.getLast().header().payloadHash()));
+  }
+
+  @Test
+  void findsTheEntriesAfterADamagedHeader() throws IOException {
+    IntStream.range(0, 4).forEach(_ -> appendReadings(0));
+    writeReplica("dispatch-0", dispatchLog, 2);
+    writeReplica("metering-0-0", shardLog, 4);
+    Path segment =
+        cluster
+            .getDataDirectory(NodeId.parse("metering-0-0"))
+            .resolve("journal/segment-000000000000000001");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[(int) SegmentFormat.computeFrameBytes(shardLog.getFirst().header())] ^= 1;
+    Files.write(segment, bytes);
+
+    RestoreReport report = createRestorer(true).restoreCluster();
+
+    assertEquals(List.of(new Gap(2, 2)), report.journals().get(SHARD).gaps());
+    assertArrayEquals(shardLog.get(3).payload(), readLog("metering-0-1").get(2).payload());
   }
 
   @Test

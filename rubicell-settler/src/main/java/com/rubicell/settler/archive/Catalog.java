@@ -217,6 +217,10 @@ public final class Catalog {
         .flatMap(manifest -> manifest.findStatement(period));
   }
 
+  public synchronized boolean hasStatement(long sealNumber, long period) {
+    return sealNumbersByPeriod.getOrDefault(period, LongList.of()).contains(sealNumber);
+  }
+
   public Optional<StoredFile> findFile(String path) throws IOException {
     Optional<ManifestId> owner = findOwner(path);
     return owner.isEmpty()

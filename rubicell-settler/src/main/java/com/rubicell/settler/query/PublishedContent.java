@@ -1,13 +1,18 @@
 package com.rubicell.settler.query;
 
+import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementPage;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** What one settler has published. Methods may block, and are called from several threads. */
 public interface PublishedContent {
   StatementPage listStatements(long fromPeriod, long toPeriod) throws IOException;
+
+  /** Returns the journaled statements of those periods that this settler has not yet published. */
+  List<StatementDigest> listMissingStatements(long fromPeriod, long toPeriod);
 
   Optional<BundleListing> findBundle(long period, int revision, boolean includesJournals)
       throws IOException;

@@ -67,8 +67,13 @@ public final class QueryServer {
     try {
       Optional<SettlerAnswer.Body> answer =
           switch (query) {
-            case SettlerQuery.ListStatements(long fromPeriod, long toPeriod) ->
-                Optional.of(new SettlerAnswer.Page(content.listStatements(fromPeriod, toPeriod)));
+            case SettlerQuery.ListStatements(long fromPeriod, long toPeriod) -> {
+              // In this order, a statement that is published meanwhile is in one of the lists.
+              var missingStatements = content.listMissingStatements(fromPeriod, toPeriod);
+              yield Optional.of(
+                  new SettlerAnswer.Page(
+                      content.listStatements(fromPeriod, toPeriod), missingStatements));
+            }
             case SettlerQuery.GetBundle(long period, int revision, boolean includesJournals) ->
                 content
                     .findBundle(period, revision, includesJournals)

@@ -1,10 +1,13 @@
 package com.rubicell.settler.query;
 
+import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementPage;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.Since;
+import java.util.List;
 
 /** A settler's response to a {@link SettlerQuery}. */
 @MessageId(401)
@@ -13,8 +16,13 @@ public record SettlerAnswer(long requestId, Body body) implements Message {
   public sealed interface Body
       permits Page, Bundle, Chunk, Proof, NotFound, Unavailable, InProgress {}
 
-  /** Answers {@link SettlerQuery.ListStatements}. */
-  public record Page(StatementPage page) implements Body {}
+  /**
+   * Answers {@link SettlerQuery.ListStatements}.
+   *
+   * @param missingStatements those that the dispatch journal records, and this settler lacks
+   */
+  public record Page(StatementPage page, @Since(3) List<StatementDigest> missingStatements)
+      implements Body {}
 
   /** Answers {@link SettlerQuery.GetBundle}. */
   public record Bundle(BundleListing listing) implements Body {}

@@ -1,5 +1,6 @@
 package com.rubicell.settler.query;
 
+import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Reads published statements and files from the settlers. Construct it on the node thread. Every
@@ -56,15 +58,23 @@ public final class SettlerClient implements FileSource {
 
   /** Returns the first page of the union of what the available settlers have published. */
   public StatementPage listStatements(long fromPeriod, long toPeriod) throws IOException {
+    return mergePages(
+        executeQuery(
+            new SettlerQuery.ListStatements(fromPeriod, toPeriod), SettlerAnswer.Page.class),
+        toPeriod,
+        settlers.size());
+  }
+
+  /** Throws if a statement is journaled, and only a settler that did not answer can have it. */
+  static StatementPage mergePages(List<SettlerAnswer.Page> answers, long toPeriod, int settlerCount)
+      throws IOException {
     var statements =
         new TreeSet<>(
             Comparator.comparingLong(StatementSummary::period)
                 .thenComparingInt(StatementSummary::revision));
     var pending = new LinkedHashSet<StatementPage.PendingCorrection>();
     long lastCompletePeriod = toPeriod;
-    for (SettlerAnswer.Page answer :
-        executeQuery(
-            new SettlerQuery.ListStatements(fromPeriod, toPeriod), SettlerAnswer.Page.class)) {
+    for (SettlerAnswer.Page answer : answers) {
       StatementPage page = answer.page();
       statements.addAll(page.statements());
       pending.addAll(page.pendingCorrections());
@@ -78,6 +88,25 @@ public final class SettlerClient implements FileSource {
                 new StatementPage.PendingCorrection(statement.period(), statement.seal())));
     long lastPeriod = lastCompletePeriod;
     statements.removeIf(statement -> statement.period() > lastPeriod);
+    if (answers.size() < settlerCount) {
+      Set<Map.Entry<Long, Integer>> listedRevisions =
+          statements.stream()
+              .map(statement -> Map.entry(statement.period(), statement.revision()))
+              .collect(Collectors.toSet());
+      for (SettlerAnswer.Page answer : answers) {
+        for (StatementDigest missing : answer.missingStatements()) {
+          if (missing.period() <= lastPeriod
+              && !listedRevisions.contains(Map.entry(missing.period(), missing.revision()))) {
+            throw new IOException(
+                "no available settler has revision "
+                    + missing.revision()
+                    + " of period "
+                    + missing.period()
+                    + " yet");
+          }
+        }
+      }
+    }
     return new StatementPage(List.copyOf(statements), lastPeriod < toPeriod, List.copyOf(pending));
   }
 

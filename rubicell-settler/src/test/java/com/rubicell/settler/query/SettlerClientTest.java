@@ -1,0 +1,49 @@
+package com.rubicell.settler.query;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.rubicell.model.dispatch.StatementDigest;
+import com.rubicell.model.statement.StatementPage;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.protocol.Digest;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SettlerClientTest {
+  private static final SettlerAnswer.Page LAGGING_PAGE =
+      new SettlerAnswer.Page(
+          new StatementPage(List.of(), false, List.of()),
+          List.of(new StatementDigest(5, 0, 1, Digest.ZERO)));
+
+  @Test
+  void refusesAListingFromAMajorityThatLacksAJournaledStatement() {
+    assertThrows(
+        IOException.class,
+        () -> SettlerClient.mergePages(List.of(LAGGING_PAGE, LAGGING_PAGE), 9, 3));
+  }
+
+  @Test
+  void listsIfOneSettlerOfTheMajorityHasTheStatement() throws IOException {
+    var expected =
+        new StatementPage(
+            List.of(
+                new StatementSummary(
+                    5, 0, 1, Digest.ZERO.toHex(), "", "", 1, "0", 0, 0, List.of())),
+            false,
+            List.of());
+
+    assertEquals(
+        expected,
+        SettlerClient.mergePages(
+            List.of(LAGGING_PAGE, new SettlerAnswer.Page(expected, List.of())), 9, 3));
+  }
+
+  @Test
+  void listsWithoutAStatementThatNoSettlerHas() throws IOException {
+    assertEquals(
+        LAGGING_PAGE.page(), SettlerClient.mergePages(Collections.nCopies(3, LAGGING_PAGE), 9, 3));
+  }
+}

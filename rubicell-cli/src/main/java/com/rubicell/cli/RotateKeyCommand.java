@@ -83,8 +83,8 @@ final class RotateKeyCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "%s signs with its new key from seal %s. Before then, copy the settlers' directories to"
-                + " any separate hosts, and give auditors %s.%n",
+            "%s signs with its new key from seal %s. Before then, copy that key and the trust file to"
+                + " separate settler hosts, and give auditors %s.%n",
             settler, firstSeal, cluster.getTrustFile());
     return 0;
   }

@@ -101,11 +101,15 @@ public final class ClusterInitializer {
                     !JournalChanges.hasSameHost(
                         previous.orElse(directory.getTopology()), directory.getTopology(), node))
             .toList();
-    boolean revertsEdit = returnsMajority(directory, movedNodes);
+    boolean revertsEdit =
+        returnsMajority(
+            directory,
+            movedNodes.stream().filter(node -> createdNodes.contains(node.toString())).toList());
     List<NodeId> newNodes = new ArrayList<>();
     for (NodeId node : nodes) {
       boolean isFirstDirectory = createdNodes.add(node.toString());
-      if ((movedNodes.contains(node) && (!revertsEdit || unusedReplicas.contains(node)))
+      if ((movedNodes.contains(node)
+              && (!revertsEdit || isFirstDirectory || unusedReplicas.contains(node)))
           || !hasCredentials(directory, node)) {
         writeNodeDirectory(
             directory,
@@ -114,6 +118,11 @@ public final class ClusterInitializer {
             signingKeys,
             isFirstDirectory || unusedReplicas.contains(node));
         newNodes.add(node);
+      } else if (movedNodes.contains(node)) {
+        // While the node ran elsewhere, this certificate may have been revoked and its key rotated.
+        writeSigningKeys(directory, node, previous, signingKeys);
+        writeCredentials(
+            directory, CertificateAuthority.load(directory.getAuthorityDirectory()), node);
       }
     }
     String trustFile = Files.readString(directory.getTrustFile());
@@ -133,6 +142,16 @@ public final class ClusterInitializer {
         Files.copy(unit, hostDirectory.resolve(UNIT_FILE), StandardCopyOption.REPLACE_EXISTING);
       }
     }
+    // Only an unused shard can be removed, so it is formatted if it is added again.
+    previous.map(Topology::getNodes).orElse(List.of()).stream()
+        .filter(
+            node ->
+                node.role() == NodeRole.METERING
+                    && nodes.stream()
+                        .noneMatch(
+                            other ->
+                                other.role() == NodeRole.METERING && other.shard() == node.shard()))
+        .forEach(node -> createdNodes.remove(node.toString()));
     PrivateFiles.write(createdNodesFile, String.join("\n", createdNodes) + "\n");
     if (directory.isRenewalEnabled()) {
       enableRenewal(directory);
@@ -145,7 +164,7 @@ public final class ClusterInitializer {
    * would end the journal, so the update reverts an edit, and each returning node keeps its
    * directory.
    */
-  private static boolean returnsMajority(ClusterDirectory directory, List<NodeId> movedNodes) {
+  static boolean returnsMajority(ClusterDirectory directory, List<NodeId> movedNodes) {
     ClusterSettings settings = directory.configuration().getSettings();
     List<NodeId> returningReplicas =
         movedNodes.stream()
@@ -175,16 +194,7 @@ public final class ClusterInitializer {
       Files.move(nodeDirectory, parent.resolve(node.toString()));
     }
     Files.createDirectories(nodeDirectory);
-    if (hasSigningKey(node)) {
-      var formerDirectories = new ArrayList<Path>();
-      previous
-          .filter(topology -> topology.contains(node))
-          .map(topology -> directory.getHostDirectory(node).resolveSibling(topology.getHost(node)))
-          .ifPresent(host -> formerDirectories.add(host.resolve(node.toString())));
-      formerDirectories.addAll(directory.listHostFiles("hosts", node.toString()));
-      formerDirectories.addAll(directory.listHostFiles(FORMER_NODES_DIRECTORY, node.toString()));
-      signingKeys.writeKeys(node, formerDirectories);
-    }
+    writeSigningKeys(directory, node, previous, signingKeys);
     boolean sharesFewCores =
         directory.getTopology().isLoopbackOnly() && JvmOptions.isSmallMachine();
     Files.write(
@@ -195,6 +205,24 @@ public final class ClusterInitializer {
           directory.getDataDirectory(node), directory.configuration().getSettings(), node);
     }
     writeCredentials(directory, CertificateAuthority.load(directory.getAuthorityDirectory()), node);
+  }
+
+  private static void writeSigningKeys(
+      ClusterDirectory directory,
+      NodeId node,
+      Optional<Topology> previous,
+      NodeSigningKeys signingKeys)
+      throws IOException {
+    if (hasSigningKey(node)) {
+      var formerDirectories = new ArrayList<Path>();
+      previous
+          .filter(topology -> topology.contains(node))
+          .map(topology -> directory.getHostDirectory(node).resolveSibling(topology.getHost(node)))
+          .ifPresent(host -> formerDirectories.add(host.resolve(node.toString())));
+      formerDirectories.addAll(directory.listHostFiles("hosts", node.toString()));
+      formerDirectories.addAll(directory.listHostFiles(FORMER_NODES_DIRECTORY, node.toString()));
+      signingKeys.writeKeys(node, formerDirectories);
+    }
   }
 
   private static boolean hasCredentials(ClusterDirectory directory, NodeId node) {

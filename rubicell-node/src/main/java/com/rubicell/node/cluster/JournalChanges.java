@@ -46,6 +46,11 @@ public record JournalChanges(List<NodeId> unusedReplicas, List<String> warnings)
               : OptionalInt.of(initialCount);
       if (first.shard() >= shardCount.orElse(Integer.MAX_VALUE)) {
         unusedReplicas.addAll(movedNodes);
+      } else if (current.contains(first)
+          && ClusterInitializer.returnsMajority(directory, movedNodes)) {
+        warnings.add(
+            movedNodes
+                + " return to their former directories. If they have run on other hosts since, run 'rubicell restore'");
       } else if (current.contains(first)) {
         warnings.add(
             movedNodes

@@ -103,8 +103,27 @@ class ClusterInitializerTest {
   }
 
   @Test
-  void keepsTheFormattedDisksOfAShardThatIsAddedAgain() throws IOException {
-    for (String host : List.of("127.0.0.2", "", "127.0.0.2")) {
+  void givesAReturningMajorityNewCertificatesAndItsCurrentKeys() throws Exception {
+    NodeId[] nodes = cluster.getTopology().getNodes().toArray(NodeId[]::new);
+    Path certificateFile = cluster.getNodeDirectory(REPLICA).resolve("certificate.pem");
+    String oldCertificate = Files.readString(certificateFile);
+    moveNodes("127.0.0.2", nodes);
+    cluster.writeTrustFile(getKeyDirectory().addKey(readTrustFile(), 10));
+
+    assignHost(LocalTopology.HOST, nodes);
+    String warning =
+        JournalChanges.computeChanges(cluster, OptionalInt::empty).warnings().getFirst();
+    ClusterInitializer.writeHostFiles(cluster, List.of());
+
+    assertNotEquals(oldCertificate, Files.readString(certificateFile));
+    assertTrue(getKeyDirectory().loadKeys().findSigningKey(10).isPresent());
+    assertFalse(warning.contains("empty disks"), warning);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.2", "127.0.0.3"})
+  void keepsTheFormattedDisksOfAShardThatIsAddedAgain(String secondHost) throws IOException {
+    for (String host : List.of("127.0.0.2", "", secondHost)) {
       moveNodes(host, listAddedReplicas());
     }
 

@@ -12,6 +12,7 @@ import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -107,7 +108,12 @@ class SpanSettlementTest {
   void paysAnIdleFleetNothingForReversalsWithinASecond() throws IOException {
     Consumer<SyntheticJournals> writer = journals -> appendReversals(journals, 10);
 
-    assertEquals(389, settleJournals(Ruleset.createDefault(2, 60), writer).getFirst().netPence());
+    long secondVersionPence =
+        settleJournals(Ruleset.createDefault(2, 60), writer).getFirst().netPence();
+    assertEquals(389, secondVersionPence);
+    KnownIssue.expectFailure(
+        "a cluster that stays on pay-as-instructed/2 pays an idle fleet",
+        () -> assertEquals(0, secondVersionPence));
     assertEquals(0, settleJournals(Ruleset.createDefault(60), writer).getFirst().netPence());
   }
 

@@ -16,4 +16,4 @@ which `BatteryHealthTest.earlyClockUsesUpNoSecond` showed.
 **Cost.** This undoes the protection of the on-time value for those readings. Such a client takes any PUBACK for a success, so the
 alternatives were to block all its batteries for up to 15 hours, or to drop an acknowledged reading.
 
-**Tests.** `EarlyReadingTest`. Its `commitsTheOnTimeReadingAfterAnEarlyOneHasBlockedItsClient` is expected to fail.
+**Tests.** `EarlyReadingTest`. A [later fix](bug-blocking-early-reading-displaced-true-one.md) replaced this one.

@@ -20,3 +20,4 @@ battery is offline in a second for which it also keeps an early value, the one t
 early that [has blocked its client](bug-early-reading-blocked-client.md).
 
 **Tests.** `EarlyReadingTest`, and `BatteryHealthTest.earlyClockUsesUpNoSecond`, which replaces a test that expected the conflict.
+A [later fix](bug-blocking-early-reading-displaced-true-one.md) moved the wait to the shard.

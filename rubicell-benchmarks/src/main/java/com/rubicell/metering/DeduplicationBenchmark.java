@@ -216,7 +216,7 @@ public final class DeduplicationBenchmark implements Callable<Integer> {
         VersionedCodec.of(MeteringStateMachine.Snapshot.class)
             .encode(
                 new MeteringStateMachine.Snapshot(
-                    readings.copyResidentSet().encode(), new byte[0], store.getFiles()))
+                    readings.copyResidentSet().encode(), new byte[0], store.getFiles(), List.of()))
             .length;
     System.gc();
     System.out.printf(

@@ -12,6 +12,7 @@ import com.rubicell.consensus.DiskAssertion;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.reading.ReadingBatch;
@@ -100,6 +101,7 @@ final class EntryFormatter {
     return switch (header.type()) {
       case 0 -> "term_start";
       case DiskAssertion.ENTRY_TYPE -> "disk_assertion";
+      case EarlyReadingChange.ENTRY_TYPE -> "early_reading_change";
       case ReadingBatch.ENTRY_TYPE -> "reading_batch";
       default ->
           DispatchEntryType.findByNumber(header.type())

@@ -86,6 +86,7 @@ final class DeviceConnection extends MqttConnection {
   private int subscribedTopics;
   private int maxCommandBytes;
   private boolean hasOutput;
+  private boolean hasFailed;
   private boolean isTimeScheduled;
   private boolean checksReasonCodes;
   private long inputMillis;
@@ -254,6 +255,7 @@ final class DeviceConnection extends MqttConnection {
   /** Tells the client why, and closes the connection. The device is released in a later task. */
   void terminate(Disconnect reason, String message) {
     if (!isClosed()) {
+      hasFailed = true;
       LOGGER.debug("closing {}: {}", request, message);
       gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_TERMINATED);
       writeControlPacket(
@@ -385,6 +387,10 @@ final class DeviceConnection extends MqttConnection {
 
   @Override
   protected void handleClosed() {
+    if (!hasFailed) {
+      // A client that ends its stream was still there.
+      inputMillis = gateway.getTickMillis();
+    }
     gateway.removeConnection(this);
     if (device != null) {
       if (device.slotHistory != null) {
@@ -396,6 +402,7 @@ final class DeviceConnection extends MqttConnection {
 
   @Override
   public void handleFailure(Throwable cause) {
+    hasFailed = true;
     if (cause instanceof MqttProtocolException violation) {
       terminate(violation.getReason(), String.valueOf(violation.getMessage()));
       return;

@@ -33,12 +33,6 @@ final class MessageResponder {
   /** Paho's default limit on unacknowledged messages. */
   private static final int CLIENT_WINDOW_SIZE = 20;
 
-  /** Twice the interval between live reports. */
-  private static final int MISSED_REPORT_MILLIS = 2000;
-
-  /** A client that sends other packets, but no QoS 1 message for this long, waits for a PUBACK. */
-  private static final int FULL_WINDOW_TIMEOUT_MILLIS = 5000;
-
   /** The most held resends of a hub that do not count against Receive Maximum. */
   private static final int MAX_EXEMPT_RESEND_COUNT = 4096;
 
@@ -53,10 +47,6 @@ final class MessageResponder {
   private @Nullable MqttProtocolException exceededLimit;
   private long lastMessageMillis;
   private boolean hasWithheldWindow;
-  private boolean hasFilledWindow;
-
-  /** Whether the client has exceeded CLIENT_WINDOW_SIZE after its initial burst of resends. */
-  private boolean hasLargeWindow;
 
   MessageResponder(Gateway gateway, DeviceConnection connection) {
     this.gateway = gateway;
@@ -89,8 +79,6 @@ final class MessageResponder {
       return false;
     }
     unansweredPacketIds.add(packetId);
-    hasLargeWindow |=
-        unansweredPacketIds.size() > CLIENT_WINDOW_SIZE && !withheldRejections.isEmpty();
     lastMessageMillis = gateway.getTickMillis();
     return true;
   }
@@ -176,22 +164,6 @@ final class MessageResponder {
     }
   }
 
-  /**
-   * Returns whether a client that accepts no rejection has had to wait for a PUBACK on this
-   * connection. Until MQTT.js has subscribed, its window is one message.
-   */
-  boolean detectFullWindow() {
-    boolean isWaiting =
-        connection.getInputMillis() - lastMessageMillis >= FULL_WINDOW_TIMEOUT_MILLIS
-            || (unansweredPacketIds.size() == 1 && connection.getDevice().findSubscriber() == null);
-    boolean hasStoppedAtWindowSize =
-        !hasLargeWindow
-            && unansweredPacketIds.size() >= CLIENT_WINDOW_SIZE
-            && gateway.getTickMillis() - lastMessageMillis >= MISSED_REPORT_MILLIS;
-    hasFilledWindow |= hasStoppedAtWindowSize || (isWaiting && !withheldRejections.isEmpty());
-    return hasFilledWindow && !connection.checksReasonCodes();
-  }
-
   /** Returns whether withheld PUBACKs have ever filled a library's window on this connection. */
   boolean hasWithheldWindow() {
     return hasWithheldWindow;
@@ -207,23 +179,16 @@ final class MessageResponder {
         || (rejection.code() == PubAck.NOT_AUTHORIZED && connection.isBlockedOnResend());
   }
 
-  /**
-   * A new connection lets Paho send the messages that wait behind a window of withheld ones. Early
-   * readings need none, because they are committed when the window is full.
-   */
+  /** A new connection lets Paho send the messages that wait behind a window of withheld ones. */
   void checkBlocked(long nowMillis) {
     if (withheldRejections.isEmpty() || nowMillis - lastMessageMillis < BLOCKED_TIMEOUT_MILLIS) {
       return;
     }
-    for (Rejection rejection : withheldRejections.values()) {
-      if (!rejection.equals(ReadingSubmitter.EARLY)) {
-        disconnect(
-            new Rejection(
-                rejection.code(),
-                rejection.reason() + "; set Request Problem Information to get this in a PUBACK"));
-        return;
-      }
-    }
+    Rejection rejection = withheldRejections.values().iterator().next();
+    disconnect(
+        new Rejection(
+            rejection.code(),
+            rejection.reason() + "; set Request Problem Information to get this in a PUBACK"));
   }
 
   /** Paho resends its whole queue in order, so resends that stay held would exclude all others. */

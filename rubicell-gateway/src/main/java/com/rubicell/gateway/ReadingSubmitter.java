@@ -61,16 +61,6 @@ final class ReadingSubmitter implements UploadListener {
   /** Two grants of one millisecond also look like a journal time that stands still. */
   private static final int MIN_STANDSTILL_MILLIS = 1000;
 
-  /** A battery with a correct clock has reported a second this long after that second began. */
-  private static final int LIVE_REPORT_DELAY_SECONDS = 3;
-
-  /** Up to this lead, the held messages of a battery fit into Paho's default window of 20. */
-  private static final int MAX_SHORT_LEAD_SECONDS = 15;
-
-  static final Rejection EARLY =
-      new Rejection(
-          PubAck.QUOTA_EXCEEDED,
-          "a reading's second is ahead of the cluster's time; retry under credit");
   private static final Rejection HOLD_LIMIT_EXCEEDED =
       new Rejection(
           PubAck.QUOTA_EXCEEDED, "the gateway holds too many waiting readings; retry under credit");
@@ -107,7 +97,6 @@ final class ReadingSubmitter implements UploadListener {
   private boolean isResend;
   private boolean isRetry;
   private long oldestSecond;
-  private long newestSecond;
   private long journalSecond;
 
   ReadingSubmitter(Gateway gateway) {
@@ -125,7 +114,6 @@ final class ReadingSubmitter implements UploadListener {
     held = null;
     attachedSlots.clear();
     oldestSecond = Long.MAX_VALUE;
-    newestSecond = Long.MIN_VALUE;
     journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     readings.clear();
     slotByRow.clear();
@@ -179,7 +167,6 @@ final class ReadingSubmitter implements UploadListener {
     readings.addReading(enrolment.batteryIndex(), second, energyJoules, instructionIndex);
     slotByRow.add(slot);
     oldestSecond = Math.min(oldestSecond, second);
-    newestSecond = Math.max(newestSecond, second);
     if (isLive && session != null) {
       gateway.clocks.recordReading(getSource(), session, second, journalSecond);
     }
@@ -275,7 +262,7 @@ final class ReadingSubmitter implements UploadListener {
         gateway.credits.postponeCredit(message.connection, gateway.getTickMillis());
       }
     } else if (message.bindSlot(slotByRow.getInt(row), findBatteryId(slotByRow.getInt(row)))) {
-      message.timeoutRejection = reason == ReadingDeferral.EARLY ? EARLY : UNDECIDED;
+      message.timeoutRejection = UNDECIDED;
       message.readings.addReading(
           slotByRow.getInt(row),
           readings.getSecond(row),
@@ -381,14 +368,8 @@ final class ReadingSubmitter implements UploadListener {
   private void scheduleRetry(HeldMessage message) {
     int readingCount = message.readings.getReadingCount();
     Rejection rejection = Objects.requireNonNull(message.timeoutRejection);
-    // MQTT.js would wait for the timeout of each resend in turn before it subscribes.
-    boolean skipsHold =
-        rejection.equals(EARLY)
-            && hasLongLead()
-            && message.connection.checksReasonCodes()
-            && message.connection.getDevice().findSubscriber() == null;
     if (!message.isOverdue
-        && (skipsHold || gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS)
+        && gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS
         && !isCutOff()) {
       if (message.packetId == NO_PACKET_ID
           || message.connection.responder.acceptsRejection(rejection)) {
@@ -413,29 +394,17 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   /**
-   * Returns the last second whose reading may be journaled. The first committed value of a second
-   * stands, so one from a clock that was ahead must wait until the on-time value has arrived.
-   * Either of the cluster's clocks may be behind, and both are while journal time stands still. A
-   * client that is blocked by the wait, and accepts no rejection, needs the commit at once.
+   * Returns the last second whose reading is not early. A live one may come from a clock that is a
+   * fraction of a second ahead. Either of the cluster's clocks may be behind, and both are while
+   * journal time stands still.
    */
   private long computeLastDueSecond() {
     if (!gateway.delivery.isJournalTimeAdvancing()
         && gateway.getTickMillis() - journalTimeAdvancedMillis >= MIN_STANDSTILL_MILLIS) {
       return Long.MAX_VALUE;
     }
-    if (hasLongLead() && getSource().responder.detectFullWindow()) {
-      return Long.MAX_VALUE;
-    }
-    return getCurrentSecond() - (isLive && !isResend ? 0 : LIVE_REPORT_DELAY_SECONDS);
-  }
-
-  private boolean hasLongLead() {
-    return newestSecond > journalSecond
-        && newestSecond > getCurrentSecond() + MAX_SHORT_LEAD_SECONDS;
-  }
-
-  private long getCurrentSecond() {
-    return Math.max(journalSecond, gateway.getWallClockMillis() / 1000);
+    return Math.max(journalSecond, gateway.getWallClockMillis() / 1000)
+        - (isLive && !isResend ? 0 : 1);
   }
 
   private void abandonReadings(HeldMessage message, Rejection rejection) {

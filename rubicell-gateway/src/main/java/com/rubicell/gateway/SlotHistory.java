@@ -33,8 +33,8 @@ final class SlotHistory {
   /** Repeats a table for the gateways that have missed or lost it. */
   private static final int PUBLISH_INTERVAL_MILLIS = 10_000;
 
-  /** A concurrent connection repeats its table within this time. */
-  private static final int SUCCESSOR_TIMEOUT_MILLIS = 20_000;
+  /** Within this time even an idle connection sends a PINGREQ, and its table is repeated. */
+  private static final int SUCCESSOR_TIMEOUT_MILLIS = 80_000;
 
   private final Gateway gateway;
   private final DeviceConnection connection;

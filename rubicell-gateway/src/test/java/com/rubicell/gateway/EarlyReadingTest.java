@@ -2,14 +2,23 @@ package com.rubicell.gateway;
 
 import static com.rubicell.gateway.JsonClient.formatReading;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.fail;
 
+import com.rubicell.consensus.EntryListener;
+import com.rubicell.consensus.JournalSubscriber;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.KnownIssue;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A reading from a clock that is ahead must neither displace the true one nor be lost. */
 class EarlyReadingTest {
@@ -17,20 +26,37 @@ class EarlyReadingTest {
   private final long second = fixture.getSecond() + 12;
 
   @ParameterizedTest
-  @ValueSource(strings = {"report", "backlog"})
-  void commitsTheOnTimeReadingOfASecondFirst(String topicKind) {
-    JsonClient beforeReboot = JsonClient.connectPublisher(fixture, "battery:b1");
-    beforeReboot.runSeconds(topicKind.equals("backlog") ? 12 : 0);
+  @CsvSource({"report, 12", "backlog, 0", "report, 42"})
+  void journalsTheOnTimeValueOfASecond(String earlyTopic, int leadSeconds) {
+    reportSecondTwice(earlyTopic, leadSeconds, "report");
+
+    assertEquals(List.of(3000), listJournaledEnergies());
+  }
+
+  @Test
+  void journalsATrueValueThatArrivesAsBacklog() {
+    reportSecondTwice("report", 12, "backlog");
+
+    List<Integer> energies = listJournaledEnergies();
+    assertEquals(1, energies.size());
+    KnownIssue.expectFailure(
+        "an early reading displaces a true value that arrives only as backlog",
+        () -> assertEquals(List.of(3000), energies));
+  }
+
+  private void reportSecondTwice(String earlyTopic, int leadSeconds, String onTimeTopic) {
+    long earlySecond = fixture.getSecond() + 3 + leadSeconds;
+    JsonClient beforeReboot = JsonClient.connectSubscriber(fixture, "battery:b1");
+    beforeReboot.runSeconds(3);
     beforeReboot.sendBytes(
-        beforeReboot.encodePublish("v1/json/" + topicKind, formatReading(0, second, 0)));
-    beforeReboot.runSeconds((int) (second + 1 - fixture.getSecond()));
+        beforeReboot.encodePublish("v1/json/" + earlyTopic, formatReading(0, earlySecond, 0)));
+    beforeReboot.runSeconds(leadSeconds + 1);
     JsonClient afterReboot = JsonClient.connectPublisher(fixture, "battery:b1");
 
-    afterReboot.sendReport(formatReading(0, second, 3000));
+    afterReboot.sendBytes(
+        afterReboot.encodePublish("v1/json/" + onTimeTopic, formatReading(0, earlySecond, 3000)));
 
     afterReboot.expectPacket("PUBACK", 0, "");
-    assertEquals(1, countCommittedReadings());
-    assertEquals(0, fixture.gateway.getUploader().getStatistics().duplicateCount());
   }
 
   @Test
@@ -42,19 +68,8 @@ class EarlyReadingTest {
       battery.runSeconds(1);
     }
 
-    battery.runSeconds(16);
     assertEquals(Collections.nCopies(40, 0), battery.takeReasonCodes());
-    assertEquals(40, countCommittedReadings());
-  }
-
-  @Test
-  void tellsAClientThatReadsReasonCodesToKeepAnEarlyReading() {
-    JsonClient battery = JsonClient.connectReasonCodeReader(fixture, "battery:b1");
-
-    battery.sendReport(formatReading(0, second, 3000));
-
-    battery.expectPacket("PUBACK", 0x97, "ahead");
-    assertEquals(0, countCommittedReadings());
+    assertEquals(Collections.nCopies(40, 3000), listJournaledEnergies());
   }
 
   @Test
@@ -68,73 +83,64 @@ class EarlyReadingTest {
   }
 
   @Test
-  void holdsNoReadingThatIsAheadOnlyOfAJournalTimeThatIsBehind() {
-    fixture.getEnvironment(GatewayFixture.GATEWAY).setWallClockOffsetMillis(600_000);
+  void keepsTheFirstValueIfOnlyJournalTimeIsBehind() {
+    fixture.getEnvironment(GatewayFixture.GATEWAY).setWallClockOffsetMillis(20_000);
     JsonClient battery = JsonClient.connectPublisher(fixture, "battery:b1");
-
-    battery.sendReport(formatReading(0, fixture.getSecond() + 599, 3000));
-
+    battery.sendReport(formatReading(0, second, 3000));
     battery.runSeconds(1);
     assertEquals(List.of(0), battery.takeReasonCodes());
-  }
+    battery.runSeconds(13);
 
-  @Test
-  void commitsReadingsWithALongLeadOnlyOnceTheyFillPahosWindow() {
-    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
-    for (int offset = 0; offset < 20; offset++) {
-      assertEquals(0, countCommittedReadings());
-      battery.sendReport(formatReading(0, second + 3600 + offset, 3000));
-      battery.runSeconds(1);
-    }
+    battery.sendReport(formatReading(0, second, 1));
 
-    battery.runSeconds(3);
-    assertEquals(Collections.nCopies(20, 0), battery.takeReasonCodes());
-    assertEquals(20, countCommittedReadings());
+    assertEquals(List.of(3000), listJournaledEnergies());
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commitsAReadingWithALongLeadIfItsClientWaitsForThePuback(boolean isSubscribed) {
-    JsonClient battery = JsonClient.connectPublisher(fixture, "battery:b1");
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void acknowledgesAReadingWithALongLeadAtOnce(boolean readsReasonCodes, boolean isSubscribed) {
+    var battery = new JsonClient(fixture, Optional.empty());
+    battery.sendConnect("battery:b1", readsReasonCodes);
+    battery.expectPacket("CONNACK", 0, "");
     if (isSubscribed) {
       battery.sendSubscribe();
     }
 
     battery.resendMessage("report", formatReading(0, second + 3600, 3000));
 
-    battery.runSeconds(8);
+    battery.runSeconds(1);
     assertEquals(List.of(0), battery.takeReasonCodes());
-    assertEquals(1, countCommittedReadings());
   }
 
-  @Test
-  void returnsAResendWithALongLeadAtOnceToAnUnsubscribedReaderOfReasonCodes() {
-    var battery = new JsonClient(fixture, Optional.empty());
-    battery.sendConnect("battery:b1", /* readsReasonCodes= */ true);
-    battery.expectPacket("CONNACK", 0, "");
+  /** Lets battery b2 report for 80 s, and returns the values of b1 in the reading batches. */
+  private List<Integer> listJournaledEnergies() {
+    List<Integer> energies = new ArrayList<>();
+    var listener =
+        new EntryListener() {
+          @Override
+          public void handleEntry(Entry entry) {
+            var batch = new ReadingBatch();
+            batch.decode(entry.payload(), fixture.settings.periodSeconds());
+            for (int row = 0; row < batch.getReadingCount(); row++) {
+              if (batch.getBatteryIndexes()[row] == 0) {
+                energies.add(batch.getEnergyJoules()[row]);
+              }
+            }
+          }
 
-    battery.resendMessage("report", formatReading(0, second + 3600, 3000));
-
-    battery.runSeconds(1);
-    assertEquals(List.of(0x97), battery.takeReasonCodes());
-  }
-
-  @Test
-  void commitsTheOnTimeReadingAfterAnEarlyOneHasBlockedItsClient() {
-    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
-    battery.sendReport(formatReading(0, second + 30, 0));
-    battery.runSeconds((int) (second + 31 - fixture.getSecond()));
-    long initialCount = countCommittedReadings();
-
-    battery.sendReport(formatReading(0, second + 30, 3000));
-
-    battery.runSeconds(1);
-    KnownIssue.expectFailure(
-        "an early reading that blocks its client is committed, and displaces the on-time value",
-        () -> assertEquals(List.of(0L, 1L), List.of(initialCount, countCommittedReadings())));
-  }
-
-  private long countCommittedReadings() {
-    return fixture.gateway.getUploader().getStatistics().committedCount();
+          @Override
+          public void handleDeletedPrefix(long firstAvailableIndex) {
+            fail("the journal starts at index " + firstAvailableIndex);
+          }
+        };
+    new JournalSubscriber(fixture.simulation.startNode(NodeId.parse("settler-0")), fixture.settings)
+        .subscribe(JournalIds.forShard(0), 1, Set.of(ReadingBatch.ENTRY_TYPE), listener);
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
+    hub.sendAttachments("b2");
+    for (int count = 0; count < 80; count++) {
+      hub.runSeconds(1);
+      hub.sendReport(formatReading(0, fixture.getSecond() - 1, 1));
+    }
+    return energies;
   }
 }

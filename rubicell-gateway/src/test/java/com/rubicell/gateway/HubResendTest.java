@@ -294,10 +294,25 @@ class HubResendTest {
     runConnection("b5", "b6");
 
     JsonClient hub = reconnectHub("b2", "b3");
-    hub.runSeconds(25);
+    hub.runSeconds(85);
     assertEquals(List.of(), hub.takeReasonCodes());
     hub.disconnect();
     assertResendIsWithheld("b2", "b3");
+  }
+
+  @Test
+  void takesTheEndOfAnIdleConnectionAsProofThatItWasConcurrent() {
+    fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
+    JsonClient first = connectHub();
+    attachBatteries(first, "b2", "b3");
+    gateway = fixture.startSecondGateway();
+    attachBatteries(connectHub(), "b5", "b6");
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    first.closeStream();
+
+    gateway = fixture.gateway;
+    reconnectHub("b2", "b3").expectPacket("PUBACK", 0, "");
   }
 
   @Test

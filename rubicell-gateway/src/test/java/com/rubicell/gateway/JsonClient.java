@@ -167,6 +167,11 @@ final class JsonClient {
     }
   }
 
+  void closeStream() {
+    var _ = gatewayChannel.close();
+    gatewayChannel.runPendingTasks();
+  }
+
   void disconnect() {
     sendPacket(MqttMessageBuilders.disconnect().build());
     gatewayChannel.runPendingTasks();

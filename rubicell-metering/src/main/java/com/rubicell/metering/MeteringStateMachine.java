@@ -25,12 +25,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MeteringStateMachine implements StateMachine {
   /** The encoded {@link ReadingSet} and {@link PeriodIndex}, and the paged-out intervals. */
-  public record Snapshot(byte[] readings, byte[] periods, @Since(2) List<IntervalFile> files) {}
+  public record Snapshot(
+      byte[] readings,
+      byte[] periods,
+      @Since(2) List<IntervalFile> files,
+      @Since(3) List<EarlyReading> earlyReadings) {}
 
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final int periodSeconds;
   private final ReadingBatch batch = new ReadingBatch();
+  private final EarlyReadingSet earlyReadings = new EarlyReadingSet();
   private final IntervalStore store;
   private final CommittedReadings committedReadings;
   private PeriodIndex periodIndex = new PeriodIndex();
@@ -103,6 +108,8 @@ public final class MeteringStateMachine implements StateMachine {
         committedReadings.addReading(
             batch.getBatteryIndexes()[row], periodStartSecond + batch.getSecondOffsets()[row]);
       }
+    } else if (header.type() == EarlyReadingChange.ENTRY_TYPE) {
+      earlyReadings.applyChange(EarlyReadingChange.decode(entry.payload()));
     }
     periodIndex.addHeader(header);
     lastAppliedHeader = header;
@@ -122,6 +129,7 @@ public final class MeteringStateMachine implements StateMachine {
         new ShardLeader(
             environment,
             journal,
+            earlyReadings,
             periodSeconds,
             store,
             committedReadings.copyResidentSet(),
@@ -141,8 +149,10 @@ public final class MeteringStateMachine implements StateMachine {
     ReadingSet readings = committedReadings.copyResidentSet();
     List<IntervalFile> files = store.getFiles();
     byte[] periods = periodIndex.encode();
+    List<EarlyReading> early = earlyReadings.captureSnapshot();
     return () ->
-        VersionedCodec.of(Snapshot.class).encode(new Snapshot(readings.encode(), periods, files));
+        VersionedCodec.of(Snapshot.class)
+            .encode(new Snapshot(readings.encode(), periods, files, early));
   }
 
   @Override
@@ -150,6 +160,7 @@ public final class MeteringStateMachine implements StateMachine {
     Snapshot snapshot = VersionedCodec.of(Snapshot.class).decode(snapshotBytes);
     committedReadings.restoreState(lastHeader.timeMillis(), ReadingSet.decode(snapshot.readings()));
     store.restoreFiles(snapshot.files());
+    earlyReadings.restoreSnapshot(snapshot.earlyReadings());
     periodIndex = PeriodIndex.decode(snapshot.periods());
     lastAppliedHeader = lastHeader;
   }
@@ -172,10 +183,19 @@ public final class MeteringStateMachine implements StateMachine {
 
   /**
    * Any applied entry is a safe cut. Confirming the leadership also keeps a deposed leader from
-   * answering with an old one, which would move punctual readings into a correction.
+   * answering with an old one, which would move punctual readings into a correction. So would a cut
+   * before the early readings of its periods are in batches. The request is repeated until it is
+   * answered.
    */
   private void handleCutRequest(NodeId source, CutRequest request) {
-    journal.confirmCommitIndex(_ -> sendCut(source, request));
+    journal.confirmCommitIndex(
+        _ -> {
+          if (!earlyReadings.hasReadingBefore(request.endSecond())) {
+            sendCut(source, request);
+          } else if (leader != null) {
+            leader.releaseEarlyReadings(request.endSecond());
+          }
+        });
   }
 
   private void sendCut(NodeId destination, CutRequest request) {

@@ -56,13 +56,14 @@ public final class ReadingColumns {
     return instructionIndexes[row];
   }
 
-  ReadingUpload createUpload(long uploadId, boolean backlog) {
+  ReadingUpload createUpload(long uploadId, boolean backlog, long[] earlyRows) {
     return new ReadingUpload(
         uploadId,
         backlog,
         Arrays.copyOf(batteryIndexes, readingCount),
         Arrays.copyOf(seconds, readingCount),
         Arrays.copyOf(energies, readingCount),
-        Arrays.copyOf(instructionIndexes, readingCount));
+        Arrays.copyOf(instructionIndexes, readingCount),
+        earlyRows);
   }
 }

@@ -4,8 +4,6 @@ package com.rubicell.metering;
 public enum ReadingDeferral {
   /** It looks invalid, but only by a rating or a clock that may be out of date. */
   UNDECIDED,
-  /** It is valid, but the on-time reading of its second may still arrive. */
-  EARLY,
   /** Its shard's queue is full, or the shard has stopped committing. */
   SHARD_UNAVAILABLE
 }

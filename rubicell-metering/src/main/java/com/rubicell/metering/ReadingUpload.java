@@ -5,6 +5,7 @@ import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.Since;
 
 /**
  * Validated readings of one shard, from a gateway to the shard's leader. Sending it again is
@@ -12,6 +13,7 @@ import com.rubicell.protocol.MessageId;
  *
  * @param uploadId unique across the gateway's restarts, so that a delayed answer to an earlier
  *     process acknowledges nothing
+ * @param earlyRows the words of a bit set of the rows that are an {@link EarlyReading}
  */
 @MessageId(303)
 public record ReadingUpload(
@@ -20,7 +22,8 @@ public record ReadingUpload(
     int[] batteryIndexes,
     long[] seconds,
     int[] energyJoules,
-    long[] instructionIndexes)
+    long[] instructionIndexes,
+    @Since(3) long[] earlyRows)
     implements Message {
   static final int MAX_READING_COUNT = 16_384;
 
@@ -43,20 +46,27 @@ public record ReadingUpload(
               + instructionIndexes.length);
     }
     for (int row = 0; row < readingCount; row++) {
-      if ((batteryIndexes[row] | seconds[row] | instructionIndexes[row]) < 0
-          || batteryIndexes[row] >= ReadingBatch.MAX_BATTERY_COUNT
-          || seconds[row] > ReadingKeys.MAX_SECOND) {
-        throw new IllegalArgumentException(
-            "row "
-                + row
-                + " is out of range: batteryIndex="
-                + batteryIndexes[row]
-                + ", second="
-                + seconds[row]
-                + ", instructionIndex="
-                + instructionIndexes[row]);
-      }
+      checkRanges(batteryIndexes[row], seconds[row], instructionIndexes[row]);
     }
+  }
+
+  static void checkRanges(int batteryIndex, long second, long instructionIndex) {
+    if ((batteryIndex | second | instructionIndex) < 0
+        || batteryIndex >= ReadingBatch.MAX_BATTERY_COUNT
+        || second > ReadingKeys.MAX_SECOND) {
+      throw new IllegalArgumentException(
+          "a reading is out of range: batteryIndex="
+              + batteryIndex
+              + ", second="
+              + second
+              + ", instructionIndex="
+              + instructionIndex);
+    }
+  }
+
+  EarlyReading createEarlyReading(int row) {
+    return new EarlyReading(
+        batteryIndexes[row], seconds[row], energyJoules[row], instructionIndexes[row]);
   }
 
   int getReadingCount() {

@@ -76,7 +76,7 @@ public final class ReadingUploader {
    * under {@code token}.
    *
    * @param defersOnStall whether a reading of a stalled shard is deferred instead of queued
-   * @param lastDueSecond a valid reading of a later second is deferred
+   * @param lastDueSecond a valid reading of a later second is an {@link EarlyReading}
    */
   public void submitReadings(
       long token,
@@ -101,13 +101,10 @@ public final class ReadingUploader {
       if (refusal == null) {
         listener.handleReadingValid(row);
         UploadQueue queue = getQueue(batteryIndex, backlog);
-        if (readings.getSecond(row) > lastDueSecond) {
-          deferReading(slot, row, ReadingDeferral.EARLY);
-        } else if (queue.getReadingCount() >= MAX_QUEUED_READINGS
-            || (defersOnStall && isStalled(queue))) {
+        if (queue.getReadingCount() >= MAX_QUEUED_READINGS || (defersOnStall && isStalled(queue))) {
           deferReading(slot, row, ReadingDeferral.SHARD_UNAVAILABLE);
         } else {
-          queue.addReading(readings, row, slot);
+          queue.addReading(readings, row, slot, readings.getSecond(row) > lastDueSecond);
         }
       } else if (validator.isFinal(refusal, readings.getSecond(row))) {
         refusedCount++;

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** Checks a reading against its battery's enrolment and against journal time. */
 final class ReadingValidator {
   /**
-   * An early reading is deferred until its second has passed. The bound covers clocks that are set
-   * to local time, which is at most 14 hours from UTC.
+   * An early reading waits in its shard until its second has passed. The bound covers clocks that
+   * are set to local time, which is at most 14 hours from UTC.
    */
   static final long MAX_LEAD_SECONDS = TimeUnit.HOURS.toSeconds(15);
 

@@ -2,6 +2,7 @@ package com.rubicell.metering;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Cancellable;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * because a later leader may discard this term's tail. An upload is answered only when everything
  * accepted up to and including it is committed, so a duplicate is never acknowledged before its
  * original.
+ *
+ * <p>An {@link EarlyReading} is committed to the {@link EarlyReadingSet} instead. The leader later
+ * uploads it to itself, and so drops it as a duplicate if a live value has arrived. Backlog may be
+ * an altered copy, so it never replaces one.
  */
 final class ShardLeader {
   /** A longer delay gives denser battery indexes, and so fewer bytes for each reading. */
@@ -50,9 +56,13 @@ final class ShardLeader {
   /** Backlog is rejected beyond this many uncommitted readings, which bounds a live one's wait. */
   static final int MAX_UNCOMMITTED_FOR_BACKLOG = 1 << 20;
 
+  /** An early reading waits this long after its second, unless its period closes first. */
+  private static final int EARLY_READING_DELAY_SECONDS = 60;
+
   private record Response(NodeId gateway, UploadCommitted message) {}
 
-  private record AppendedBatch(long lastIndex, long[] readingKeys, List<Response> responses) {}
+  private record AppendedBatch(
+      long lastIndex, long[] readingKeys, int earlyReadingCount, List<Response> responses) {}
 
   private record UploadKey(NodeId gateway, long uploadId) {}
 
@@ -71,12 +81,17 @@ final class ShardLeader {
   private final Queue<AppendedBatch> appendedBatches = new ArrayDeque<>();
   private final LongArrayList openKeys = new LongArrayList();
   private final Set<UploadKey> uploadsInSearch = new HashSet<>();
+  private final EarlyReadingSet earlyReadings;
+  private final List<EarlyReading> openEarlyReadings = new ArrayList<>();
+  private final List<EarlyReading> openRemovals = new ArrayList<>();
   private ReadingSet acceptedReadings;
 
   /** Whether a page-out has reset {@code acceptedReadings} to the committed readings. */
   private boolean lacksUncommittedReadings;
 
   private long pageOutIndex;
+  private long lastRemovalIndex;
+  private int uncommittedEarlyCount;
   private long uncommittedReadingCount;
   private long appliedIndex;
   private @Nullable Cancellable appendTimer;
@@ -85,12 +100,14 @@ final class ShardLeader {
   ShardLeader(
       Environment environment,
       ReplicatedJournal journal,
+      EarlyReadingSet earlyReadings,
       int periodSeconds,
       IntervalStore store,
       ReadingSet acceptedReadings,
       long appliedIndex) {
     this.environment = environment;
     this.journal = journal;
+    this.earlyReadings = earlyReadings;
     this.periodSeconds = periodSeconds;
     this.startNanos = environment.getMonotonicNanos();
     this.acceptedReadings = acceptedReadings;
@@ -111,11 +128,34 @@ final class ShardLeader {
       environment.send(gateway, new UploadRejected(upload.uploadId(), admission));
       return;
     }
+    acceptUpload(gateway, upload);
+    releaseEarlyReadings(journal.getNextEntryTimeMillis() / 1000 - EARLY_READING_DELAY_SECONDS);
+  }
+
+  /** Moves one upload of early readings before {@code endSecond}, unless a move is uncommitted. */
+  void releaseEarlyReadings(long endSecond) {
+    NodeId self = environment.getNodeId();
+    if (earlyReadings.hasReadingBefore(endSecond)
+        && openRemovals.isEmpty()
+        && lastRemovalIndex <= appliedIndex
+        && uploadsInSearch.stream().noneMatch(key -> key.gateway().equals(self))) {
+      acceptUpload(self, earlyReadings.createUpload(endSecond));
+    }
+  }
+
+  private void acceptUpload(NodeId gateway, ReadingUpload upload) {
     restoreUncommittedReadings();
     var duplicateRows = new BitSet();
+    BitSet earlyRows = BitSet.valueOf(upload.earlyRows());
     var pagedRows = new IntArrayList();
     for (int row : upload.listRowsInProcessingOrder()) {
-      if (!acceptedReadings.isResident(upload.batteryIndexes()[row], upload.seconds()[row])) {
+      if (earlyRows.get(row)
+          && earlyReadings.getReadingCount() + uncommittedEarlyCount
+              < EarlyReadingSet.MAX_READING_COUNT) {
+        openEarlyReadings.add(upload.createEarlyReading(row));
+        uncommittedEarlyCount++;
+      } else if (!acceptedReadings.isResident(
+          upload.batteryIndexes()[row], upload.seconds()[row])) {
         pagedRows.add(row);
       } else if (!acceptReading(upload, row)) {
         duplicateRows.set(row);
@@ -176,13 +216,14 @@ final class ShardLeader {
         search.keys(),
         afterIndex,
         result -> {
-          if (uploadsInSearch.remove(uploadKey)) {
-            result.ifPresentOrElse(
-                foundPositions -> finishSearch(search, searchedIndex, foundPositions),
-                () ->
-                    environment.send(
-                        search.gateway(),
-                        new UploadRejected(uploadKey.uploadId(), Admission.OVERLOADED)));
+          if (!uploadsInSearch.remove(uploadKey)) {
+            return;
+          }
+          if (result.isPresent()) {
+            finishSearch(search, searchedIndex, result.get());
+          } else if (!search.gateway().equals(environment.getNodeId())) {
+            environment.send(
+                search.gateway(), new UploadRejected(uploadKey.uploadId(), Admission.OVERLOADED));
           }
         });
   }
@@ -205,12 +246,18 @@ final class ShardLeader {
   }
 
   private void queueResponse(NodeId gateway, ReadingUpload upload, BitSet duplicateRows) {
+    if (gateway.equals(environment.getNodeId())) {
+      IntStream.range(0, upload.getReadingCount())
+          .mapToObj(upload::createEarlyReading)
+          .forEach(openRemovals::add);
+      return;
+    }
     var response = new UploadCommitted(upload.uploadId(), duplicateRows.toLongArray());
     openResponses.add(new Response(gateway, response));
   }
 
   private void appendWhenDue(ReadingUpload upload) {
-    if (openKeys.size() >= MAX_BATCH_READINGS) {
+    if (openKeys.size() + openEarlyReadings.size() >= MAX_BATCH_READINGS) {
       appendBatch();
     } else {
       boolean isCatchingUp = environment.getMonotonicNanos() - startNanos < CATCH_UP_NANOS;
@@ -232,14 +279,16 @@ final class ShardLeader {
     if (!acceptedReadings.addReading(upload.batteryIndexes()[row], second)) {
       return false;
     }
+    EarlyReading early =
+        upload.backlog() ? earlyReadings.findReading(upload.batteryIndexes()[row], second) : null;
     long period = second / periodSeconds;
     builderByPeriod
         .computeIfAbsent(period, (long _) -> new ReadingBatchBuilder())
         .addReading(
             upload.batteryIndexes()[row],
             (int) (second - period * periodSeconds),
-            upload.energyJoules()[row],
-            upload.instructionIndexes()[row]);
+            early == null ? upload.energyJoules()[row] : early.energyJoules(),
+            early == null ? upload.instructionIndexes()[row] : early.instructionIndex());
     openKeys.add(upload.getKey(row));
     uncommittedReadingCount++;
     return true;
@@ -259,13 +308,32 @@ final class ShardLeader {
     for (Long2ObjectMap.Entry<ReadingBatchBuilder> entry : builderByPeriod.long2ObjectEntrySet()) {
       journal.append(ReadingBatch.ENTRY_TYPE, entry.getLongKey(), entry.getValue().encode());
     }
+    appendEarlyReadingChange();
     appendedBatches.add(
         new AppendedBatch(
-            journal.getNextIndex() - 1, openKeys.toLongArray(), List.copyOf(openResponses)));
+            journal.getNextIndex() - 1,
+            openKeys.toLongArray(),
+            openEarlyReadings.size(),
+            List.copyOf(openResponses)));
     builderByPeriod.clear();
     openResponses.clear();
     openKeys.clear();
+    openEarlyReadings.clear();
+    openRemovals.clear();
     sendCommittedResponses();
+  }
+
+  /** Call it after appending the reading batches that replace {@code openRemovals}. */
+  private void appendEarlyReadingChange() {
+    if (!openRemovals.isEmpty()) {
+      lastRemovalIndex = journal.getNextIndex();
+    }
+    if (!openRemovals.isEmpty() || !openEarlyReadings.isEmpty()) {
+      journal.append(
+          EarlyReadingChange.ENTRY_TYPE,
+          EntryHeader.NO_PERIOD,
+          new EarlyReadingChange(openEarlyReadings, openRemovals).encode());
+    }
   }
 
   private void sendCommittedResponses() {
@@ -273,6 +341,7 @@ final class ShardLeader {
       restoreUncommittedReadings();
       AppendedBatch batch = appendedBatches.remove();
       uncommittedReadingCount -= batch.readingKeys().length;
+      uncommittedEarlyCount -= batch.earlyReadingCount();
       batch
           .responses()
           .forEach(response -> environment.send(response.gateway(), response.message()));

@@ -4,6 +4,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,7 @@ final class UploadQueue {
   private final boolean backlog;
   private final ReadingColumns openReadings = new ReadingColumns();
   private final IntArrayList openSlots = new IntArrayList();
+  private final BitSet openEarlyRows = new BitSet();
   private final Map<Long, PendingUpload> uploadById = new LinkedHashMap<>();
   private long nextUploadId;
   private int readingCount;
@@ -63,7 +65,8 @@ final class UploadQueue {
     silentTickCount = readingCount == 0 ? 0 : silentTickCount + 1;
   }
 
-  void addReading(ReadingColumns readings, int row, int slot) {
+  void addReading(ReadingColumns readings, int row, int slot, boolean isEarly) {
+    openEarlyRows.set(openSlots.size(), isEarly);
     openReadings.addReading(
         readings.getBatteryIndex(row),
         readings.getSecond(row),
@@ -131,11 +134,13 @@ final class UploadQueue {
   }
 
   private void closeUpload() {
-    ReadingUpload message = openReadings.createUpload(nextUploadId++, backlog);
+    ReadingUpload message =
+        openReadings.createUpload(nextUploadId++, backlog, openEarlyRows.toLongArray());
     uploadById.put(
         message.uploadId(),
         new PendingUpload(message, openSlots.toIntArray(), environment.getMonotonicNanos()));
     openReadings.clear();
     openSlots.clear();
+    openEarlyRows.clear();
   }
 }

@@ -41,6 +41,7 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   private final Map<NodeId, SimulatedDisk> disks = new TreeMap<>();
   private long nextToken;
   int deferredCount;
+  long lastDueSecond = Long.MAX_VALUE;
 
   MeteringFixture() {
     for (int shard = 0; shard < SETTINGS.meteringShardCount(); shard++) {
@@ -105,7 +106,7 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
             columns.addReading(
                 reading.batteryIndex(), reading.second(), reading.energyJoules(), 0));
     uploader.submitReadings(
-        ++nextToken, backlog, /* defersOnStall= */ false, Long.MAX_VALUE, columns);
+        ++nextToken, backlog, /* defersOnStall= */ false, lastDueSecond, columns);
     return nextToken;
   }
 

@@ -172,10 +172,11 @@ class MeteringTest {
     dispatch.registerHandler(
         CutResponse.class, Set.of(NodeRole.METERING), (_, cut) -> cuts.add(cut));
     fixture.commitReadings(createReadings(0, START_SECOND - 600, 601));
-    dispatch.send(fixture.waitForLeader(0), new CutRequest(1, 0));
+    dispatch.send(fixture.waitForLeader(0), new CutRequest(1, 0, START_SECOND));
     fixture.simulation.runUntil(() -> cuts.size() == 1, TIMEOUT);
     fixture.commitReadings(createReadings(0, START_SECOND - 700, 701));
-    dispatch.send(fixture.waitForLeader(0), new CutRequest(2, cuts.getFirst().index()));
+    dispatch.send(
+        fixture.waitForLeader(0), new CutRequest(2, cuts.getFirst().index(), START_SECOND));
     fixture.simulation.runUntil(() -> cuts.size() == 2, TIMEOUT);
 
     long period = START_SECOND / PERIOD_SECONDS;
@@ -184,6 +185,54 @@ class MeteringTest {
     EntryHeader lastHeader = fixture.readEntries(0).getLast().header();
     assertEquals(lastHeader.index(), cuts.getLast().index());
     assertEquals(lastHeader.computeHash(), cuts.getLast().entryHash());
+  }
+
+  @Test
+  void cutIncludesTheEarlyReadingsOfItsPeriodsAfterEveryReplicaRestarts() {
+    List<Reading> early = createReadings(0, START_SECOND + 10, 40_000);
+    var onTime = new Reading(0, START_SECOND + 10, 4999);
+    fixture.lastDueSecond = START_SECOND;
+    fixture.commitReadings(early);
+    fixture.commitReadings(List.of(new Reading(0, START_SECOND + 11, 4998)));
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    fixture.restartAllReplicas();
+    assertTrue(fixture.getReplica(fixture.waitForLeader(0)).getStatus().snapshotIndex() > 0);
+    fixture.lastDueSecond = onTime.second();
+    fixture.commitReadings(List.of(onTime));
+
+    CutResponse cut = requestCut(early.getLast().second());
+
+    List<Reading> expected = new ArrayList<>(early.subList(0, early.size() - 1));
+    expected.set(0, onTime);
+    assertEquals(expected, fixture.readJournal(0));
+    assertEquals(fixture.readEntries(0).getLast().header().index(), cut.index());
+  }
+
+  @Test
+  void appendsEarlyReadingsBeyondTheLimitToABatchAtOnce() {
+    fixture.lastDueSecond = START_SECOND;
+    for (int battery = 0; battery < 16; battery++) {
+      fixture.commitReadings(
+          createReadings(2 * battery, START_SECOND + 100, EarlyReadingSet.MAX_READING_COUNT / 16));
+    }
+    List<Reading> excess = createReadings(32, START_SECOND + 100, 1);
+
+    fixture.commitReadings(excess);
+
+    assertEquals(excess, fixture.readJournal(0));
+  }
+
+  private CutResponse requestCut(long endSecond) {
+    Environment dispatch = fixture.simulation.startNode(NodeId.of(NodeRole.DISPATCH, 0));
+    List<CutResponse> cuts = new ArrayList<>();
+    dispatch.registerHandler(
+        CutResponse.class, Set.of(NodeRole.METERING), (_, cut) -> cuts.add(cut));
+    NodeId leader = fixture.waitForLeader(0);
+    dispatch.scheduleRepeating(
+        Duration.ofMillis(100).toNanos(),
+        () -> dispatch.send(leader, new CutRequest(1, 0, endSecond)));
+    fixture.simulation.runUntil(() -> !cuts.isEmpty(), TIMEOUT);
+    return cuts.getFirst();
   }
 
   private static List<Reading> createReadings(

@@ -2,6 +2,8 @@ package com.rubicell.simulation;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.EarlyReading;
+import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.model.reading.ReadingBatch;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ final class ReadingChecker {
   private final ReadingBatch batch = new ReadingBatch();
   private final Set<Reading> validReadings = new HashSet<>();
   private final Set<ReadingKey> committedKeys = new HashSet<>();
+  private final Set<ReadingKey> earlyKeys = new HashSet<>();
 
   ReadingChecker(RunContext context, CommittedJournals journals, FleetModel fleet) {
     this.context = context;
@@ -26,6 +29,12 @@ final class ReadingChecker {
         entry -> {
           if (entry.header().type() == ReadingBatch.ENTRY_TYPE) {
             checkCommittedBatch(entry);
+          } else if (entry.header().type() == EarlyReadingChange.ENTRY_TYPE) {
+            for (EarlyReading reading : EarlyReadingChange.decode(entry.payload()).added()) {
+              context.statistics().incrementCount("early readings committed");
+              earlyKeys.add(
+                  new ReadingKey(fleet.getBatteryId(reading.batteryIndex()), reading.second()));
+            }
           }
         });
   }
@@ -52,7 +61,8 @@ final class ReadingChecker {
     var key = new ReadingKey(batteryId, second);
     context.statistics().incrementCount("readings acknowledged");
     Check.P3_READING.require(
-        committedKeys.contains(key), () -> key + " was acknowledged, but is not committed");
+        committedKeys.contains(key) || earlyKeys.contains(key),
+        () -> key + " was acknowledged, but is not committed");
   }
 
   List<Reading> decodeReadings(Entry entry) {

@@ -350,7 +350,10 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       client.handleSlotDetached(this, slot);
       requestAttachment(slot);
     } else {
-      refusedSlots.set(slot); if (ageSeconds < ATTACH_RETRY_SECONDS) { store.clearDeferral(slot); }
+      refusedSlots.set(slot);
+      if (ageSeconds < ATTACH_RETRY_SECONDS) {
+        store.clearDeferral(slot);
+      }
       client.reportFailure(reason);
     }
   }

@@ -69,8 +69,8 @@ final class ReadingStore {
   }
 
   /**
-   * Returns the slots whose backlog is next. A refused slot's is tried until it is deferred, because the gateway
-   * takes the readings from before a battery left the hub.
+   * Returns the slots whose backlog is next. A refused slot's is tried until it is deferred,
+   * because the gateway takes the readings from before a battery left the hub.
    */
   BitSet selectBacklogSlots(BitSet attachedSlots, BitSet refusedSlots) {
     if (backlogCount == 0 || (deferredSlots.isEmpty() && refusedSlots.isEmpty())) {
@@ -82,9 +82,11 @@ final class ReadingStore {
     return countSendableBacklog(slots) > 0 ? slots : attachedSlots;
   }
 
-  void clearDeferral(int slot) { deferredSlots.clear(slot); }
+  void clearDeferral(int slot) {
+    deferredSlots.clear(slot);
+  }
 
-/** Counts the backlog of {@code slots}, up to the size of one credit. */
+  /** Counts the backlog of {@code slots}, up to the size of one credit. */
   int countSendableBacklog(BitSet slots) {
     int count = 0;
     for (int slot = backlogCount == 0 ? -1 : slots.nextSetBit(0);

@@ -74,10 +74,14 @@ final class CutCollection {
   }
 
   /** Asks every replica of each shard that has not answered; only a shard's leader answers. */
-  void requestMissingCuts(int shardCount) {
+  void requestMissingCuts(int shardCount, long lastClosedPeriod) {
     for (int shard = 0; shard < shardCount; shard++) {
       if (!responseByShard.containsKey(shard)) {
-        var request = new CutRequest(requestId, getPreviousCut(shard).index());
+        var request =
+            new CutRequest(
+                requestId,
+                getPreviousCut(shard).index(),
+                (lastClosedPeriod + 1) * settings.periodSeconds());
         for (NodeId replica : settings.getMeteringReplicas(shard)) {
           environment.send(replica, request);
         }

@@ -204,7 +204,9 @@ public final class SealCoordinator implements StateMachine {
       }
     }
     if (preparation != null) {
-      preparation.cuts().requestMissingCuts(context.getShardCount());
+      preparation
+          .cuts()
+          .requestMissingCuts(context.getShardCount(), preparation.lastClosedPeriod());
       appendSealIfReady(preparation);
     }
   }

@@ -1,9 +1,12 @@
 package com.rubicell.node.restore;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.metering.EarlyReading;
+import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -27,15 +30,19 @@ final class ShardTail {
   }
 
   void addEntry(Entry entry) {
+    if (entry.header().type() == EarlyReadingChange.ENTRY_TYPE) {
+      for (EarlyReading reading : EarlyReadingChange.decode(entry.payload()).added()) {
+        recordBatteryIndex(entry, reading.batteryIndex());
+        maxInstructionIndex = Math.max(maxInstructionIndex, reading.instructionIndex());
+      }
+    }
     if (entry.header().type() != ReadingBatch.ENTRY_TYPE) {
       return;
     }
     batch.decode(entry.payload(), periodSeconds);
     int maxBatteryIndex =
         Arrays.stream(batch.getBatteryIndexes(), 0, batch.getReadingCount()).max().orElse(-1);
-    if (entryIndexByMaxBattery.ceilingKey(maxBatteryIndex) == null) {
-      entryIndexByMaxBattery.put(maxBatteryIndex, entry.header().index());
-    }
+    recordBatteryIndex(entry, maxBatteryIndex);
     for (int group = 0; group < batch.getGroupCount(); group++) {
       maxInstructionIndex = Math.max(maxInstructionIndex, batch.getInstructionIndex(group));
     }
@@ -56,6 +63,9 @@ final class ShardTail {
    * would fail the replay, or be paid to the next battery that gets the index.
    */
   Entry removeUnenrolledReadings(Entry entry, int batteryCount) {
+    if (entry.header().type() == EarlyReadingChange.ENTRY_TYPE) {
+      return removeUnenrolledEarlyReadings(entry, batteryCount);
+    }
     if (entry.header().type() != ReadingBatch.ENTRY_TYPE) {
       return entry;
     }
@@ -81,5 +91,29 @@ final class ShardTail {
 
   long getDiscardedReadingCount() {
     return discardedReadingCount;
+  }
+
+  private void recordBatteryIndex(Entry entry, int batteryIndex) {
+    if (entryIndexByMaxBattery.ceilingKey(batteryIndex) == null) {
+      entryIndexByMaxBattery.put(batteryIndex, entry.header().index());
+    }
+  }
+
+  private Entry removeUnenrolledEarlyReadings(Entry entry, int batteryCount) {
+    var change = EarlyReadingChange.decode(entry.payload());
+    List<EarlyReading> added =
+        change.added().stream().filter(reading -> reading.batteryIndex() < batteryCount).toList();
+    // A removed reading has been counted again in its batch.
+    discardedReadingCount +=
+        change.added().size()
+            - added.size()
+            - change.removed().stream()
+                .filter(reading -> reading.batteryIndex() >= batteryCount)
+                .count();
+    return JournalRebuilder.replacePayload(
+        entry,
+        EarlyReadingChange.ENTRY_TYPE,
+        entry.header().period(),
+        new EarlyReadingChange(added, change.removed()).encode());
   }
 }

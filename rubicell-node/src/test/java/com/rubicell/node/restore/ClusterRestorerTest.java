@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.storage.SegmentFormat;
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.metering.EarlyReading;
+import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -219,6 +222,28 @@ class ClusterRestorerTest extends RestoreFixture {
       }
     }
     assertEquals(List.of(0, 0), batteryIndexes);
+  }
+
+  @Test
+  void discardsTheEarlyReadingsOfBatteriesWhoseEnrolmentIsLost() throws IOException {
+    var kept = new EarlyReading(0, settings.settlementStartSecond(), 100, 0);
+    var lost = new EarlyReading(1, settings.settlementStartSecond(), 100, 0);
+    appendEntry(
+        shardLog,
+        SHARD,
+        1,
+        EarlyReadingChange.ENTRY_TYPE,
+        EntryHeader.NO_PERIOD,
+        new EarlyReadingChange(List.of(kept, lost), List.of()).encode());
+    writeReplica("dispatch-0", dispatchLog, 2);
+    writeReplica("metering-0-0", shardLog, 1);
+
+    RestoreReport report = createRestorer(false).restoreCluster();
+
+    assertEquals(1, report.journals().get(SHARD).discardedReadingCount());
+    assertEquals(
+        List.of(kept),
+        EarlyReadingChange.decode(readLog("metering-0-1").getFirst().payload()).added());
   }
 
   @Test

@@ -9,7 +9,6 @@
 **Fix.** The gateway logs the peer and the cause, here `NO_SHARED_CIPHER`, at most every 10 s, and shows the latest in its status. The
 protocol page names the suites.
 
-**Still open.** Such a device still cannot connect. That needs a second, RSA certificate for each gateway, and an RSA authority for a device
-that cannot verify ECDSA. It was not attempted.
+Such a device could connect only after [another fix](bug-rsa-only-device-cannot-connect.md).
 
-**Test.** `TlsHandshakeTest.reportsADeviceThatOffersOnlyRsaCipherSuites`.
+**Test.** `TlsHandshakeTest.reportsADeviceWithoutASharedCipherSuite`.

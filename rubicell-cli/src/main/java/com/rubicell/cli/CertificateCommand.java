@@ -229,6 +229,7 @@ public final class CertificateCommand {
             authority.issueCredentials(identity, listHosts(clusterDirectory, identity));
         recordCertificate(clusterDirectory, renewed.certificate());
         renewed.save(directory);
+        authority.writeRsaCredentials(identity, listHosts(clusterDirectory, identity), directory);
         printCertificate(renewed.certificate(), directory);
       }
       return exitStatus;

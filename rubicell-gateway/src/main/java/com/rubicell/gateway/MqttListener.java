@@ -2,18 +2,20 @@ package com.rubicell.gateway;
 
 import com.rubicell.mqtt.HandshakeThreads;
 import com.rubicell.mqtt.StreamHandoff;
+import com.rubicell.security.DeviceContexts;
 import com.rubicell.security.Identity;
 import com.rubicell.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,7 +43,7 @@ public final class MqttListener implements AutoCloseable {
 
   private final Gateway gateway;
   private final EventLoop nodeLoop;
-  private final Optional<Supplier<SslContext>> tlsContext;
+  private final Optional<Supplier<DeviceContexts>> tlsContext;
   private final int maxConnectionCount;
   private final EventLoopGroup handshakeGroup;
   private final ServerBootstrap bootstrap = new ServerBootstrap();
@@ -53,7 +55,7 @@ public final class MqttListener implements AutoCloseable {
   public MqttListener(
       Gateway gateway,
       EventLoop nodeLoop,
-      Optional<Supplier<SslContext>> tlsContext,
+      Optional<Supplier<DeviceContexts>> tlsContext,
       GatewayOptions options) {
     this.gateway = gateway;
     this.nodeLoop = nodeLoop;
@@ -118,10 +120,48 @@ public final class MqttListener implements AutoCloseable {
   }
 
   private void acceptChannel(Channel channel) {
+    if (tlsContext.isEmpty()) {
+      startHandoff(channel, Optional.empty());
+      return;
+    }
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(HANDSHAKE_TIMEOUT_SECONDS);
+    Future<?> timeout =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  var _ = channel.close();
+                },
+                HANDSHAKE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
+    ChannelFutureListener closeListener =
+        _ -> {
+          timeout.cancel(false);
+          countFailure(GatewayCounter.HANDSHAKES_FAILED);
+        };
+    channel.closeFuture().addListener(closeListener);
+    gateway.recoveryGate.addChannel(channel);
+    channel
+        .pipeline()
+        .addLast(
+            new CertificateSelector(
+                tlsContext.get().get(),
+                context -> {
+                  if (channel.closeFuture().isDone()) {
+                    return;
+                  }
+                  timeout.cancel(false);
+                  channel.closeFuture().removeListener(closeListener);
+                  SslHandler handler = context.newHandler(channel.alloc());
+                  handler.setHandshakeTimeoutMillis(
+                      Math.max(
+                          1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())));
+                  startHandoff(channel, Optional.of(handler));
+                }));
+  }
+
+  private void startHandoff(Channel channel, Optional<SslHandler> tls) {
     SocketAddress peerAddress = channel.remoteAddress();
-    Optional<SslHandler> tls = tlsContext.map(context -> context.get().newHandler(channel.alloc()));
-    tls.ifPresent(
-        handler -> handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     // This listener precedes the handoff's, so the certificate is parsed on the handshake thread.
     var certificate = new AtomicReference<X509Certificate>();
     tls.ifPresent(
@@ -141,9 +181,6 @@ public final class MqttListener implements AutoCloseable {
                         }
                       }
                     }));
-    if (tls.isPresent()) {
-      gateway.recoveryGate.addChannel(channel);
-    }
     StreamHandoff.startHandoff(
             channel,
             tls.orElse(null),

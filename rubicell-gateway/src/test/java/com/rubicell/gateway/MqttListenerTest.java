@@ -2,6 +2,7 @@ package com.rubicell.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.security.DeviceContexts;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -49,7 +50,7 @@ class MqttListenerTest {
   @Test
   void closesExcessConnectionsWhileAHandshakeThreadIsBlocked() throws Exception {
     EventLoopGroup group = NettyTransport.createEventLoopGroup("node", 1);
-    var tlsContext = new CompletableFuture<SslContext>();
+    var tlsContext = new CompletableFuture<DeviceContexts>();
     try (var listener =
         new MqttListener(
             new GatewayFixture().gateway,
@@ -64,7 +65,8 @@ class MqttListenerTest {
         assertEquals(-1, firstExcess.getInputStream().read());
         assertEquals(-1, secondExcess.getInputStream().read());
       } finally {
-        tlsContext.complete(SslContextBuilder.forClient().build());
+        SslContext context = SslContextBuilder.forClient().build();
+        tlsContext.complete(new DeviceContexts(context, context));
       }
     } finally {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();

@@ -1,6 +1,5 @@
 package com.rubicell.gateway;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,10 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Identity;
-import com.rubicell.testkit.KnownIssue;
+import com.rubicell.security.TlsProvider;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslContext;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +27,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TlsHandshakeTest {
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup("node", 1);
@@ -38,15 +40,16 @@ class TlsHandshakeTest {
   @BeforeEach
   void connectSocket(@TempDir Path directory) throws IOException {
     var authority = CertificateAuthority.create(directory, "test");
-    SslContext context =
-        authority
-            .issueCredentials(new Identity(AccessRole.NODE, "gateway-0"), List.of("localhost"))
-            .createServerContext();
+    var identity = new Identity(AccessRole.NODE, "gateway-0");
+    Path nodeDirectory = directory.resolve("node");
+    authority.issueCredentials(identity, List.of("localhost")).save(nodeDirectory);
+    authority.writeRsaCredentials(identity, List.of("localhost"), nodeDirectory);
+    var provider = new TlsProvider(nodeDirectory);
     listener =
         new MqttListener(
             new GatewayFixture().gateway,
             group.next(),
-            Optional.of(() -> context),
+            Optional.of(provider::getDeviceContexts),
             new GatewayOptions(2, 1));
     transport.connect(
         listener.bindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
@@ -82,8 +85,8 @@ class TlsHandshakeTest {
 
   @Test
   @Timeout(60)
-  void reportsADeviceThatOffersOnlyRsaCipherSuites() throws InterruptedException {
-    socket.setEnabledCipherSuites(new String[] {"TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"});
+  void reportsADeviceWithoutASharedCipherSuite() throws InterruptedException {
+    socket.setEnabledCipherSuites(new String[] {"TLS_ECDHE_RSA_WITH_AES_256_CBC_SHA384"});
 
     assertThrows(IOException.class, socket::startHandshake);
 
@@ -96,13 +99,41 @@ class TlsHandshakeTest {
         failure);
   }
 
-  @Test
-  void acceptsADeviceThatOffersOnlyRsaCipherSuites() {
-    socket.setEnabledCipherSuites(new String[] {"TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"});
+  @ParameterizedTest
+  @CsvSource({
+    "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256, RSA",
+    "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256 TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, EC",
+    "TLS_AES_256_GCM_SHA384, EC"
+  })
+  void presentsAnRsaCertificateOnlyToADeviceThatNeedsIt(String suites, String expectedAlgorithm)
+      throws IOException {
+    socket.setEnabledCipherSuites(suites.split(" "));
 
-    KnownIssue.expectFailure(
-        "a device that offers only RSA cipher suites cannot connect",
-        () -> assertDoesNotThrow(socket::startHandshake));
+    socket.getOutputStream().write(new byte[] {(byte) 0xC0, 0});
+
+    assertEquals(0x20, socket.getInputStream().read());
+    assertEquals(
+        expectedAlgorithm,
+        socket.getSession().getPeerCertificates()[0].getPublicKey().getAlgorithm());
+  }
+
+  @ParameterizedTest
+  @Timeout(60)
+  @ValueSource(
+      strings = {"", "160301", "100e00044d515454", "1603010006010000020303", "160301000401ffffff"})
+  void releasesAConnectionWithoutAValidClientHello(String inputHex) throws Exception {
+    while (listener.getConnectionCount() == 0) {
+      Thread.sleep(10);
+    }
+
+    transport.getOutputStream().write(HexFormat.of().parseHex(inputHex));
+    transport.close();
+
+    while (listener.getConnectionCount() != 0) {
+      Thread.sleep(10);
+    }
+    listener.close();
+    assertEquals(0, listener.getConnectionCount());
   }
 
   private static final class CountingSocket extends Socket {

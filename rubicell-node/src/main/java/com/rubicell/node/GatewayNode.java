@@ -67,7 +67,7 @@ final class GatewayNode {
         new MqttListener(
             gateway,
             context.getEventLoop(),
-            context.getTlsProvider().map(tls -> tls::getDeviceContext),
+            context.getTlsProvider().map(tls -> tls::getDeviceContexts),
             options);
     listener.bindAddress(context.getServiceAddress());
 

@@ -1,5 +1,7 @@
 package com.rubicell.security;
 
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RevocationList;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -48,6 +50,9 @@ public final class CertificateAuthority {
   /** The renewal authority's subdirectory in the authority's directory and in a node's. */
   public static final String RENEWAL_DIRECTORY = "renewal";
 
+  /** The subdirectory of a gateway's directory with its credentials for RSA cipher suites. */
+  public static final String RSA_DIRECTORY = "rsa";
+
   static final X500Principal RENEWAL_SUBJECT =
       new X500Principal("CN=devices,O=Rubicell renewal authority");
   static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
@@ -62,6 +67,7 @@ public final class CertificateAuthority {
   /** The start of the certificates that a battery checks, whose clock may boot in 1970. */
   private static final Instant SERVER_CHAIN_START = Instant.EPOCH;
 
+  private static final int RSA_KEY_BITS = 2048;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final X509Certificate certificate;
@@ -172,6 +178,49 @@ public final class CertificateAuthority {
         certificate, issueCertificate(identity, keyPair.getPublic(), hosts), keyPair.getPrivate());
   }
 
+  /**
+   * If {@code identity} is a gateway, stores credentials for RSA cipher suites below {@code
+   * directory}. Their subject has no role, so they authenticate only a host name.
+   */
+  public void writeRsaCredentials(Identity identity, List<String> hosts, Path directory)
+      throws IOException {
+    if (identity.role() != AccessRole.NODE
+        || NodeId.parse(identity.name()).role() != NodeRole.GATEWAY) {
+      return;
+    }
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
+      generator.initialize(RSA_KEY_BITS, RANDOM);
+      KeyPair keyPair = generator.generateKeyPair();
+      X509v3CertificateBuilder builder =
+          createBuilder(
+                  certificate.getSubjectX500Principal(),
+                  createSerialNumber(),
+                  new X500Principal("CN=" + identity.name() + ",O=Rubicell RSA server"),
+                  keyPair.getPublic(),
+                  SERVER_CHAIN_START,
+                  DEFAULT_VALIDITY)
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(certificate.getPublicKey()))
+              .addExtension(
+                  Extension.keyUsage,
+                  true,
+                  new KeyUsage(KeyUsage.digitalSignature | KeyUsage.keyEncipherment))
+              .addExtension(
+                  Extension.extendedKeyUsage,
+                  false,
+                  new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+              .addExtension(Extension.subjectAlternativeName, false, createHostNames(hosts));
+      new Credentials(certificate, signCertificate(builder, privateKey), keyPair.getPrivate())
+          .save(directory.resolve(RSA_DIRECTORY));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot issue an RSA certificate for " + identity, e);
+    }
+  }
+
   public X509Certificate issueCertificate(
       Identity identity, PublicKey publicKey, List<String> hosts) {
     return issueCertificate(identity, publicKey, hosts, DEFAULT_VALIDITY);
@@ -252,24 +301,23 @@ public final class CertificateAuthority {
                     false, 0, new ASN1GeneralizedTime(Date.from(originalIssueTime.orElse(now))))));
       }
       if (isNode) {
-        builder.addExtension(
-            Extension.subjectAlternativeName,
-            false,
-            new GeneralNames(
-                hosts.stream()
-                    .map(
-                        host ->
-                            new GeneralName(
-                                IPAddress.isValid(host)
-                                    ? GeneralName.iPAddress
-                                    : GeneralName.dNSName,
-                                host))
-                    .toArray(GeneralName[]::new)));
+        builder.addExtension(Extension.subjectAlternativeName, false, createHostNames(hosts));
       }
       return signCertificate(builder, privateKey);
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot issue a certificate for " + identity, e);
     }
+  }
+
+  private static GeneralNames createHostNames(List<String> hosts) {
+    return new GeneralNames(
+        hosts.stream()
+            .map(
+                host ->
+                    new GeneralName(
+                        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
+                        host))
+            .toArray(GeneralName[]::new));
   }
 
   /** The top bit gives every serial number 32 hexadecimal digits. */

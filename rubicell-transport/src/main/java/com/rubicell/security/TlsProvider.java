@@ -9,6 +9,7 @@ import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -27,7 +28,7 @@ public final class TlsProvider {
       SslContext server,
       SslContext client,
       SslContext admin,
-      SslContext device) {}
+      DeviceContexts device) {}
 
   private final Path directory;
   private final List<Consumer<Credentials>> renewalListeners = new CopyOnWriteArrayList<>();
@@ -55,7 +56,7 @@ public final class TlsProvider {
   }
 
   /** As {@link #getServerContext}, but also trusts the renewal authority, if the node has one. */
-  public SslContext getDeviceContext() {
+  public DeviceContexts getDeviceContexts() {
     return contexts.device();
   }
 
@@ -105,15 +106,22 @@ public final class TlsProvider {
   private static Contexts loadContexts(Path directory) throws IOException {
     Credentials credentials = Credentials.load(directory);
     checkKeyMatchesCertificate(credentials, directory);
+    List<X509Certificate> deviceAuthorities = listDeviceAuthorities(credentials, directory);
+    SslContext ecdsa = credentials.createServerBuilder().trustManager(deviceAuthorities).build();
+    Path rsaDirectory = directory.resolve(CertificateAuthority.RSA_DIRECTORY);
+    SslContext rsa =
+        Files.exists(rsaDirectory.resolve(Credentials.CERTIFICATE_FILE))
+            ? Credentials.load(rsaDirectory)
+                .createServerBuilder()
+                .trustManager(deviceAuthorities)
+                .build()
+            : ecdsa;
     return new Contexts(
         credentials,
         credentials.createServerContext(),
         credentials.createClientContext(),
         credentials.createServerBuilder().clientAuth(ClientAuth.OPTIONAL).build(),
-        credentials
-            .createServerBuilder()
-            .trustManager(listDeviceAuthorities(credentials, directory))
-            .build());
+        new DeviceContexts(ecdsa, rsa));
   }
 
   private static List<X509Certificate> listDeviceAuthorities(
@@ -147,9 +155,15 @@ public final class TlsProvider {
   }
 
   private static List<FileTime> readChangeTimes(Path directory) throws IOException {
-    return List.of(
-        PrivateFiles.readChangeTime(directory.resolve(Credentials.AUTHORITY_FILE)),
-        PrivateFiles.readChangeTime(directory.resolve(Credentials.CERTIFICATE_FILE)),
-        PrivateFiles.readChangeTime(directory.resolve(Credentials.KEY_FILE)));
+    List<FileTime> times = new ArrayList<>();
+    for (String name :
+        List.of(Credentials.AUTHORITY_FILE, Credentials.CERTIFICATE_FILE, Credentials.KEY_FILE)) {
+      times.add(PrivateFiles.readChangeTime(directory.resolve(name)));
+      Path rsaFile = directory.resolve(CertificateAuthority.RSA_DIRECTORY, name);
+      if (Files.exists(rsaFile)) {
+        times.add(PrivateFiles.readChangeTime(rsaFile));
+      }
+    }
+    return times;
   }
 }

@@ -287,8 +287,9 @@ public final class ClusterInitializer {
 
   private static void writeCredentials(
       ClusterDirectory directory, CertificateAuthority authority, NodeId node) throws IOException {
-    authority
-        .issueCredentials(Identity.forNode(node), listCertificateHosts(directory, node))
-        .save(directory.getNodeDirectory(node));
+    Identity identity = Identity.forNode(node);
+    List<String> hosts = listCertificateHosts(directory, node);
+    authority.issueCredentials(identity, hosts).save(directory.getNodeDirectory(node));
+    authority.writeRsaCredentials(identity, hosts, directory.getNodeDirectory(node));
   }
 }

@@ -1,0 +1,70 @@
+package com.rubicell.gateway;
+
+import com.rubicell.security.DeviceContexts;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslClientHelloHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.Future;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Selects a context by the cipher suites of a ClientHello. BoringSSL has one key a context. */
+final class CertificateSelector extends SslClientHelloHandler<SslContext> {
+  private static final int MAX_CLIENT_HELLO_BYTES = 16_384;
+
+  /** The session id follows the version and the random bytes. */
+  private static final int SESSION_ID_OFFSET = 34;
+
+  /** The enabled suites of TLS 1.3 and of ECDHE_ECDSA. */
+  private static final Set<Integer> ECDSA_SUITES = Set.of(0x1301, 0x1302, 0x1303, 0xC02B, 0xC02C);
+
+  private final DeviceContexts contexts;
+  private final Consumer<SslContext> handshakeStarter;
+
+  /** {@code handshakeStarter} adds the handlers that then receive the ClientHello. */
+  CertificateSelector(DeviceContexts contexts, Consumer<SslContext> handshakeStarter) {
+    super(MAX_CLIENT_HELLO_BYTES);
+    this.contexts = contexts;
+    this.handshakeStarter = handshakeStarter;
+  }
+
+  @Override
+  protected Future<SslContext> lookup(ChannelHandlerContext context, ByteBuf clientHello) {
+    return context
+        .executor()
+        .newSucceededFuture(
+            clientHello == null || offersEcdsa(clientHello.duplicate())
+                ? contexts.ecdsa()
+                : contexts.rsa());
+  }
+
+  /** The handshake reports a malformed ClientHello. */
+  @Override
+  protected void onLookupComplete(ChannelHandlerContext context, Future<SslContext> result) {
+    if (!context.isRemoved()) {
+      handshakeStarter.accept(result.isSuccess() ? result.getNow() : contexts.ecdsa());
+      context.pipeline().remove(this);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var _ = context.close();
+  }
+
+  private static boolean offersEcdsa(ByteBuf clientHello) {
+    try {
+      clientHello.skipBytes(SESSION_ID_OFFSET);
+      clientHello.skipBytes(clientHello.readUnsignedByte());
+      for (int count = clientHello.readUnsignedShort() / Short.BYTES; count > 0; count--) {
+        if (ECDSA_SUITES.contains(clientHello.readUnsignedShort())) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IndexOutOfBoundsException _) {
+      return true;
+    }
+  }
+}

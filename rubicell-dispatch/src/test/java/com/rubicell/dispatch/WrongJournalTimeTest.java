@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,15 @@ class WrongJournalTimeTest {
 
     fixture.runForMillis(500);
     assertEquals(offsetMillis < 0 ? 10_000 : 0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void ceaseIsAcceptedWhileJournalTimeIsTwoDaysAhead() {
+    stepAllClocks(-172_800_000);
+    var outcome = fixture.submitRequest(createCease(-172_800_000, "north"));
+    KnownIssue.expectFailure(
+        "a cease is not decided while journal time is over 24 hours ahead",
+        () -> assertInstanceOf(DispatchReply.Accepted.class, outcome));
   }
 
   @Test

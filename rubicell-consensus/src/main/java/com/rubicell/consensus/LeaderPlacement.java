@@ -28,6 +28,12 @@ final class LeaderPlacement {
    */
   private static final long HOLD_NANOS = 750_000_000;
 
+  /**
+   * From this length on, a stall makes api nodes report this replica as unreachable. Those reports
+   * can wait behind other input until long after it.
+   */
+  private static final int MIN_SILENT_STALL_MILLIS = 80;
+
   private static final long REPORT_LIFETIME_NANOS = 5 * RoundTripMeter.PROBE_INTERVAL_NANOS;
 
   /**
@@ -110,6 +116,13 @@ final class LeaderPlacement {
       return false;
     }
     if (stalls.hasJustResumed()) {
+      // Otherwise repeated stalls would preserve a report that describes the first one.
+      ClientReport previous = reportByClient.get(client);
+      if (previous != null
+          && previous.roundTripsMillis()[state.self] == UNREACHABLE_MILLIS
+          && roundTripsMillis[state.self] != UNREACHABLE_MILLIS) {
+        reportByClient.remove(client);
+      }
       return false;
     }
     reportByClient.put(
@@ -150,7 +163,8 @@ final class LeaderPlacement {
       return Optional.empty();
     }
     boolean hasHeld = nowNanos - unchallengedNanos >= HOLD_NANOS;
-    boolean isCutOff = isCutOff(state.self);
+    boolean isCutOff =
+        isCutOff(state.self) && stalls.getLongestRecentStallMillis() < MIN_SILENT_STALL_MILLIS;
     int successor =
         findBestPeer(
             peer ->

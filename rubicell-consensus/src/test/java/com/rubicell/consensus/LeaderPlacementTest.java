@@ -127,8 +127,15 @@ class LeaderPlacementTest {
     assertTermStays(1);
   }
 
-  @Test
-  void stallsOfTheLeadersNodeThreadCauseNoHandover() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void stallsOfTheLeadersNodeThreadCauseNoHandover(int reportDelayMillis) {
+    for (int delayMillis = 20; delayMillis <= reportDelayMillis; delayMillis += 20) {
+      for (NodeId client : trackerByClient.keySet()) {
+        delayNode(client, delayMillis);
+      }
+      cluster.runForMillis(200);
+    }
     var keepalive =
         new ReplicaMessage.ReplicaKeepalive(
             new ReplicaMessage.SenderState(1, new long[] {1, 1, 1, 1, 1}, 0, false),

@@ -1,4 +1,4 @@
-# Open: instructions are accepted while no setpoint can be sent
+# Instructions were accepted while no setpoint could be sent
 
 **Found by.** The benchmark's history check.
 
@@ -6,4 +6,12 @@
 
 **Command.** `bin/rubicell bench --workload stress --batteries-per-connection 1000 --instructions-per-minute 6000 --no-link-delay --seed 1 --duration-s 20 --period-s 10`
 
-**State.** No fix has been tried, and there is no test.
+**Cause.** [Five wrong decisions](bug-overloaded-gateway-sends-nothing.md) stopped overloaded gateways from sending. The leader counted their batteries as capacity for 6 s, although no other gateway could take them.
+
+**Fix.** Besides those five, the leader refuses immediate power once no gateway has had usable grants for 2 s. One working gateway, even an empty one, prevents that, so a single fault causes no refusal.
+
+**Rejected without trying.** An `overloaded` refusal by the api node would also hold up exclusions, resubmissions, and a cease that names the refused instruction.
+
+**Cost.** Refusals start 2 s after the failure of all gateways, instead of 6 s. In between, `/v1/regions` still shows their capacity.
+
+**Test.** `UnsentInstructionTest.refusesOnlyImmediatePowerWhileNoGatewayCanSend`.

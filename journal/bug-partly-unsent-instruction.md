@@ -8,7 +8,7 @@
 
 **Fix.** The new event `partly_unsent` names each region in which no battery confirmed power of an entry from the first 3 s. It raises the same alert as `unsent`.
 
-**Not covered.** Setpoints that are journaled in time and sent late, without a re-split, get no event. The time of their delivery record would not show it, because an outage delays that too.
+Setpoints that were journaled in time and sent late needed [a further fix](bug-late-setpoints-not-reported.md).
 
 **Cost.** A new event type in the feed.
 

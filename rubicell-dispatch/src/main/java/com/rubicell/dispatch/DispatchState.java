@@ -143,7 +143,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
     return events;
   }
 
-  UnsentInstructions getUnsent() {
+  public UnsentInstructions getUnsent() {
     return unsent;
   }
 

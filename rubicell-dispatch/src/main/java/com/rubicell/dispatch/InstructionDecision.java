@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.market.MarketLeader;
@@ -60,6 +61,7 @@ final class InstructionDecision {
       MarketLeader market,
       AppendedDecisions appended,
       LeaderLog log,
+      DeliveryCoordinator delivery,
       SealCoordinator seals,
       PlannedTransfers transfers,
       Splitter splitter) {}
@@ -176,6 +178,11 @@ final class InstructionDecision {
       return refusal.get();
     }
     boolean isBooking = startMillis > timeMillis;
+    if (!isBooking && profile.hasPowerAfter(timeMillis) && context.delivery().isStalled()) {
+      return createRefusal(
+          RefusalReason.INSUFFICIENT_CAPACITY,
+          "no gateway can send setpoints: each is down, cut off or overloaded");
+    }
     Splitter.Result result =
         isBooking
             ? createPlanner()

@@ -72,7 +72,8 @@ public final class InstructionProcessor {
     this.delivery = delivery;
     appended = new AppendedDecisions(log, state);
     context =
-        new InstructionDecision.Context(state, market, appended, log, seals, transfers, splitter);
+        new InstructionDecision.Context(
+            state, market, appended, log, delivery, seals, transfers, splitter);
   }
 
   /** Returns the schedule as of the last appended entry. */

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -135,17 +136,26 @@ final class InstructionProgress {
     if (span.isEmpty()) {
       return;
     }
-    ProfilePoints points = level.profile().extractPoints(span);
-    IntStream.range(0, points.watts().length)
-        .filter(point -> points.watts()[point] != 0)
-        .findFirst()
+    findPowerMillis(level, span)
         .ifPresent(
-            point ->
-                poweredSpans.add(
-                    new PoweredSpan(
-                        level.regionIndex(),
-                        span,
-                        span.startMillis() + points.offsetsMillis()[Math.max(0, point - 1)])));
+            powerMillis ->
+                poweredSpans.add(new PoweredSpan(level.regionIndex(), span, powerMillis)));
+  }
+
+  /** See {@link UnsentInstructions#isConfirmationOverdue}. */
+  boolean isConfirmationOverdue(Schedule.Level level, long assignmentMillis, long timeMillis) {
+    return getEvidence(level.regionIndex()).powerMillis() == NEVER
+        && findPowerMillis(level, level.span()).stream()
+            .map(powerMillis -> powerMillis + MAX_DELAY_MILLIS)
+            .anyMatch(dueMillis -> assignmentMillis <= dueMillis && timeMillis > dueMillis);
+  }
+
+  private static OptionalLong findPowerMillis(Schedule.Level level, Span span) {
+    ProfilePoints points = level.profile().extractPoints(span);
+    return IntStream.range(0, points.watts().length)
+        .filter(point -> points.watts()[point] != 0)
+        .mapToLong(point -> span.startMillis() + points.offsetsMillis()[Math.max(0, point - 1)])
+        .findFirst();
   }
 
   boolean hasOpenAssignments() {

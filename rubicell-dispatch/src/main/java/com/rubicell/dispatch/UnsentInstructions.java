@@ -23,7 +23,7 @@ import java.util.TreeSet;
 /**
  * Reports the accepted instructions that ended without reaching their batteries, on every replica.
  */
-final class UnsentInstructions {
+public final class UnsentInstructions {
   record Report(Outcome outcome, UnsentInstruction instruction) {}
 
   record Snapshot(
@@ -138,6 +138,17 @@ final class UnsentInstructions {
           case UNCONFIRMED -> new DispatchEvent.InstructionsUnconfirmed(instructions);
           case PARTLY_UNSENT -> new DispatchEvent.InstructionsPartlyUnsent(instructions);
         });
+  }
+
+  /**
+   * Returns whether no battery has confirmed power in time, although a confirmation of {@code
+   * assignment} would still count as timely. The journal dates a confirmation only by its entry.
+   */
+  public boolean isConfirmationOverdue(
+      Schedule.Level level, Schedule.Assignment assignment, long timeMillis) {
+    InstructionProgress progress = progressByIndex.get(level.instructionIndex());
+    return progress != null
+        && progress.isConfirmationOverdue(level, assignment.timeMillis(), timeMillis);
   }
 
   boolean hasPendingReports() {

@@ -3,10 +3,15 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.KnownIssue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -192,6 +197,41 @@ class ControlLoopTest {
     fixture.runForMillis(6_500);
     fixture.simulation.getNetwork().unblockAllLinks();
     assertNoExcessUntilReturn(activeIndexes);
+  }
+
+  @Test
+  void resplitOfUnconfirmedSetpointsDoesNotEndTheWaitForTheirBatteries() {
+    connectFleet(8);
+    instructPower(5_000);
+    fixture.simulation.runUntil(() -> fixture.sumPowerWatts("") == 5_000, Duration.ofSeconds(1));
+    fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+    List<Integer> activeIndexes =
+        IntStream.range(0, 8)
+            .filter(index -> fixture.sumPowerWatts("north-" + index) > 0)
+            .boxed()
+            .toList();
+    activeIndexes.forEach(index -> fixture.disconnectBattery("north-" + index));
+    fixture.runForMillis(6_500);
+    fixture.simulation.getNetwork().unblockAllLinks();
+    assertNoExcessUntilReturn(activeIndexes);
+  }
+
+  @Test
+  void idleBatteryThatCannotDeliverIsNotAvailable() {
+    connectFleet(2);
+    inverters.getFirst().response = _ -> 0;
+    fixture.runForMillis(600_000);
+    byte availability =
+        fixture
+            .runQuery(
+                new DispatchRequest.FindBatteries(List.of("north-0")),
+                DispatchReply.Batteries.class)
+            .batteries()
+            .getFirst()
+            .availability();
+    KnownIssue.expectFailure(
+        "a dead battery stays available while it is idle",
+        () -> assertEquals(RegionAvailability.NOT_DELIVERING, availability));
   }
 
   private List<Integer> startSparseLevel() {

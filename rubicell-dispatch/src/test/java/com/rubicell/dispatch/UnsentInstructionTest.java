@@ -14,7 +14,6 @@ import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -216,12 +215,44 @@ class UnsentInstructionTest {
     assertEquals(0, fixture.sumPowerWatts(""));
     fixture.simulation.getNetwork().unblockAllLinks();
     fixture.runForMillis(20_000);
-    KnownIssue.expectFailure(
-        "setpoints that are sent late without a re-split get no event",
-        () ->
-            assertInstanceOf(
-                DispatchEvent.InstructionsPartlyUnsent.class,
-                fixture.listEvents().getLast().event()));
+    assertInstanceOf(
+        DispatchEvent.InstructionsPartlyUnsent.class, fixture.listEvents().getLast().event());
+  }
+
+  @Test
+  void doesNotReportSetpointsWhoseConfirmationsWereReportedLate() {
+    long endMillis = fixture.simulation.getTimeMillis() + 5_000;
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof GatewayReport)
+                    || fixture.simulation.getTimeMillis() > endMillis);
+    fixture.requireAccepted(request);
+    fixture.runForMillis(25_000);
+    assertInstanceOf(
+        DispatchEvent.InstructionAccepted.class, fixture.listEvents().getLast().event());
+  }
+
+  @Test
+  void refusesOnlyImmediatePowerWhileNoGatewayCanSend() {
+    fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+    fixture.runForMillis(1_800);
+    fixture.requireAccepted(fixture.createRequest("early", 1_000, "north"));
+    fixture.runForMillis(500);
+
+    assertEquals(
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        assertInstanceOf(
+                Refused.class, fixture.submitRequest(fixture.createRequest("late", 1_000, "north")))
+            .reason());
+    fixture.requireAccepted(fixture.createRequest("stop", 0, "north"));
+    bookPower(1_000, "south");
+
+    fixture.simulation.getNetwork().unblockAllLinks();
+    fixture.runForMillis(500);
+    fixture.requireAccepted(fixture.createRequest("recovered", 1_000, "north"));
   }
 
   private void connectInverters() {

@@ -147,11 +147,12 @@ public final class ResplitPlanner {
       hasReadBatteries = true;
     }
     if (check.misfit() != Misfit.OUT_OF_SERVICE
-        && delivery.isAwaitingReconnection(assignment.setpointIndex())) {
+        && delivery.isAwaitingReconnection(assignment.startIndex(), assignment.setpointIndex())) {
       return hasReadBatteries;
     }
     if (check.misfit() == Misfit.MATERIAL
         || check.misfit() == Misfit.OUT_OF_SERVICE
+        || state.getUnsent().isConfirmationOverdue(accepted, assignment, timeMillis)
         || (check.misfit() == Misfit.MINOR
             && timeMillis - assignment.timeMillis() >= MINOR_ERROR_DELAY_MILLIS)) {
       appendSplit(

@@ -48,7 +48,7 @@ final class GatewayLossTest {
     cluster.awaitLeader().environment.pause();
     for (int tick = 0; tick < 200; tick++) {
       cluster.runForMillis(100);
-      assertFalse(cluster.awaitLeader().coordinator.isAwaitingReconnection(0), "tick=" + tick);
+      assertFalse(cluster.awaitLeader().coordinator.isAwaitingReconnection(0, 0), "tick=" + tick);
     }
   }
 

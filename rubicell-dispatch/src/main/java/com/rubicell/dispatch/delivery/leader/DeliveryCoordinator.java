@@ -180,8 +180,8 @@ public final class DeliveryCoordinator {
   }
 
   /** See {@link ReconnectionWindow#coversEntry}. */
-  public boolean isAwaitingReconnection(long setpointIndex) {
-    return leader != null && leader.isAwaitingReconnection(setpointIndex);
+  public boolean isAwaitingReconnection(long startIndex, long setpointIndex) {
+    return leader != null && leader.isAwaitingReconnection(startIndex, setpointIndex);
   }
 
   public DeliverySnapshot captureSnapshot() {

@@ -213,8 +213,8 @@ final class DeliveryLeader {
         regionIndex, _ -> TelemetryMerger.mergeSummaries(regionIndex, feeds.values()));
   }
 
-  boolean isAwaitingReconnection(long setpointIndex) {
-    return reconnectionWindow.coversEntry(setpointIndex);
+  boolean isAwaitingReconnection(long startIndex, long setpointIndex) {
+    return reconnectionWindow.coversEntry(startIndex, setpointIndex);
   }
 
   boolean isStalled() {

@@ -12,6 +12,7 @@ final class ReconnectionWindow {
   private boolean hadService = true;
   private boolean hasOfflineBatteries;
   private long outageIndex;
+  private long offlineIndex;
   private long leaseEndMillis;
   private long endMillis;
 
@@ -34,11 +35,17 @@ final class ReconnectionWindow {
       endMillis = Math.min(leaseEndMillis, nowMillis + DeliveryTiming.AVOIDANCE_MILLIS);
     }
     hadService = hasService;
+    offlineIndex = hasOfflineBatteries ? offlineIndex : appliedIndex;
     hasOfflineBatteries = (hasOfflineBatteries || hasFailure) && nowMillis < endMillis;
   }
 
-  /** Returns whether offline batteries may hold the entry's setpoints, and be about to return. */
-  boolean coversEntry(long setpointIndex) {
-    return hasOfflineBatteries && setpointIndex <= outageIndex;
+  /**
+   * Returns whether offline batteries may hold the entry's setpoints, and be about to return. A
+   * re-split from before they were offline has left them those.
+   *
+   * @param startIndex the entry with the instruction's first setpoints for the region
+   */
+  boolean coversEntry(long startIndex, long setpointIndex) {
+    return hasOfflineBatteries && startIndex <= outageIndex && setpointIndex <= offlineIndex;
   }
 }

@@ -12,6 +12,8 @@
 
 **Rejected without trying.** An `overloaded` refusal by the api node would also hold up exclusions, resubmissions, and a cease that names the refused instruction.
 
+**Result.** Two runs before the fixes had 34 violations and 150 refusals respectively, and applied 51% and 36% of the setpoints that batteries received. One run after them had neither, and applied 91%. Its longest wait of a single battery was still 11 s.
+
 **Cost.** Refusals start 2 s after the failure of all gateways, instead of 6 s. In between, `/v1/regions` still shows their capacity.
 
 **Test.** `UnsentInstructionTest.refusesOnlyImmediatePowerWhileNoGatewayCanSend`.

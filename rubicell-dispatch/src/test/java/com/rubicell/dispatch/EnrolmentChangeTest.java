@@ -27,6 +27,18 @@ class EnrolmentChangeTest {
   }
 
   @Test
+  void batteryResumesItsSetpointWhenALoweredRatingIsRestoredBeforeAResplit() {
+    fixture.requireAccepted(fixture.createRequest("a", 50_000, "north"));
+    fixture.runForMillis(100);
+    changeRating("north-0", new BatteryRating(4_000, 4_950, 16_000, ""));
+    fixture.runForMillis(500);
+    assertEquals(45_000, fixture.sumPowerWatts("north"));
+    changeRating("north-0", DispatchFixture.RATING);
+    fixture.runForMillis(5_000);
+    assertEquals(50_000, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
   void changeDuringFailoverDropsOnlyTheSessionOfItsBattery() {
     for (int count = 1; count <= 260; count++) {
       changeRating("south-0", new BatteryRating(4_000 + count, 5_000, 16_000, ""));

@@ -275,6 +275,10 @@ final class ReadingSubmitter implements UploadListener {
   public void handleReadingRefused(
       long token, int batteryIndex, long second, ReadingRefusal reason) {
     gateway.counters.countRefusal(reason);
+    if (reason == ReadingRefusal.EXCEEDS_RATING
+        && BatteryClocks.isOnTime(second, gateway.delivery.getJournalTimeMillis() / 1000)) {
+      gateway.delivery.recordExcessiveReading(batteryIndex);
+    }
     DeviceConnection connection = gateway.findConnection(getConnectionId(token));
     if (connection != null) {
       connection.responder.refuseReading(

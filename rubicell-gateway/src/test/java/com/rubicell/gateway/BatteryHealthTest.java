@@ -23,6 +23,7 @@ class BatteryHealthTest {
   private final GatewayFixture fixture = new GatewayFixture();
   private JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
   private long bootId = 1;
+  private boolean answersProbes;
 
   @Test
   void refusedReadingDoesNotReachMeteredPower() {
@@ -30,6 +31,20 @@ class BatteryHealthTest {
     sendReports(3, 0, 13_485_600);
 
     assertEquals(40, getRegion().meteredWatts());
+  }
+
+  @Test
+  void batteryWhoseReadingsAllExceedItsRatingIsNotDispatched() {
+    answersProbes = true;
+    for (int round = 0; round < 2; round++) {
+      sendReports(1, 0, 40);
+      sendReports(30, 0, 13_485_600);
+    }
+    assertTrue(RegionAvailability.isAvailable(getAvailability()));
+    sendReports(20, 0, 13_485_600);
+    // The readings of an idle battery are valid with any scale error.
+    sendReports(20, 0, 0);
+    assertEquals(RegionAvailability.NOT_DELIVERING, getAvailability());
   }
 
   @ParameterizedTest
@@ -144,7 +159,14 @@ class BatteryHealthTest {
                   bootId,
                   fixture.simulation.getElapsedNanos() / 1_000_000,
                   formatReading(0, fixture.getSecond() - 1 + skewSeconds, joules)));
-      fixture.simulation.runFor(Duration.ofSeconds(1));
+      fixture.simulation.runFor(Duration.ofMillis(20));
+      while (answersProbes && battery.findEvent("renewal").isPresent()) {
+        var probe = battery.awaitEvent("renewal");
+        battery.sendReport(
+            "{'type':'confirmation','boot_id':%d,'setpoint_index':%s,'deadline_ms':%s,'result':'expired'}"
+                .formatted(bootId, probe.get("setpoint_index"), probe.get("hold_until_ms")));
+      }
+      fixture.simulation.runFor(Duration.ofMillis(980));
     }
   }
 

@@ -13,6 +13,7 @@ import com.rubicell.model.battery.SetpointView;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
+import com.rubicell.testkit.KnownIssue;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.Future;
@@ -92,6 +93,18 @@ class BatteryClientTest {
     assertFalse(stream.hasSent("'second':12"));
     sendAcknowledgement(2, 0);
     assertEquals(List.of("acknowledged 11"), events);
+  }
+
+  @Test
+  void triesAnotherGatewayWhileAHandshakeStalls() {
+    handshake = loop.eventLoop().newPromise();
+    stream.close();
+    runSeconds(2);
+    assertEquals(GATEWAYS, attempts);
+    runSeconds(13);
+    KnownIssue.expectFailure(
+        "a battery waits for a stalled handshake until after its lease has ended",
+        () -> assertTrue(attempts.size() > GATEWAYS.size()));
   }
 
   @Test

@@ -59,6 +59,9 @@ public final class BatterySession {
   int meteredWatts;
   boolean acceptsContinuations;
 
+  /** The readings that have exceeded the rating since the last valid one. */
+  long excessiveReadingCount;
+
   /** The instruction that the latest reading names, or 0. */
   long readingInstructionIndex;
 
@@ -185,6 +188,7 @@ public final class BatterySession {
    * its readings show whether it is idle.
    */
   void recordReading(long second, int joules, long instructionIndex) {
+    excessiveReadingCount = 0;
     readingInstructionIndex = instructionIndex;
     boolean isReadingInstructed = instructionIndex != 0;
     if (readingMillis == NO_TIME && isReadingInstructed && ResponseMonitor.isStandby(joules)) {
@@ -306,6 +310,9 @@ public final class BatterySession {
   }
 
   byte getPowerLimits() {
+    if (excessiveReadingCount >= ResponseMonitor.MAX_RESPONSE_SECONDS) {
+      return PowerLimits.combineLimits(PowerLimits.createFailed(1), PowerLimits.createFailed(-1));
+    }
     int failedSign = monitor.getFailedSign();
     return failedSign == 0
         ? declaredLimits

@@ -164,6 +164,14 @@ public final class GatewayDelivery implements EnrolmentView {
     }
   }
 
+  /** Records that a recent reading of a battery was refused because it exceeds the rating. */
+  public void recordExcessiveReading(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      session.excessiveReadingCount++;
+    }
+  }
+
   public long getAppliedIndex() {
     return appliedIndex;
   }

@@ -10,7 +10,7 @@ package com.rubicell.dispatch.delivery.gateway;
  */
 final class ResponseMonitor {
   /** The longest dead time and ramp of a healthy battery. */
-  private static final int MAX_RESPONSE_SECONDS = 45;
+  static final int MAX_RESPONSE_SECONDS = 45;
 
   /** Nearly all batteries have begun to respond by this time. */
   private static final int USUAL_RESPONSE_SECONDS = 6;

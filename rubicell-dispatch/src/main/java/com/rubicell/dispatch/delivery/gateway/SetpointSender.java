@@ -112,13 +112,19 @@ final class SetpointSender {
     }
   }
 
-  /** Stops a setpoint above a lowered rating, whose readings would be refused, until a re-split. */
+  /**
+   * Stops a setpoint above a lowered rating, whose readings would be refused, until a re-split or a
+   * higher rating.
+   */
   void enforceRating(BatterySession session) {
     if (session.sent.exceedsRating(
         session.getEnrolment(), clock.getJournalTimeMillis(clock.getNowMillis()))) {
       session.recordAttemptsAsUnconfirmed();
       leases.revokeLeasesBelow(session, Long.MAX_VALUE);
       scheduleSlice();
+    } else if (session.appliedIndex == 0 && session.sent.hasPower()) {
+      // The previous rating may have stopped it.
+      session.servedIndex = 0;
     }
   }
 

@@ -24,8 +24,10 @@ A second such model read `ArchiveFaultTest` and `StatementPublicationTest` in th
 ## Promises that became narrower
 
 - An MQTT.js hub with its own client id needs Request Problem Information to recover after every gateway has restarted.
+  A [probe](bug-gateway-sent-pingreq.md) has since removed that need.
 - Without that property, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.
 - An early reading is committed only after its second, so a client without that property is not told to resend after 5 s.
+  It has since been [committed at once](bug-blocking-early-reading-displaced-true-one.md), but a live value of its second replaces it.
 - An id is remembered for "normally" 24 hours after its last span, not "at least". The 1.7 GB limit already existed.
 - Journal time tolerates one wrong host, and follows a step only of most hosts, not of most replicas.
 - After 100 ms in the queue, a cease may pass earlier instructions.

@@ -100,8 +100,11 @@ public final class InstructionProcessor {
     Cost cost = Cost.ZERO;
     long index = appended.findIndex(instructionId);
     if (index == 0) {
-      if (request.issuedAtMillis() < timeMillis - EventStore.RETENTION_MILLIS
-          || state.getEvents().hasExpiredSince(request.issuedAtMillis() - MAX_CLOCK_LEAD_MILLIS)) {
+      if ((request.issuedAtMillis() < timeMillis - EventStore.RETENTION_MILLIS
+              || state
+                  .getEvents()
+                  .hasExpiredSince(request.issuedAtMillis() - MAX_CLOCK_LEAD_MILLIS))
+          && !InstructionDecision.isTimelyStop(submission, log)) {
         responder.accept(new DispatchReply.OutcomeUnknown());
         return Cost.ZERO;
       }

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -33,10 +32,7 @@ class WrongJournalTimeTest {
   @Test
   void ceaseIsAcceptedWhileJournalTimeIsTwoDaysAhead() {
     stepAllClocks(-172_800_000);
-    var outcome = fixture.submitRequest(createCease(-172_800_000, "north"));
-    KnownIssue.expectFailure(
-        "a cease is not decided while journal time is over 24 hours ahead",
-        () -> assertInstanceOf(DispatchReply.Accepted.class, outcome));
+    fixture.requireAccepted(createCease(-172_800_000, "north"));
   }
 
   @Test

@@ -7,7 +7,8 @@
 - **Fix.** The submission endpoints refuse only after parsing, and not if there is a cease or cancellation. A cease that is due passes its `after`
   chain, which issue times or an overtake then refuse in its regions. It does not pass a predecessor that was issued later, which would run.
   A future cease passes no cease. `OperatorClient` lets an immediate cease wait 100 ms for a missing predecessor, instead of 3 s.
-- **Kept.** A batch is journaled in order, and a cancellation waits for its predecessors.
-- **Cost.** An operator's submissions are parsed beyond its rate limit, and its stops have no limit. A passed instruction for other regions is journaled after the cease.
+- **Kept.** A batch is journaled in order, and a cancellation waits for its predecessors. A second model judged the three remaining waits of a cease to be right.
+  The order of a batch and the wait of `after_timeout_ms` are promised, and the sender chooses both. A later-issued predecessor that was passed would be accepted after the cease, which reorders them.
+- **Cost.** An operator's submissions are parsed beyond its rate limit, and its stops had no limit until `bug-stream-of-ceases-stalls-dispatch.md`. A passed instruction for other regions is journaled after the cease.
 - **Tests.** `RequestLimitTest.exemptsOnlyStopsFromTheRateLimit`, `SubmissionOrderTest.ceasePassesTheQueuedInstructionsThatItFollows` and
   `futureCeaseDoesNotPassAnImmediateOne`, `OrderedSubmissionTest.ceaseWaitsOnlyForTheDefaultTimeout`.

@@ -10,5 +10,8 @@
 - **Rejected.** Holding every resubmission would stall a pipeline for 3 s after each invalid request, whose successor's late copy still names it.
 - **Cost.** A new leader has no such history, so a late copy can hold its successors for its timeout.
 - **Remains.** If C reaches the leader before the resubmission does, it names a decided id, and nothing in it mentions A. A batch has no such gap.
+  An A that was issued before C is then refused `out_of_order`, so only equal issue times are reordered. In the arrival order C, A, B, the leader has exactly
+  the input of two unrelated requests when it decides A. It would have to delay every request that names a decided id by its whole timeout.
+  `keepsAChainInOrderWhoseLastRequestArrivesBeforeAResubmission` is expected to fail.
 - **Tests.** In `SubmissionOrderTest`: `keepsAChainInOrderAcrossARecentResubmissionBeforeItsHeadArrives`,
   `refusesThePredecessorOfAResubmissionAfterItsSuccessor` and `resubmissionInABatchDoesNotHoldACease`.

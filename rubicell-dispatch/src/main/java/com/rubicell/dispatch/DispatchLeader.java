@@ -55,6 +55,10 @@ final class DispatchLeader {
   private final ResplitPlanner resplits;
   private final FleetChangeStarter fleetChanges;
   private final Set<CallId> openCalls = new LinkedHashSet<>();
+
+  /** Api nodes limit these by identity, so they do not count against other calls. */
+  private final Set<CallId> openStops = new LinkedHashSet<>();
+
   private final CommandResultCache commandResults = new CommandResultCache();
 
   /** Calls wait until this entry is applied. */
@@ -124,14 +128,13 @@ final class DispatchLeader {
       return;
     }
     boolean isStop = call.request() instanceof DispatchRequest.Submit submit && submit.isStop();
-    if (!isAdmitted
-        || (!isStop && openCalls.size() >= MAX_OPEN_CALL_COUNT)
-        || !openCalls.add(callId)) {
+    Set<CallId> calls = isStop ? openStops : openCalls;
+    if (!isAdmitted || (!isStop && openCalls.size() >= MAX_OPEN_CALL_COUNT) || !calls.add(callId)) {
       return;
     }
     Consumer<DispatchReply> responder =
         reply -> {
-          openCalls.remove(callId);
+          calls.remove(callId);
           if (reply instanceof DispatchReply.CommandResult) {
             commandResults.addResult(callId, reply);
           }

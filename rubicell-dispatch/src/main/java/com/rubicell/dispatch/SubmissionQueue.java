@@ -2,9 +2,14 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.request.StopSource;
 import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -35,6 +40,9 @@ final class SubmissionQueue {
   /** A cease or cancellation waits this long for the ready submissions that it may pass. */
   private static final long MAX_STOP_DELAY_NANOS = 100_000_000;
 
+  /** Each of them reads the whole queue. */
+  private static final int EXPEDITED_STOPS_PER_TURN = 64;
+
   private final LeaderLog log;
   private final InstructionProcessor processor;
   private final FleetChangeStarter fleetChanges;
@@ -42,6 +50,9 @@ final class SubmissionQueue {
   private final Set<String> readyIds = new TreeSet<>();
   private final HeldSubmissions held;
   private final PredecessorHistory history;
+
+  /** The stops that may pass the backlog. Each source in it has one scheduled turn. */
+  private final Map<StopSource, List<Item>> overdueStopsBySource = new LinkedHashMap<>();
 
   /** The ids that were recently answered without an entry. */
   private final Set<String> unknownOutcomeIds = new TreeSet<>();
@@ -55,9 +66,6 @@ final class SubmissionQueue {
 
   private long turnSetpointCount;
   private long turnLevelCount;
-
-  /** The levels that expedited stops have projected, until their pauses end. */
-  private long expeditedLevelCount;
 
   private static final class Item {
     private final Submit submission;
@@ -141,20 +149,51 @@ final class SubmissionQueue {
     readyItems.add(item);
     readyIds.add(item.getId());
     if (item.submission.isStop()) {
-      log.schedule(MAX_STOP_DELAY_NANOS, () -> expediteStop(item));
+      log.schedule(MAX_STOP_DELAY_NANOS, () -> addOverdueStop(item));
     }
+  }
+
+  private void addOverdueStop(Item stop) {
+    if (stop.isProcessed) {
+      return;
+    }
+    StopSource source = StopSource.of(stop.submission);
+    boolean hasTurn = overdueStopsBySource.containsKey(source);
+    List<Item> stops = overdueStopsBySource.computeIfAbsent(source, _ -> new ArrayList<>());
+    stops.add(stop);
+    if (!hasTurn) {
+      expediteStops(source, stops);
+    }
+  }
+
+  /** Runs one turn of {@code source}, and schedules its next one. */
+  private void expediteStops(StopSource source, List<Item> stops) {
+    stops.removeIf(stop -> stop.isProcessed);
+    if (stops.isEmpty()) {
+      overdueStopsBySource.remove(source);
+      return;
+    }
+    long earlierSetpointCount = turnSetpointCount;
+    long earlierLevelCount = turnLevelCount;
+    int stopCount = 0;
+    for (Item stop : stops) {
+      if (log.canAppend() && mayPassQueue(stop)) {
+        expediteStop(stop);
+        if (++stopCount == EXPEDITED_STOPS_PER_TURN
+            || turnSetpointCount - earlierSetpointCount >= SETPOINTS_PER_TURN
+            || turnLevelCount - earlierLevelCount >= LEVELS_PER_TURN) {
+          break;
+        }
+      }
+    }
+    log.schedule(
+        RETRY_DELAY_NANOS + (turnLevelCount - earlierLevelCount) * PAUSE_NANOS_PER_LEVEL,
+        () -> expediteStops(source, stops));
   }
 
   /** Decides a cease or cancellation that is still queued, even if the journal is overloaded. */
   private void expediteStop(Item stop) {
-    if (stop.isProcessed) {
-      return;
-    }
     Submit submission = stop.submission;
-    if (!log.canAppend() || !mayPassQueue(stop)) {
-      log.schedule(RETRY_DELAY_NANOS, () -> expediteStop(stop));
-      return;
-    }
     // An overtake of the last instruction of equal issue time makes all of them out of order.
     // An id is decided at its first copy.
     Set<String> predecessorIds = history.collectPredecessorIds(submission);
@@ -170,12 +209,7 @@ final class SubmissionQueue {
         .reduce((_, last) -> last)
         .ifPresent(predecessorIds::add);
     readyItems.remove(stop);
-    long earlierLevelCount = turnLevelCount;
     processItem(stop, predecessorIds, log.getTimeMillis());
-    long levelCount = turnLevelCount - earlierLevelCount;
-    expeditedLevelCount += levelCount;
-    log.schedule(
-        expeditedLevelCount * PAUSE_NANOS_PER_LEVEL, () -> expeditedLevelCount -= levelCount);
   }
 
   private boolean mayPassQueue(Item stop) {
@@ -184,9 +218,7 @@ final class SubmissionQueue {
         history.collectPredecessorIds(submission).stream().anyMatch(readyIds::contains);
     return switch (submission.instruction()) {
       case CancellationRequest request ->
-          !followsQueuedItem
-              && !readyIds.contains(request.targetId())
-              && expeditedLevelCount < LEVELS_PER_TURN;
+          !followsQueuedItem && !readyIds.contains(request.targetId());
       // A cease that it passed would be out of order, although that may start sooner.
       case InstructionRequest request
           when request.startAtMillis().orElse(0L) > log.getTimeMillis() ->

@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.consensus.ReplicaOptions;
@@ -21,6 +22,7 @@ import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -177,6 +179,20 @@ public final class DispatchFixture implements BatterySink {
 
   void runForMillis(long durationMillis) {
     simulation.runFor(Duration.ofMillis(durationMillis));
+  }
+
+  void runOverloaded(int durationMillis) {
+    var journal = awaitLeader().journal();
+    var filler = new BatteryExclusion("x".repeat(20_000), false, new int[0]);
+    var _ =
+        simulation.tryRunUntil(
+            () -> {
+              while (journal.getAdmission() == Admission.OPEN) {
+                journal.append(filler.getType(), filler.getHeaderPeriod(), filler.encode());
+              }
+              return false;
+            },
+            Duration.ofMillis(durationMillis));
   }
 
   InstructionRequest createRequest(String instructionId, long watts, String... regionIds) {

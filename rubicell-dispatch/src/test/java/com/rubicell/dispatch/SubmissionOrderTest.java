@@ -18,6 +18,7 @@ import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -142,6 +143,21 @@ class SubmissionOrderTest {
   }
 
   @Test
+  void keepsAChainInOrderWhoseLastRequestArrivesBeforeAResubmission() {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    var last = startSubmission(createInstruction("last", "north"), "decided", 3_000);
+    var first = startSubmission(createInstruction("first", "north"), "", 100);
+    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 3_000));
+    boolean isReordered =
+        cluster.awaitResult(first) instanceof DispatchReply.Accepted accepted
+            && accepted.index() > awaitIndex(last);
+
+    KnownIssue.expectFailure(
+        "a request that arrives before a resubmission overtakes that one's predecessor",
+        () -> assertFalse(isReordered));
+  }
+
+  @Test
   void lateCopyDoesNotRestartTheWaitForItsPredecessor() {
     var _ = startSubmission(createInstruction("resent", "north"), "invalid", 3_000);
     awaitIndex(startSubmission(createInstruction("resent", "north"), "", 100));
@@ -232,18 +248,18 @@ class SubmissionOrderTest {
             "operator:test", createInstruction("other", "south"), Optional.of("first"), 500),
         _ -> {});
     cluster.runForMillis(5);
-    runOverloaded(1);
+    cluster.runOverloaded(1);
     cluster.client.submitInstruction(
         new DispatchRequest.Submit(
             "operator:test",
             fixture.createCease("first", issuedAtMillis, "south"),
             Optional.empty()),
         _ -> {});
-    runOverloaded(5);
+    cluster.runOverloaded(5);
     cluster.client.submitInstruction(
         new DispatchRequest.Submit("operator:test", createCease("stop"), Optional.empty()),
         _ -> {});
-    runOverloaded(150);
+    cluster.runOverloaded(150);
     assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(passed));
   }
 
@@ -268,7 +284,7 @@ class SubmissionOrderTest {
               Optional.empty()),
           _ -> {});
     }
-    runOverloaded(200);
+    cluster.runOverloaded(200);
     var times =
         cluster.listEvents().stream()
             .filter(status -> status.event() instanceof DispatchEvent.CancellationAccepted)
@@ -281,28 +297,14 @@ class SubmissionOrderTest {
   /** Overloads the journal for 60 ms before the submission, and for 400 ms after it. */
   private CompletableFuture<DispatchReply.Outcome> submitBehindBacklog(
       OperatorRequest request, String afterId) {
-    runOverloaded(60);
+    cluster.runOverloaded(60);
     var outcome = new CompletableFuture<DispatchReply.Outcome>();
     cluster.client.submitInstruction(
         new DispatchRequest.Submit(
             "operator:test", request, Optional.of(afterId).filter(id -> !id.isEmpty()), 3_000),
         outcome::complete);
-    runOverloaded(400);
+    cluster.runOverloaded(400);
     return outcome;
-  }
-
-  private void runOverloaded(int durationMillis) {
-    var journal = cluster.awaitLeader().journal();
-    var filler = new BatteryExclusion("x".repeat(20_000), false, new int[0]);
-    var _ =
-        cluster.simulation.tryRunUntil(
-            () -> {
-              while (journal.getAdmission() == Admission.OPEN) {
-                journal.append(filler.getType(), filler.getHeaderPeriod(), filler.encode());
-              }
-              return false;
-            },
-            Duration.ofMillis(durationMillis));
   }
 
   private InstructionRequest createInstruction(String id, String regionId) {

@@ -56,6 +56,7 @@ public final class DispatchClient {
   private final LeaderTracker leaderTracker;
   private final long submitTimeoutNanos;
   private final Map<Long, Call> openCalls = new LinkedHashMap<>();
+  private final StopLimits stopLimits = new StopLimits();
   private BooleanSupplier startCondition = () -> true;
   private long nextRequestId;
 
@@ -220,16 +221,24 @@ public final class DispatchClient {
             elapsedNanos,
             timeoutNanos,
             callback);
-    // Other requests get a quarter of the limit, so that they cannot crowd out instructions. Only
-    // the timeout bounds ceases and cancellations.
-    int maxCallCount =
-        switch (request) {
-          case DispatchRequest.Submit submission ->
-              submission.isStop() ? Integer.MAX_VALUE : MAX_OPEN_CALL_COUNT;
-          default -> MAX_OPEN_CALL_COUNT / 4;
-        };
-    if (!hasQuorum() || openCalls.size() >= maxCallCount) {
-      failCall(call, hasQuorum());
+    if (!hasQuorum()) {
+      failCall(call, /* isOverloaded= */ false);
+      return;
+    }
+    // Other requests get a quarter of the limit, so that they cannot crowd out instructions.
+    int maxCallCount = MAX_OPEN_CALL_COUNT / (request instanceof DispatchRequest.Submit ? 1 : 4);
+    if (request instanceof DispatchRequest.Submit submission && submission.isStop()) {
+      Optional<String> exceededLimit =
+          stopLimits.addStop(
+              StopSource.of(submission), admission == Admission.DISK_FULL, elapsedNanos);
+      if (exceededLimit.isPresent()) {
+        callback.accept(
+            Optional.of(
+                new DispatchReply.Refused(RefusalReason.OVERLOADED, 0, 0, exceededLimit.get())));
+        return;
+      }
+    } else if (openCalls.size() - stopLimits.getOpenCount() >= maxCallCount) {
+      failCall(call, /* isOverloaded= */ true);
       return;
     }
     openCalls.put(call.requestId, call);
@@ -325,8 +334,9 @@ public final class DispatchClient {
   }
 
   private void handleAnswer(DispatchAnswer answer) {
-    Call call = openCalls.remove(answer.requestId());
+    Call call = openCalls.get(answer.requestId());
     if (call != null) {
+      removeCall(call);
       call.callback.accept(Optional.of(answer.reply()));
     }
   }
@@ -337,11 +347,18 @@ public final class DispatchClient {
     for (Call call : List.copyOf(openCalls.values())) {
       long timeoutNanos = call.wasSent && hasQuorum() ? call.timeoutNanos : QUORUM_TIMEOUT_NANOS;
       if (elapsedNanos - call.startNanos >= timeoutNanos) {
-        openCalls.remove(call.requestId);
+        removeCall(call);
         failCall(call, isReportValid() && admission != Admission.OPEN);
       } else if (!call.wasSent || elapsedNanos - call.lastSendNanos >= RESEND_INTERVAL_NANOS) {
         sendCall(call);
       }
+    }
+  }
+
+  private void removeCall(Call call) {
+    openCalls.remove(call.requestId);
+    if (call.request instanceof DispatchRequest.Submit submission && submission.isStop()) {
+      stopLimits.removeStop(StopSource.of(submission));
     }
   }
 

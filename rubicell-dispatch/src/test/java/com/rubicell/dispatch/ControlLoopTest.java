@@ -234,6 +234,20 @@ class ControlLoopTest {
         () -> assertEquals(RegionAvailability.NOT_DELIVERING, availability));
   }
 
+  @Test
+  void trimsALevelWhoseSetpointsChangeEveryTwoSeconds() {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.response = watts -> watts * 4 / 5);
+    for (int index = 0; index <= 60; index++) {
+      instructPower(9_940 + index + index % 2 * 4_000);
+      fixture.runForMillis(1_900);
+    }
+    long setpointWatts = fixture.sumPowerWatts("north");
+    KnownIssue.expectFailure(
+        "setpoints that change every few seconds get no trim",
+        () -> assertTrue(Math.abs(setpointWatts - 12_500) <= 500));
+  }
+
   private List<Integer> startSparseLevel() {
     connectFleet(8);
     instructPower(5_000);

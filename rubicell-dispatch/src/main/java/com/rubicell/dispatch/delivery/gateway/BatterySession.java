@@ -76,6 +76,11 @@ public final class BatterySession {
   /** The last setpoint that the battery applied, or 0 if it is not known to follow one. */
   long appliedIndex;
 
+  /**
+   * The last applied setpoint if it was revoked, or 0. A revocation has no answer, and may be lost.
+   */
+  long revokedIndex;
+
   /** The setpoint from which continuations have led to {@link #appliedIndex}. */
   private long confirmedIndex;
 
@@ -253,6 +258,7 @@ public final class BatterySession {
     // The refusal of an earlier continuation would have arrived first.
     continuations.resolveAll(/* isHonoured= */ true);
     appliedIndex = Math.max(appliedIndex, setpointIndex);
+    revokedIndex = setpointIndex > revokedIndex ? 0 : revokedIndex;
     confirmedIndex = Math.max(confirmedIndex, setpointIndex);
     drainUnconfirmedIndexes(setpointIndex + 1);
     // A battery that has confirmed 0 W needs no lease.

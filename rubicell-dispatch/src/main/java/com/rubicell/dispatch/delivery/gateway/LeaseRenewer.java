@@ -100,6 +100,7 @@ final class LeaseRenewer {
   void revokeLeasesBelow(BatterySession session, long endIndex) {
     if (session.appliedIndex != 0) {
       sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);
+      session.revokedIndex = session.appliedIndex;
       session.appliedIndex = 0;
       session.monitor.recordInterruption();
     }

@@ -5,7 +5,6 @@ import com.rubicell.dispatch.request.DispatchRequest.Append;
 import com.rubicell.dispatch.request.DispatchRequest.BatteryAction;
 import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
 import com.rubicell.dispatch.request.DispatchRequest.Command;
-import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -33,9 +32,6 @@ final class SimulatedAdministrator {
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final Queue<Command> unansweredCommands = new ArrayDeque<>();
-
-  /** Only {@code gb-balancing/1} can take effect without prices. */
-  private boolean hasPublishedFirstGbVersion;
 
   SimulatedAdministrator(RunContext context, SimulatedCluster cluster) {
     this.context = context;
@@ -106,7 +102,7 @@ final class SimulatedAdministrator {
   }
 
   /** The leader carries these prices forward to all later periods. */
-  private void importPrices() {
+  void importPrices() {
     long period = context.simulation().getTimeMillis() / 1000 / context.settings().periodSeconds();
     List<BidOfferPrices.RegionPrices> prices =
         IntStream.range(0, cluster.regionIds.size())
@@ -116,16 +112,15 @@ final class SimulatedAdministrator {
   }
 
   private void publishRuleset() {
-    int version = context.drawElement(List.of(1, 2, 2));
+    int version = 1 + context.getRandom().nextInt(Ruleset.LATEST_ALGORITHM_VERSION);
     publishRuleset(
         context.drawBoolean(0.5)
-            ? new Ruleset.GbBalancing(version, 5_000_000, 2)
+            ? new Ruleset.GbBalancing(Math.min(version, 2), 5_000_000, 2)
             : Ruleset.createDefault(version, 1));
   }
 
   void publishRuleset(Ruleset ruleset) {
     if (ruleset instanceof Ruleset.GbBalancing) {
-      hasPublishedFirstGbVersion |= !ruleset.hasSpanRule();
       importPrices();
     }
     enqueueCommand(
@@ -196,15 +191,6 @@ final class SimulatedAdministrator {
       }
       if (!unansweredCommands.isEmpty()) {
         sendUntilAnswered(unansweredCommands.element());
-      }
-      if (hasPublishedFirstGbVersion
-          && command instanceof Append(BidOfferPrices _)
-          && answer instanceof MarketImport report
-          && report.values().stream()
-              .anyMatch(value -> value.result() == MarketImport.Result.PERIOD_HAS_BEGUN)) {
-        // An outage delayed the import, and without prices gb-balancing accepts no instruction.
-        context.statistics().incrementCount("price imports repeated");
-        importPrices();
       }
     }
   }

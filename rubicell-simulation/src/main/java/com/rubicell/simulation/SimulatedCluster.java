@@ -26,6 +26,7 @@ final class SimulatedCluster {
   final SetpointChecker setpointChecker;
   final ReadingChecker readingChecker;
   final SealChecker sealChecker;
+  final PriceChecker priceChecker;
   final List<SimulatedNode> nodes = new ArrayList<>();
   final List<ReplicaNode> replicas = new ArrayList<>();
   final List<GatewayNode> gateways = new ArrayList<>();
@@ -65,6 +66,7 @@ final class SimulatedCluster {
     readingChecker = new ReadingChecker(context, journals, fleet);
     sealChecker = new SealChecker(context, journals);
     regionIds = List.of("north", "south", "west").subList(0, context.getRandom().nextInt(1, 4));
+    priceChecker = new PriceChecker(context, journals, regionIds.size());
     while (journalCount <= context.settings().meteringShardCount()) {
       addJournal();
     }

@@ -1,6 +1,7 @@
 package com.rubicell.simulation;
 
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.settlement.Ruleset;
 import com.rubicell.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,8 +52,8 @@ final class SimulationRun {
             /* electionTimeoutMillis= */ random.nextBoolean()
                 ? DEFAULT_ELECTION_TIMEOUT_MILLIS
                 : 120);
-    // A third of the clusters start as an upgraded one does.
-    int firstAlgorithmVersion = simulation.getRandom().nextInt(3) == 0 ? 1 : 2;
+    // Two thirds of the clusters start as an upgraded one does.
+    int firstAlgorithmVersion = 1 + random.nextInt(Ruleset.LATEST_ALGORITHM_VERSION);
     context =
         new RunContext(
             scenario,
@@ -148,6 +149,10 @@ final class SimulationRun {
         faults,
         "refusals of a feasible instruction",
         () -> {
+          if (cluster.priceChecker.needsFirstImport()
+              && administrator.listUnansweredCommands().isEmpty()) {
+            administrator.importPrices();
+          }
           if (finalIndexes.isEmpty()
               && operator.listUnresolvedIds().isEmpty()
               && context.drawBoolean(0.2)) {

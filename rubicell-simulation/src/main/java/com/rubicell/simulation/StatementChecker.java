@@ -82,6 +82,7 @@ final class StatementChecker {
           Arrays.equals(latest.json(), replayed.toCanonicalJson()),
           () -> "the replay differs from " + statement);
       context.statistics().incrementCount("bundles verified");
+      context.statistics().incrementCount("bundles verified: " + statement.ruleset().version());
     }
   }
 

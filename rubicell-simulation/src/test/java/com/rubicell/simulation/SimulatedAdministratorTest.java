@@ -1,17 +1,19 @@
 package com.rubicell.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.settlement.Ruleset;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulatedAdministratorTest {
   @ParameterizedTest
-  @CsvSource({"1, 2", "2, 0"})
-  void repeatsALatePriceImportOnlyForTheFirstGbVersion(int version, long expectedCount) {
+  @CsvSource({"1, true", "2, false"})
+  void lateImportLeavesOnlyTheFirstGbVersionWithoutPrices(int version, boolean lacksPrices) {
     RunContext context = new SimulationRun(1, /* printsTrace= */ false).getContext();
     var cluster = new SimulatedCluster(context);
     var administrator = new SimulatedAdministrator(context, cluster);
@@ -21,8 +23,18 @@ class SimulatedAdministratorTest {
     cluster.replicas.forEach(replica -> replica.getEnvironment().resume());
     context.simulation().runFor(Duration.ofSeconds(5));
 
-    assertEquals(
-        expectedCount, context.statistics().getCounts().getOrDefault("price imports repeated", 0L));
+    var operator = new SimulatedOperator(context, cluster);
+    var isAccepted = new AtomicBoolean();
+    operator.submitToFleet(0, _ -> isAccepted.set(true));
+    context.simulation().runFor(Duration.ofSeconds(2));
+    assertEquals(lacksPrices, cluster.priceChecker.needsFirstImport());
+    assertEquals(!lacksPrices, isAccepted.getAndSet(false));
+
+    administrator.importPrices();
+    context.simulation().runFor(Duration.ofSeconds(3L * context.settings().periodSeconds()));
+    operator.submitToFleet(0, _ -> isAccepted.set(true));
+    context.simulation().runFor(Duration.ofSeconds(2));
+    assertTrue(isAccepted.get());
     assertEquals(List.of(), administrator.listUnansweredCommands());
   }
 }

@@ -34,7 +34,9 @@ class SimulationRunTest {
             "clock steps on a majority",
             "instructions applied through a lasting fault",
             "corrections",
-            "bundles verified")) {
+            "bundles verified: pay-as-instructed/1",
+            "bundles verified: pay-as-instructed/2",
+            "bundles verified: pay-as-instructed/3")) {
       assertTrue(totals.getCounts().containsKey(name), "no seed exercised " + name);
     }
   }

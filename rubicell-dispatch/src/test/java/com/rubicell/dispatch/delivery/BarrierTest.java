@@ -36,6 +36,18 @@ final class BarrierTest {
   @Test
   void sendsNewSetpointsBeforeTheBarrierPasses() {
     startFanOut();
+    // This gap is too long for a burst, and leaves 54 ms of the older setpoints' round trip.
+    cluster.runForMillis(24);
+    long index = cluster.submitInstruction(0, 2000);
+    cluster.runForMillis(45);
+
+    cluster.assertRegionFollows(0, 2000);
+    assertTrue(cluster.awaitAcknowledgement(index) > 45);
+  }
+
+  @Test
+  void sendsHeldSetpointsBeforeTheBarrierPasses() {
+    startFanOut();
     assertTrue(cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000)) <= 80);
     cluster.assertRegionFollows(0, 2000);
   }

@@ -178,9 +178,12 @@ final class GatewayDeliveryTest {
   void resendsExpiredSetpointWithLongerWindow() {
     battery.delayMillis = 80;
     cluster.submitInstruction(0, 1000);
-    cluster.runForMillis(600);
+    // The first resend keeps its window, so the third setpoint leaves after two round trips.
+    cluster.runForMillis(5 * 80 + 5);
 
     assertEquals(1000, battery.getPowerWatts());
+    assertEquals(3, battery.receivedSetpointCount);
+    cluster.runForMillis(195);
     assertEquals(2, cluster.gateways.get(0).delivery.getStatistics().expiredCount());
 
     cluster.submitInstruction(0, 2000);
@@ -311,10 +314,14 @@ final class GatewayDeliveryTest {
 
   @Test
   void detectsNonDeliveryWhileSetpointsChange() {
-    battery.deliveredPercent = 5;
+    battery.deliveredPercent = 9;
     cluster.batteries.get(1).deliveredPercent = -100;
-    cluster.batteries.get(2).deliveredPercent = 20;
-    for (int i = 0; i < 100; i++) {
+    cluster.batteries.get(2).deliveredPercent = 11;
+    // The state changes after 45 s of readings, and is journaled within another second.
+    for (int i = 0; i < 92; i++) {
+      if (i < 90) {
+        assertEquals(PowerLimits.NONE, cluster.getPowerLimits(0), "i=" + i);
+      }
       cluster.submitInstruction(0, 1000 + 500 * (i % 3));
       cluster.runForMillis(500);
     }

@@ -55,7 +55,8 @@ assert (
     == "cease"
 )
 event_types = {
-    event.actual_instance.event for event in operator.list_events(after=0).events
+    event.actual_instance.event
+    for event in operator.list_events(after=0, limit=1000).events
 }
 assert event_types >= {"outcome", "displaced"}, event_types
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.statement.StatementClient;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.LocalCluster;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -76,7 +78,7 @@ class ArchiveFaultTest {
     fixture.uploadLateReading(futurePeriod);
     cluster.healNode(gateway);
     fixture.startFleet();
-    firstStatement = fixture.dispatchAndWaitForDelivery();
+    firstStatement = fixture.waitForArchivedDelivery(archive);
   }
 
   @AfterEach
@@ -102,13 +104,15 @@ class ArchiveFaultTest {
               settler,
               SealFiles.getRevisionPath(statement.seal(), statement.period(), "statement.json")));
     }
-    assertArrayEquals(expectedBytes, fixture.statements.getStatement(statement.period(), 0));
+    assertArrayEquals(
+        expectedBytes,
+        new StatementClient(fixture.singleAttemptClient).getStatement(statement.period(), 0));
   }
 
   @Test
   @Order(2)
   void repairsTheArchiveWithItsOriginalBytes() throws Exception {
-    StatementSummary statement = waitForArchivedSeals(1);
+    StatementSummary statement = waitUntilArchived(waitForSealWithReadings());
     var expectedBytesByFile = new LinkedHashMap<Path, byte[]>();
     for (String path :
         List.of(
@@ -137,7 +141,7 @@ class ArchiveFaultTest {
   @Order(3)
   void publishesAndExportsWithoutTheArchiveAfterOldSealsAreEvicted() throws Exception {
     // No restart, which would use the registry's file and so protect it from eviction.
-    waitUntilEvicted(fixture.waitForSeal(1));
+    waitUntilEvicted(waitForSealWithReadings());
     for (NodeId settler : settlers) {
       try (Stream<Path> seals = Files.list(resolveLocalFile(settler, SealFiles.DIRECTORY))) {
         assertTrue(
@@ -159,7 +163,7 @@ class ArchiveFaultTest {
   @Order(4)
   void keepsUnarchivedBundlesWhileEverySettlerIsReplaced() throws Exception {
     disconnectArchive();
-    StatementSummary statement = fixture.waitForSeal(fixture.waitForSeal(1).seal() + 1);
+    StatementSummary statement = waitForSealWithReadings();
     fixture.waitForSeal(statement.seal() + 1);
     for (NodeId settler : settlers) {
       cluster.killNode(settler);
@@ -215,7 +219,7 @@ class ArchiveFaultTest {
     Path backup = directory.resolve("backup");
     Files.createDirectories(backup.resolve("manifests"));
     Files.copy(archive.resolve(formatManifestPath(1)), backup.resolve(formatManifestPath(1)));
-    StatementSummary retainedStatement = waitForArchivedSeals(0);
+    StatementSummary retainedStatement = waitUntilArchived(waitForSealWithReadings());
 
     mountArchive(backup);
 
@@ -250,7 +254,19 @@ class ArchiveFaultTest {
 
   /** Returns a statement {@code sealCount} seals after the newest, once it is archived. */
   private static StatementSummary waitForArchivedSeals(int sealCount) throws Exception {
-    StatementSummary statement = fixture.waitForSeal(fixture.waitForSeal(1).seal() + sealCount);
+    return waitUntilArchived(fixture.waitForSeal(fixture.waitForSeal(1).seal() + sealCount));
+  }
+
+  /** Skips a seal that directly follows a late one, whose range of readings has no file. */
+  private static StatementSummary waitForSealWithReadings() throws Exception {
+    return SettlingCluster.waitForValue(
+        "a new seal with readings",
+        () ->
+            Optional.of(fixture.waitForSeal(fixture.waitForSeal(1).seal() + 1))
+                .filter(ArchiveFaultTest::hasLocalCopy));
+  }
+
+  private static StatementSummary waitUntilArchived(StatementSummary statement) throws Exception {
     for (NodeId settler : settlers) {
       fixture.waitForStatus(settler, "archived_seal", seal -> seal.asLong() >= statement.seal());
     }

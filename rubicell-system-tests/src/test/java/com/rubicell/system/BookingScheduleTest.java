@@ -172,7 +172,7 @@ class BookingScheduleTest {
         List.of(new BookingAtRisk("energy-7", "energy", 500)),
         requireAccepted(createConstant("urgent", "energy", 1_000, 1800)).listBookingsAtRisk());
     JsonNode riskEvent =
-        fetchValidJson("/v1/events?limit=1000")
+        fetchValidJson("/v1/events?after=" + results.getLast().getIndex())
             .path("events")
             .valueStream()
             .filter(event -> event.path("event").asText().equals("at_risk"))
@@ -182,13 +182,12 @@ class BookingScheduleTest {
   }
 
   @Test
-  void keepsStatedStartThatHasPassed() {
+  void keepsStatedStartThatHasPassed() throws Exception {
     Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(600);
     assertEquals(
         "expired",
-        operator
-            .submit(createConstant("ended", "late", 100, 300).withStartAt(start))
-            .join()
+        TestCluster.submitUntilFinal(
+                operator, createConstant("ended", "late", 100, 300).withStartAt(start))
             .getReason());
     assertEquals(
         start.plusSeconds(1800).toString(),
@@ -199,7 +198,7 @@ class BookingScheduleTest {
   }
 
   @Test
-  void ceaseStopsEveryRegionThatHasNoLaterInstruction() throws IOException {
+  void ceaseStopsEveryRegionThatHasNoLaterInstruction() throws Exception {
     OperatorInstruction delayed = createConstant("delayed", "order-b", 100, 60);
     requireAccepted(
         OperatorInstruction.createConstant(
@@ -211,19 +210,19 @@ class BookingScheduleTest {
     assertEquals(
         "[\"order-a\"]",
         postValidJson("/v1/instructions", cease).path("skipped_regions").toString());
-    assertEquals("out_of_order", operator.submit(delayed).join().getReason());
+    assertEquals("out_of_order", TestCluster.submitUntilFinal(operator, delayed).getReason());
     assertTrue(
         fetchValidJson("/v1/instructions/cease").path("caller").asText().startsWith("operator:"));
   }
 
   @Test
-  void retiredBatteryCannotBeBooked() throws IOException {
+  void retiredBatteryCannotBeBooked() throws Exception {
     Instant start = Instant.now().plusSeconds(3600);
     assertEquals(5_000, fetchExportWatts("leaving", start));
     requireAccepted(
         createConstant("stranded", "leaving", 100, 60).withStartAt(start.plusSeconds(600)));
     try (ApiClient administrator =
-        settling.cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
+        new RetryingApiClient(settling.cluster, AccessRole.ADMINISTRATOR)) {
       JsonNode answer =
           administrator.postJson(
               "/v1/fleet/retire",
@@ -233,9 +232,8 @@ class BookingScheduleTest {
     }
     assertEquals(
         "insufficient_capacity",
-        operator
-            .submit(createConstant("leaving", "leaving", 100, 60).withStartAt(start))
-            .join()
+        TestCluster.submitUntilFinal(
+                operator, createConstant("leaving", "leaving", 100, 60).withStartAt(start))
             .getReason());
   }
 
@@ -469,8 +467,9 @@ class BookingScheduleTest {
         answer);
   }
 
-  private static InstructionResult requireAccepted(OperatorInstruction instruction) {
-    InstructionResult result = operator.submit(instruction).join();
+  private static InstructionResult requireAccepted(OperatorInstruction instruction)
+      throws Exception {
+    InstructionResult result = TestCluster.submitUntilFinal(operator, instruction);
     assertEquals(InstructionResult.Status.ACCEPTED, result.status(), result.toString());
     RECEIPTS.add(result.body().path("receipt"));
     return result;

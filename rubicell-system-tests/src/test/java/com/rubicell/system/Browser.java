@@ -97,6 +97,20 @@ final class Browser implements AutoCloseable {
     clickElement(By.xpath("//dialog//button[.='" + text + "']"));
   }
 
+  /** Confirms the open cease dialog, and retries for as long as the outcome is not known. */
+  void submitCease() throws InterruptedException {
+    clickDialogButton("Cease now");
+    waitUntil(
+        "the cease is accepted",
+        () -> {
+          String status = findElement("dialog [role=status]").getText();
+          if (status.startsWith("Not confirmed")) {
+            findElement("dialog button.danger").click();
+          }
+          return status.startsWith("Accepted");
+        });
+  }
+
   void setViewport(int widthPixels, int heightPixels) {
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",

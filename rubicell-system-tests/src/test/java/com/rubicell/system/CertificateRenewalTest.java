@@ -31,7 +31,7 @@ class CertificateRenewalTest {
   private static final NodeId API = NodeId.parse("api-0");
   private static final Duration VALIDITY = Duration.ofDays(3);
   private static final String CURL =
-      "curl -sS --fail-with-body --max-time 60 --cacert ca.pem --cert certificate.pem --key key.pem ";
+      "curl -sS --fail-with-body --max-time 60 --retry 6 --cacert ca.pem --cert certificate.pem --key key.pem ";
   private static final String CONNECT =
       "mosquitto_sub -V 5 -h 127.0.0.1 -p $MQTT_PORT --cafile ca.pem --cert certificate.pem --key key.pem -t v1/json/command -d -E -W 5";
 

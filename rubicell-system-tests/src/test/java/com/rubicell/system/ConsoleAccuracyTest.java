@@ -52,8 +52,7 @@ final class ConsoleAccuracyTest {
         """);
     statement = fixture.dispatchAndWaitForDelivery();
     // This battery never connects.
-    try (ApiClient client =
-        fixture.cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
+    try (ApiClient client = new RetryingApiClient(fixture.cluster, AccessRole.ADMINISTRATOR)) {
       String file =
           "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh\nsilent,west,5000,5000,13500\n";
       client.send("POST", "/v1/fleet", "text/csv", file.getBytes(UTF_8)).requireSuccess();
@@ -78,7 +77,8 @@ final class ConsoleAccuracyTest {
 
   @Test
   void endsTheSuccessOfACeaseWhenTheRegionIsDispatchedAgain() throws Exception {
-    confirmCease();
+    openCeaseDialog();
+    browser.submitCease();
     browser.waitForText("dialog .success", "2 of 2");
     submitInstruction("after-cease", "north", EXPORT);
     browser.waitForText("dialog .warning", "A later instruction is in force");
@@ -92,11 +92,13 @@ final class ConsoleAccuracyTest {
         window.fetch = async (path, options) => {
           const response = await originalFetch(path, options);
           if (path !== '/cease') return response;
+          if (response.status >= 503) return fetch(path, options);
           window.fetch = originalFetch;
           throw new TypeError('connection reset');
         };
         """);
-    confirmCease();
+    openCeaseDialog();
+    browser.clickDialogButton("Cease now");
     browser.waitForText("dialog .error", "Not confirmed");
     browser.waitForText("#metrics", "Metered\\s+0 W");
     submitInstruction("after-lost-answer", "north", EXPORT);
@@ -180,7 +182,8 @@ final class ConsoleAccuracyTest {
 
   @Test
   void savesTheReceiptOfACease() throws Exception {
-    confirmCease();
+    openCeaseDialog();
+    browser.submitCease();
     browser.waitForText("dialog a", "receipt");
     Path file = directory.resolve(browser.findElement("dialog a").getDomAttribute("download"));
     TestCluster.waitUntil("the receipt is saved", () -> Files.exists(file) && Files.size(file) > 0);
@@ -354,10 +357,9 @@ final class ConsoleAccuracyTest {
             .formatted(statement.settlementDate(), statement.period(), period, revision));
   }
 
-  private static void confirmCease() throws InterruptedException {
+  private static void openCeaseDialog() throws InterruptedException {
     browser.openRoute("control-room?region=north");
     browser.clickText("control-room", "Cease north");
-    browser.clickDialogButton("Cease now");
   }
 
   private static String createLoginLink(String operatorName) throws IOException {

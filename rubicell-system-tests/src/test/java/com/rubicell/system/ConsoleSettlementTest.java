@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -250,7 +251,24 @@ final class ConsoleSettlementTest {
         "settlementDate,settlementPeriod,systemSellPrice\n"
             + formatHalfHour(summary.period() * SettlingCluster.PERIOD_SECONDS)
             + ",70.5");
-    browser.clickText("superseded", "Show revision");
+    // Late readings can cause other corrections, before or after this one.
+    StatementSummary correction =
+        SettlingCluster.waitForValue(
+            "the correction with the system price",
+            () -> {
+              for (StatementSummary revision :
+                  fixture.statements.listStatements(summary.period(), summary.period())) {
+                Statement statement =
+                    Statement.parse(
+                        fixture.statements.getStatement(revision.period(), revision.revision()));
+                if (!Objects.requireNonNull(statement.systemPrice()).provisional()) {
+                  return Optional.of(revision);
+                }
+              }
+              return Optional.empty();
+            });
+    browser.waitForText("#superseded", "Show revision");
+    openStatement(correction);
     browser.waitForText(
         "#correction-cause", "system price changed from a provisional £0.00 per MWh to £70.50");
     browser.clickText("drill-down", "north");
@@ -269,8 +287,7 @@ final class ConsoleSettlementTest {
   }
 
   private static void postAsAdministrator(String path, String body) throws Exception {
-    try (ApiClient client =
-        fixture.cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
+    try (ApiClient client = new RetryingApiClient(fixture.cluster, AccessRole.ADMINISTRATOR)) {
       client.send("POST", path, "", body.getBytes(StandardCharsets.UTF_8)).requireSuccess();
     }
   }

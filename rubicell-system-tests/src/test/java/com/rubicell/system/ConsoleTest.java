@@ -73,9 +73,8 @@ final class ConsoleTest {
     browser.clickText("regions", "north");
     browser.clickText("control-room", "Cease north");
     browser.saveScreenshot("cease");
-    browser.clickDialogButton("Cease now");
-    browser.waitForText("dialog [role=status]", "Accepted as journal entry \\d+. 2 of 2 batteries");
-    assertEquals("success", browser.findElement("dialog [role=status]").getDomAttribute("class"));
+    browser.submitCease();
+    browser.waitForText("dialog .success", "Accepted as journal entry \\d+. 2 of 2 batteries");
     assertEquals(0, fetchInstructedWatts());
     browser.waitForText("#metrics", "Metered\\s+0 W");
     browser.waitForText("#instructions tbody", "^\\S+ too-large");
@@ -116,7 +115,7 @@ final class ConsoleTest {
           "#region-warnings", "Shortfall\\s+south\\s+Over 10% unavailable\\s+north\\s+south");
       browser.clickText("regions", "south");
       browser.clickText("control-room", "Cease south");
-      browser.clickDialogButton("Cease now");
+      browser.submitCease();
       browser.waitForText("dialog .error", "Accepted.* 0 of 1 batteries are known to have stopped");
       browser.waitForText("#notices", "cease-\\S+ ended without reaching any battery");
       browser.waitForText("#instructions", "cease-\\S+ south.* never sent");
@@ -148,9 +147,13 @@ final class ConsoleTest {
     browser.waitForText("#cease-banners", "Cease region north: (Accepted|Refused|Not confirmed)");
     browser.waitForText("dialog h1", "Cease region south");
     browser.waitForText("dialog [role=status]", "^$");
+    if (!browser.findElement("#cease-banners").getText().contains("Accepted")) {
+      // The cease expires if the clicks during the pause take over 5 s.
+      submitAcceptedInstruction("north-cease", "north", "\"cease\": true");
+    }
     browser.waitForText("#metrics", "Instructed\\s+2 kW");
     browser.saveScreenshot("two-ceases");
-    browser.clickDialogButton("Cease now");
+    browser.submitCease();
     browser.waitForText("dialog .success", "1 of 1 batteries");
     browser.waitForText("#metrics", "Instructed\\s+0 W");
   }
@@ -171,8 +174,7 @@ final class ConsoleTest {
       browser.driver.navigate().refresh();
       browser.waitForText("#sample-time", "Updated");
       browser.clickText("control-room", "Cease fleet");
-      browser.clickDialogButton("Cease now");
-      browser.waitForText("dialog [role=status]", "Accepted");
+      browser.submitCease();
     } finally {
       fixture.cluster.healNode(api);
     }

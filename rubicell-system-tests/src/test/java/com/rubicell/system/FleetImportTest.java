@@ -21,7 +21,7 @@ final class FleetImportTest {
   @Test
   void changesAHubOnlyIfTheFileHasTheColumn(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = TestCluster.startCluster(directory);
-        ApiClient client = cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
+        ApiClient client = new RetryingApiClient(cluster, AccessRole.ADMINISTRATOR)) {
       assertEquals("depot", importAndGetHub(client, false, ",hub_id\nb,north,500,500,900,depot\n"));
       assertEquals("depot", importAndGetHub(client, true, "\nb,north,600,600,900\n"));
       assertEquals("depot", importAndGetHub(client, false, "\nb,north,600,600,900\n"));

@@ -41,7 +41,7 @@ final class JournalAdmissionTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = TestCluster.startCluster(directory);
-    client = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
+    client = new RetryingApiClient(cluster, AccessRole.OPERATOR);
     TestCluster.enrolFleet(
         cluster,
         List.of(new FleetRow("b1", "north", 5_000, 5_000, 13_500, 0, 0, Optional.empty())));
@@ -64,11 +64,14 @@ final class JournalAdmissionTest {
     for (NodeId node : majority) {
       cluster.partitionNode(node);
     }
-    try {
-      Polling.waitForValue(
-          "the loss of quorum",
-          () ->
-              Optional.of(client.get("/v1/regions")).filter(response -> response.status() == 503));
+    try (ApiClient viewer = cluster.getDirectory().createApiClient(AccessRole.VIEWER)) {
+      waitUntil(
+          "the quorum is lost",
+          () -> {
+            ApiResponse response = viewer.get("/v1/regions");
+            return response.status() == 503
+                && response.parseJson().path("reason").asText().equals("no_quorum");
+          });
       InstructionResult result = submitCease("during-partition");
       assertEquals(InstructionResult.Status.REFUSED, result.status(), result.toString());
       assertEquals("no_quorum", result.getReason());

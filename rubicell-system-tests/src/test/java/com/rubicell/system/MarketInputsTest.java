@@ -43,7 +43,7 @@ class MarketInputsTest {
   @BeforeAll
   static void startCluster() throws Exception {
     fixture = new SettlingCluster(directory);
-    administrator = fixture.cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR);
+    administrator = new RetryingApiClient(fixture.cluster, AccessRole.ADMINISTRATOR);
     fixture.startFleet();
     defaultRulesetPeriod = fixture.dispatchAndWaitForDelivery().period();
   }
@@ -105,7 +105,8 @@ class MarketInputsTest {
   @Test
   @Order(3)
   void anAcceptedBookingKeepsItsPricesAndBothHalvesOfItsBaseline() throws Exception {
-    long period = getCurrentPeriod() + 4;
+    // The imports and the booking must all precede this period.
+    long period = getCurrentPeriod() + 10;
     Instant start = getPeriodStart(period);
     importBaseline(start, "0.001");
     importBaseline(start.plusSeconds(1), "0.002");

@@ -53,7 +53,7 @@ final class MeteringSystemTest {
         TestCluster.startCluster(
             directory,
             document -> document.set("hosts", LocalTopology.createDocument(1, 2, 1).get("hosts")));
-    client = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
+    client = new RetryingApiClient(cluster, AccessRole.OPERATOR);
   }
 
   @AfterAll
@@ -169,6 +169,7 @@ final class MeteringSystemTest {
     startExampleBattery("stranded", 0);
     waitUntil("it is available", () -> getAvailability("stranded").equals("available"));
     List<NodeId> majority = cluster.getSettings().getMeteringReplicas(0).subList(0, 2);
+    String feedPath = "/v1/events?after=" + client.getJson("/v1/regions").get("index");
     long startSecond = Instant.now().getEpochSecond();
     try {
       for (NodeId node : majority) {
@@ -182,7 +183,7 @@ final class MeteringSystemTest {
           });
       waitUntil(
           "the feed names the shard",
-          () -> client.getJson("/v1/events").findPath("missing_shards").toString().equals("[0]"));
+          () -> client.getJson(feedPath).findPath("missing_shards").toString().equals("[0]"));
     } finally {
       for (NodeId node : majority) {
         cluster.healNode(node);
@@ -300,6 +301,7 @@ final class MeteringSystemTest {
         "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,hub_id\n"
             + "%1$s,%1$s,%2$d,%2$d,13500,%3$s\n".formatted(batteryId, ratedWatts, hubId));
     runCommand(cluster, "fleet", "import", "--allow-changes", file).requireSuccess();
+    TestCluster.waitForGateways(cluster);
   }
 
   private static Path issueCredentials(AccessRole role, String name) throws Exception {
@@ -324,8 +326,8 @@ final class MeteringSystemTest {
                 client.getJson("/v1/batteries/" + batteryId).path("availability").asText()));
   }
 
-  private static JsonNode getGatewayStatus(String name) {
-    return cluster.fetchStatus(List.of(GATEWAY)).getReport(GATEWAY).findPath(name);
+  private static JsonNode getGatewayStatus(String name) throws Exception {
+    return TestCluster.waitForReport(cluster, GATEWAY).findPath(name);
   }
 
   private static int getGatewayPort(int gatewayIndex) {

@@ -24,7 +24,6 @@ import java.security.KeyPair;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -270,9 +269,8 @@ class NodeIdentityTest {
     X509Certificate certificate =
         authority.issueCertificate(
             new Identity(AccessRole.OPERATOR, name), keys.getPublic(), List.of(), validity);
-    return new ApiClient(
-        cluster.getDirectory().getApiEndpoints(),
-        Optional.of(new Credentials(authority.getCertificate(), certificate, keys.getPrivate())));
+    return new RetryingApiClient(
+        cluster, new Credentials(authority.getCertificate(), certificate, keys.getPrivate()));
   }
 
   private static void assertStartFails(NodeId node, String expectedText) throws Exception {

@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import com.rubicell.client.operator.ApiClient;
 import com.rubicell.configuration.Topology;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.csv.FleetCsv;
@@ -32,7 +31,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -100,7 +98,11 @@ class OperationsTest {
       TestCluster.waitForAcceptedInstruction(cluster);
 
       NodeId movedNode = NodeId.parse("dispatch-4");
-      runCommand(cluster, "cluster", "status", "--safe-to-stop", movedNode).requireSuccess();
+      waitUntil(
+          movedNode + " is safe to stop",
+          () ->
+              runCommand(cluster, "cluster", "status", "--safe-to-stop", movedNode).exitStatus()
+                  == 0);
       cluster.stopNode(movedNode);
       editHosts(
           text ->
@@ -138,8 +140,7 @@ class OperationsTest {
     assertTrue(report.at("/readings/counted").asInt() > 30 * fleet.size(), report.toString());
     NodeId newLeader = cluster.findLeader(JournalIds.forShard(1));
     assertTrue(
-        cluster.fetchStatus(List.of(newLeader)).getReport(newLeader).get("commit_index").asLong()
-            > 20,
+        TestCluster.waitForReport(cluster, newLeader).get("commit_index").asLong() > 20,
         "the added shard must hold readings");
   }
 
@@ -183,8 +184,7 @@ class OperationsTest {
         });
 
     try (Socket idleConnection = connect(credentials, topology.getServiceAddress(api));
-        var client =
-            new ApiClient(cluster.getDirectory().getApiEndpoints(), Optional.of(credentials))) {
+        var client = new RetryingApiClient(cluster, credentials)) {
       assertEquals(200, client.get("/v1/regions").status());
       runCommand(cluster, "certificate", "revoke", holder).requireSuccess();
       assertEquals(-1, idleConnection.getInputStream().read());

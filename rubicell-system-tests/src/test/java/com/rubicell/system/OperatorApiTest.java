@@ -81,8 +81,8 @@ class OperatorApiTest {
     apiContext =
         new NodeContext(cluster.getDirectory().getNodeDirectory(API), Throwable::printStackTrace);
     apiContext.start(context -> endpoints = ApiNode.start(context));
-    operator = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
-    administrator = cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR);
+    operator = new RetryingApiClient(cluster, AccessRole.OPERATOR);
+    administrator = new RetryingApiClient(cluster, AccessRole.ADMINISTRATOR);
     waitUntil("the api node has a leader", () -> operator.get("/v1/regions").status() == 200);
     document = new OpenApiDocument(operator.get("/v1/openapi.yaml").requireSuccess().body());
     post(
@@ -222,10 +222,14 @@ class OperatorApiTest {
 
   @Test
   void feedsStatementsToWaitingReader() throws Exception {
-    JsonNode event =
-        get("/v1/events?wait_s=30&after=" + get("/v1/events", 200).get("next_after"), 200)
-            .at("/events/0");
-    assertEquals("statement", event.path("event").asText());
+    JsonNode afterIndex = get("/v1/regions", 200).get("index");
+    JsonNode event;
+    do {
+      // Another test's instruction can end unsent before the next statement.
+      JsonNode page = get("/v1/events?wait_s=30&limit=1&after=" + afterIndex, 200);
+      afterIndex = page.get("next_after");
+      event = page.requiredAt("/events/0");
+    } while (!event.path("event").asText().equals("statement"));
     String path = "/v1/statements/" + event.get("period") + "/" + event.get("revision");
     waitUntil("the statement is published", () -> operator.get(path).status() == 200);
     assertEquals(event.get("sha256").asText(), Digest.compute(operator.get(path).body()).toHex());
@@ -349,7 +353,20 @@ class OperatorApiTest {
   }
 
   @Test
-  void limitsConcurrentFeedRequestsOfOneCaller() throws IOException {
+  void limitsConcurrentFeedRequestsOfOneCaller() throws Exception {
+    // An event answers the waiting requests, which admits more than 8 of the 10.
+    waitUntil(
+        "10 requests overlap",
+        () -> {
+          Map<Integer, Long> counts = countConcurrentFeedStatuses();
+          assertTrue(
+              counts.containsKey(503) || counts.getOrDefault(200, 0L) >= 8, counts::toString);
+          return counts.equals(Map.of(200, 8L, 429, 2L));
+        });
+    get("/v1/events", 200);
+  }
+
+  private static Map<Integer, Long> countConcurrentFeedStatuses() throws IOException {
     URI uri =
         operator
             .getEndpoints()
@@ -360,13 +377,9 @@ class OperatorApiTest {
                 () -> operator.sendAsync(uri, "GET", "", new byte[0], Duration.ofSeconds(30)))
             .limit(10)
             .toList();
-    assertEquals(
-        Map.of(200, 8L, 429, 2L),
-        responses.stream()
-            .collect(
-                Collectors.groupingBy(
-                    response -> response.join().status(), Collectors.counting())));
-    get("/v1/events", 200);
+    return responses.stream()
+        .collect(
+            Collectors.groupingBy(response -> response.join().status(), Collectors.counting()));
   }
 
   @Test
@@ -443,8 +456,7 @@ class OperatorApiTest {
   @Test
   void admitsExactlyTheDocumentedRoles() throws IOException {
     for (AccessRole role : AccessRole.values()) {
-      try (var client =
-          new ApiClient(operator.getEndpoints(), Optional.of(issueCredentials(role)))) {
+      try (var client = new RetryingApiClient(cluster, issueCredentials(role))) {
         for (var operation : document.getRolesByOperation().entrySet()) {
           String[] methodAndPath = operation.getKey().replaceAll("\\{\\w+}", "0").split(" ", 2);
           int status = client.send(methodAndPath[0], methodAndPath[1], "", new byte[0]).status();
@@ -461,7 +473,7 @@ class OperatorApiTest {
   @Test
   void refusesRevokedCertificate() throws Exception {
     Credentials credentials = issueCredentials(AccessRole.VIEWER);
-    try (var viewer = new ApiClient(operator.getEndpoints(), Optional.of(credentials))) {
+    try (var viewer = new RetryingApiClient(cluster, credentials)) {
       viewer.getJson("/v1/regions");
       String serialNumber =
           HexFormat.ofDelimiter(":")
@@ -563,11 +575,8 @@ class OperatorApiTest {
         + body;
   }
 
-  private static int fetchCommittedReadingCount() {
-    NodeId gateway = NodeId.parse("gateway-0");
-    return cluster
-        .fetchStatus(List.of(gateway))
-        .getReport(gateway)
+  private static int fetchCommittedReadingCount() throws Exception {
+    return TestCluster.waitForReport(cluster, NodeId.parse("gateway-0"))
         .path("readings_committed")
         .asInt();
   }

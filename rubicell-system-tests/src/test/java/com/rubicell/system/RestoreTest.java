@@ -44,14 +44,11 @@ class RestoreTest {
       LocalCluster cluster = fixture.cluster;
       fixture.enrolLateBattery();
       fixture.startFleet();
-      StatementSummary oldStatement = fixture.dispatchAndWaitForDelivery();
+      StatementSummary oldStatement =
+          fixture.waitForArchivedDelivery(cluster.getDirectory().root().resolve("archive"));
       Path oldBundle =
           fixture.exportBundles(
               "--period", oldStatement.period(), "--revision", oldStatement.revision());
-      fixture.waitForStatus(
-          cluster.getSettings().getSettlers().getFirst(),
-          "archived_seal",
-          seal -> seal.asLong() >= oldStatement.seal());
       assertEvictedPeriodIsExportedAndCorrected(fixture, oldStatement);
       assertFailure("is running", TestCluster.runCommand(cluster, "restore"));
 
@@ -132,7 +129,9 @@ class RestoreTest {
         OperatorInstruction.createConstant(
             instructionId, Instant.now(), List.of("north"), BigDecimal.valueOf(4000), 3000, 3600);
     Receipt receipt =
-        new OperatorClient(fixture.apiClient).submit(instruction).get().findReceipt().orElseThrow();
+        TestCluster.submitUntilFinal(new OperatorClient(fixture.apiClient), instruction)
+            .findReceipt()
+            .orElseThrow();
     TestCluster.runCommand(
             fixture.cluster,
             "dispatch",

@@ -93,7 +93,7 @@ class SettlerReadinessTest {
     // Longer than two attempts to fetch manifests, after which a wrong answer would be given.
     Thread.sleep(Duration.ofSeconds(16));
 
-    assertEquals(503, fixture.apiClient.get("/v1/statements").status());
+    assertEquals(503, fixture.singleAttemptClient.get("/v1/statements").status());
     assertFalse(cluster.fetchStatus(emptySettlers).isReady(SETTLER));
   }
 

@@ -20,6 +20,7 @@ import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.testkit.PythonVerifier;
+import com.rubicell.verifier.bundle.SealFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -45,11 +46,16 @@ final class SettlingCluster implements AutoCloseable {
 
   final LocalCluster cluster;
   final ApiClient apiClient;
+
+  /** Unlike {@link #apiClient}, it repeats no request. */
+  final ApiClient singleAttemptClient;
+
   final StatementClient statements;
   final Path receiptsFile;
   private final Path directory;
   private Optional<Process> fleet = Optional.empty();
   private int instructionCount;
+  private long batteryCount;
 
   SettlingCluster(Path directory) throws IOException, InterruptedException {
     this(directory, _ -> {});
@@ -68,7 +74,8 @@ final class SettlingCluster implements AutoCloseable {
               document.withObjectProperty("settler").put("retained_seals", 0);
               editor.accept(document);
             });
-    apiClient = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
+    apiClient = new RetryingApiClient(cluster, AccessRole.OPERATOR);
+    singleAttemptClient = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
     statements = new StatementClient(apiClient);
   }
 
@@ -78,6 +85,7 @@ final class SettlingCluster implements AutoCloseable {
 
   /** Enrols and simulates the batteries of these rows of a workload's {@code fleet.csv}. */
   void startFleet(String fleetRows) throws IOException, InterruptedException {
+    batteryCount = fleetRows.lines().count();
     Path workload = Files.createDirectories(directory.resolve("workload"));
     Files.writeString(
         workload.resolve("fleet.csv"),
@@ -155,12 +163,31 @@ final class SettlingCluster implements AutoCloseable {
   }
 
   /**
+   * Returns a delivery whose closing seal holds readings of its period, once that is in {@code
+   * archive}. If the previous seal is late, it can take all those readings.
+   */
+  StatementSummary waitForArchivedDelivery(Path archive) throws Exception {
+    return waitForValue(
+        "a delivery with readings in its closing seal",
+        () -> {
+          StatementSummary statement = dispatchAndWaitForDelivery();
+          waitForStatus(
+              cluster.getSettings().getSettlers().getFirst(),
+              "archived_seal",
+              seal -> seal.asLong() >= statement.seal());
+          String path = SealFiles.getPayloadsPath(statement.seal(), 1, statement.period());
+          return Optional.of(statement)
+              .filter(_ -> statement.revision() == 0 && Files.exists(archive.resolve(path)));
+        });
+  }
+
+  /**
    * Journaled availability outlasts a gateway's restart, so an acceptance does not show that the
    * batteries have reconnected, and their backoff can be longer than an instruction.
    */
   private void waitForReportingFleet() throws Exception {
     NodeId gateway = NodeId.parse("gateway-0");
-    waitForStatus(gateway, "connections", count -> count.asInt() >= 2);
+    waitForStatus(gateway, "connections", count -> count.asInt() >= batteryCount);
     long readingCount = waitForStatus(gateway, "readings_committed", JsonNode::isNumber).asLong();
     waitForStatus(gateway, "readings_committed", count -> count.asLong() > readingCount);
   }
@@ -202,8 +229,7 @@ final class SettlingCluster implements AutoCloseable {
 
   private JsonNode postAsAdministrator(String path, String contentType, byte[] body)
       throws IOException {
-    try (ApiClient administrator =
-        cluster.getDirectory().createApiClient(AccessRole.ADMINISTRATOR)) {
+    try (ApiClient administrator = new RetryingApiClient(cluster, AccessRole.ADMINISTRATOR)) {
       return administrator.send("POST", path, contentType, body).requireSuccess().parseJson();
     }
   }
@@ -216,10 +242,11 @@ final class SettlingCluster implements AutoCloseable {
   }
 
   /** Enrols the battery of {@link #uploadLateReading}. */
-  void enrolLateBattery() throws IOException, InterruptedException {
+  void enrolLateBattery() throws Exception {
     TestCluster.enrolFleet(
         cluster,
         List.of(new FleetRow("late", "south", 5_000, 5_000, 13_500, 0, 0, Optional.empty())));
+    TestCluster.waitForGateways(cluster);
   }
 
   void uploadLateReading(long period) throws IOException, InterruptedException {
@@ -319,6 +346,7 @@ final class SettlingCluster implements AutoCloseable {
   public void close() throws IOException {
     fleet.ifPresent(process -> process.destroyForcibly().onExit().join());
     apiClient.close();
+    singleAttemptClient.close();
     cluster.close();
   }
 

@@ -54,7 +54,7 @@ final class SlowHostTest {
         TestCluster.startCluster(
             directory,
             document -> document.set("hosts", LocalTopology.createDocument(1, 2, 1).get("hosts")));
-    client = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
+    client = new RetryingApiClient(cluster, AccessRole.OPERATOR);
     Path workload = Files.createDirectories(directory.resolve("workload"));
     Files.writeString(
         workload.resolve("fleet.csv"),
@@ -167,7 +167,8 @@ final class SlowHostTest {
           "the grant has expired", () -> !cluster.fetchStatus(List.of(gateway)).isReady(gateway));
     }
     OperatorInstruction instruction = createInstruction(-1_000);
-    InstructionResult result = new OperatorClient(client).submit(instruction).join();
+    InstructionResult result =
+        TestCluster.submitUntilFinal(new OperatorClient(client), instruction);
     assertEquals(InstructionResult.Status.ACCEPTED, result.status(), result::toString);
 
     waitUntil(
@@ -178,7 +179,7 @@ final class SlowHostTest {
                 .findValues("instructions")
                 .toString()
                 .contains(result.body().path("instruction_id").asText()));
-    assertTrue(new OperatorClient(client).submit(instruction).join().isUnsent());
+    assertTrue(TestCluster.submitUntilFinal(new OperatorClient(client), instruction).isUnsent());
   }
 
   @Test

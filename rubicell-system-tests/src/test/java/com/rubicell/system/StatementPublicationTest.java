@@ -56,6 +56,7 @@ class StatementPublicationTest {
   private static LocalCluster cluster;
   private static List<NodeId> settlers;
   private static StatementSummary firstStatement;
+  private static long entryIndex;
 
   @BeforeAll
   static void publishFirstStatement() throws Exception {
@@ -63,7 +64,24 @@ class StatementPublicationTest {
     cluster = fixture.cluster;
     settlers = cluster.getSettings().getSettlers();
     fixture.startFleet();
-    firstStatement = fixture.dispatchAndWaitForDelivery();
+    // One late seal can hold an instruction's entry and also close its periods.
+    TestCluster.waitUntil(
+        "a statement bills an instruction of an earlier seal",
+        () -> {
+          firstStatement = fixture.dispatchAndWaitForDelivery();
+          entryIndex = TrustInputs.readReceipts(fixture.receiptsFile).getLast().index();
+          long holderSeal =
+              SettlingCluster.waitForValue(
+                      "the statement of entry " + entryIndex,
+                      () -> Optional.of(fixture.statements.getStatementOfEntry(entryIndex)))
+                  .seal();
+          if (firstStatement.revision() == 0 && firstStatement.seal() > holderSeal) {
+            return true;
+          }
+          // The next instruction must share no period with this one.
+          fixture.waitForSeal(fixture.waitForSeal(1).seal() + 4);
+          return false;
+        });
   }
 
   @AfterAll
@@ -75,6 +93,8 @@ class StatementPublicationTest {
   void provesConsistencyWithAnOlderOrNewerCheckpoint() throws Exception {
     Path oldCheckpoint =
         fixture.exportBundles("--period", firstStatement.periodStart()).resolve("checkpoint.txt");
+    List<Receipt> receipts = TrustInputs.readReceipts(fixture.receiptsFile);
+    waitForClosingPeriod(receipts.getLast());
     StatementSummary later = fixture.waitForSeal(firstStatement.seal() + 4);
     Path newBundle =
         fixture.exportBundles("--period", later.period(), "--checkpoint", oldCheckpoint);
@@ -87,17 +107,14 @@ class StatementPublicationTest {
             .verifyBundles(
                 allBundles, "--checkpoint", newCheckpoint, "--receipts", fixture.receiptsFile)
             .requireSuccess();
-    assertTrue(output.contains("Receipts: 1 found"), output);
+    assertTrue(output.contains("Receipts: " + receipts.size() + " found"), output);
   }
 
   @Test
   void accountsForEveryPeriodAndInstruction(@TempDir Path output) throws Exception {
-    long entryIndex = TrustInputs.readReceipts(fixture.receiptsFile).getFirst().index();
     StatementSummary holder = fixture.statements.getStatementOfEntry(entryIndex);
-    // A late seal holds the entries of instructions that start several periods after its own.
-    long billedPeriod = Math.max(holder.period() + 1, firstStatement.period());
     StatementSummary later = fixture.waitForSeal(holder.seal() + 2);
-    Path nextBundle = fixture.exportBundles("--period", billedPeriod, "--revision", 0);
+    Path nextBundle = fixture.exportBundles("--period", firstStatement.period(), "--revision", 0);
     String text =
         fixture.verifyBundles(nextBundle, "--receipts", fixture.receiptsFile).requireSuccess();
     assertTrue(text.contains("rubicell export --entry " + entryIndex), text);
@@ -144,10 +161,15 @@ class StatementPublicationTest {
       waitForText(log, "was sent by operator:");
       assertTrue(
           CommandResult.runRubicell(arguments).standardError().contains("another audit is using"));
-      assertFalse(Files.readString(state.resolve("metrics.prom")).contains("{kind=\"receipt\"} 0"));
+      Path metricsFile = state.resolve("metrics.prom");
+      TestCluster.waitUntil(
+          "the metrics count the alarm",
+          () ->
+              Files.exists(metricsFile)
+                  && !Files.readString(metricsFile).contains("{kind=\"receipt\"} 0"));
 
       Files.write(receipts, Files.readAllBytes(fixture.receiptsFile));
-      waitForText(state.resolve("metrics.prom"), "{kind=\"receipt\"} 0");
+      waitForText(metricsFile, "{kind=\"receipt\"} 0");
       waitForText(log, "RESOLVED receipt");
       waitForText(log, "OK period " + (fixture.waitForSeal(1).period() + 1));
     } finally {
@@ -301,6 +323,7 @@ class StatementPublicationTest {
         () ->
             Optional.of(fixture.apiClient.getJson("/v1/batteries/old").get("retired"))
                 .filter(JsonNode::asBoolean));
+    TestCluster.waitForGateways(cluster);
 
     String backlog =
         """
@@ -379,7 +402,7 @@ class StatementPublicationTest {
             .firstSeal();
     cluster.killNode(settlers.get(0));
     cluster.killNode(settlers.get(1));
-    assertEquals(503, fixture.apiClient.get("/v1/statements").status());
+    assertEquals(503, fixture.singleAttemptClient.get("/v1/statements").status());
 
     cluster.wipeDisk(settlers.get(0));
     cluster.startNode(settlers.get(0));

@@ -2,13 +2,19 @@ package com.rubicell.system;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.InstructionResult;
+import com.rubicell.client.operator.OperatorClient;
+import com.rubicell.client.operator.OperatorInstruction;
+import com.rubicell.loadtest.bench.Polling;
 import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Identity;
@@ -19,12 +25,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Starts the smallest cluster that has every role, for tests that do not need the full one. */
 public final class TestCluster {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Pattern TEMPORARY_FAILURE =
+      Pattern.compile("\\(HTTP 503\\)|no_quorum|repeat the command later");
 
   private static final List<String> LIGHT_JVM_OPTIONS =
       List.of(
@@ -85,12 +95,54 @@ public final class TestCluster {
     return cluster;
   }
 
-  /** Runs {@code rubicell} with {@code arguments} and the {@code --cluster} option. */
+  /**
+   * Runs {@code rubicell} with {@code arguments} and the {@code --cluster} option, and repeats it
+   * for up to two minutes while its failure is temporary.
+   */
   public static CommandResult runCommand(LocalCluster cluster, Object... arguments)
       throws IOException, InterruptedException {
     List<Object> allArguments = new ArrayList<>(List.of(arguments));
     allArguments.add("--cluster=" + cluster.getDirectory().root());
-    return CommandResult.runRubicell(allArguments.toArray());
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    CommandResult result;
+    do {
+      result = CommandResult.runRubicell(allArguments.toArray());
+    } while (result.exitStatus() != 0
+        && TEMPORARY_FAILURE.matcher(result.toString()).find()
+        && System.nanoTime() - deadlineNanos < 0);
+    return result;
+  }
+
+  /** Submits {@code instruction} until it is accepted or finally refused. */
+  static InstructionResult submitUntilFinal(OperatorClient client, OperatorInstruction instruction)
+      throws IOException, InterruptedException {
+    return Polling.waitForValue(
+        "the outcome of " + instruction.instructionId(),
+        () ->
+            Optional.of(client.submit(instruction).join())
+                .filter(result -> RetryingApiClient.isFinal(result.body())));
+  }
+
+  /** Returns the status of {@code node}. A single request can time out on a busy machine. */
+  static JsonNode waitForReport(LocalCluster cluster, NodeId node)
+      throws IOException, InterruptedException {
+    return Polling.waitForValue(
+        "the status of " + node,
+        () ->
+            Optional.of(cluster.fetchStatus(List.of(node)).getReport(node))
+                .filter(report -> report.has("ready")));
+  }
+
+  /** Waits until every gateway has applied the fleet changes that are committed by now. */
+  static void waitForGateways(LocalCluster cluster) throws Exception {
+    try (var client = new RetryingApiClient(cluster, AccessRole.VIEWER)) {
+      long index = client.getJson("/v1/regions").required("index").asLong();
+      for (NodeId gateway : cluster.getDirectory().getTopology().getNodes(NodeRole.GATEWAY)) {
+        waitUntil(
+            gateway + " has applied entry " + index,
+            () -> waitForReport(cluster, gateway).path("applied_index").asLong() >= index);
+      }
+    }
   }
 
   public static void enrolFleet(LocalCluster cluster, List<FleetRow> fleet)
@@ -112,12 +164,12 @@ public final class TestCluster {
   }
 
   static void waitForAcceptedInstruction(LocalCluster cluster) throws Exception {
-    try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.VIEWER)) {
+    try (ApiClient client = new RetryingApiClient(cluster, AccessRole.VIEWER)) {
       waitUntil(
           "an instruction is accepted",
           () ->
               client
-                  .get("/v1/events")
+                  .get("/v1/events?limit=1000")
                   .parseJson()
                   .findValuesAsText("outcome")
                   .contains("accepted"));

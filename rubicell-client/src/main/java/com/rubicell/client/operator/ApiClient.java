@@ -33,7 +33,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP access to a cluster's api nodes under one identity. Thread-safe. */
-public final class ApiClient implements AutoCloseable {
+public class ApiClient implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration IMPORT_TIMEOUT = Duration.ofMinutes(5);
 

@@ -111,7 +111,7 @@ final class SimulatedAdministrator {
     enqueueCommand(new Append(new BidOfferPrices(CALLER, period + 2, prices)));
   }
 
-  private void publishRuleset() {
+  void publishRuleset() {
     int version = 1 + context.getRandom().nextInt(Ruleset.LATEST_ALGORITHM_VERSION);
     publishRuleset(
         context.drawBoolean(0.5)

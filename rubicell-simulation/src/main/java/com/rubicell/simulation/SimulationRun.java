@@ -109,6 +109,10 @@ final class SimulationRun {
 
   private void runRandomFaults(
       SimulatedAdministrator administrator, SimulatedOperator operator, FaultInjector faults) {
+    if (context.drawBoolean(0.5)) {
+      // A later change of algorithm waits for the accepted instructions, which outlast most runs.
+      administrator.publishRuleset();
+    }
     if (context.drawBoolean(0.8)) {
       context.simulation().runFor(Duration.ofMillis(2500));
       if (context.settings().electionTimeoutMillis() == DEFAULT_ELECTION_TIMEOUT_MILLIS

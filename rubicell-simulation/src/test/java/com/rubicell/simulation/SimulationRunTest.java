@@ -34,6 +34,7 @@ class SimulationRunTest {
             "clock steps on a majority",
             "instructions applied through a lasting fault",
             "corrections",
+            "bundles verified: gb-balancing/2",
             "bundles verified: pay-as-instructed/1",
             "bundles verified: pay-as-instructed/2",
             "bundles verified: pay-as-instructed/3")) {

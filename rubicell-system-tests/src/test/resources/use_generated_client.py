@@ -7,6 +7,7 @@ import zipfile
 from datetime import datetime, timedelta, timezone
 
 from openapi_client import ApiClient, Configuration, DefaultApi, Instruction
+from urllib3 import Retry
 
 HOST, OPERATOR_DIRECTORY, ADMINISTRATOR_DIRECTORY = sys.argv[1:]
 
@@ -17,6 +18,10 @@ def create_api(credentials_directory):
     )
     configuration.cert_file = f"{credentials_directory}/certificate.pem"
     configuration.key_file = f"{credentials_directory}/key.pem"
+    # These answers are not final, and follow an election on a busy machine.
+    configuration.retries = Retry(
+        total=10, status_forcelist=(503, 504), allowed_methods=None, backoff_factor=0.1
+    )
     return DefaultApi(ApiClient(configuration))
 
 
@@ -32,7 +37,8 @@ def submit_instruction(instruction_id, **fields):
 
 operator = create_api(OPERATOR_DIRECTORY)
 fleet_csv = "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh\npython,west,5000,5000,10000\n"
-assert create_api(ADMINISTRATOR_DIRECTORY).import_fleet(fleet_csv).enrolled_count == 1
+assert create_api(ADMINISTRATOR_DIRECTORY).import_fleet(fleet_csv).row_count == 1
+assert operator.list_regions().regions[-1].region_id == "west"
 
 start = datetime.now(timezone.utc) + timedelta(hours=1)
 assert operator.list_regions(start_at=start).regions[0].export_capacity_w > 0

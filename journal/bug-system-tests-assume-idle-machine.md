@@ -11,6 +11,7 @@ were paused for 1.8 s, about every 20 s. `GeneratedClientTest` then failed with 
 | A period's closing seal holds some of its readings (`RestoreTest`, `ArchiveFaultTest`) | The previous seal takes them all if it is about 1 s late | `waitForArchivedDelivery` selects a period whose seal does |
 | Every seal has a file of readings (`ArchiveFaultTest`) | A seal that directly follows a late one has an empty range | `waitForSealWithReadings` |
 | An instruction is billed after the seal that holds it (`StatementPublicationTest`) | One seal can close several periods | The set-up dispatches until that is so |
+| A settler has one manifest for each seal, and all stop at the same seal (`StatementPublicationTest`) | A late reading adds a correction's manifest; a kill can interrupt a seal | Read the seal's number; stop them again until the healthy one has the last |
 | No event arrives among ten feed requests, and the next event is a statement (`OperatorApiTest`) | Statements come every 5 s, and other tests' instructions end unsent | Repeat until the requests overlap; skip other events |
 | An event is among the feed's first 100 | A slow run publishes more statements | Read from a known index, or 1,000 events |
 | A gateway knows a change when its command returns | It follows the journal | `waitForGateways` |

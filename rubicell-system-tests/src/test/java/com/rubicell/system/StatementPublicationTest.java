@@ -430,7 +430,16 @@ class StatementPublicationTest {
     CommandResult.runRubicell(
             listAuditArguments(auditState, "--from", fixture.waitForSeal(1).period()))
         .requireSuccess();
-    settlers.forEach(cluster::killNode);
+    // A settler that is a seal behind has no result of the next seal to disagree with.
+    TestCluster.waitUntil(
+        "settler-1 has stopped with the last seal",
+        () -> {
+          cluster.start();
+          cluster.waitUntilReady(START_TIMEOUT);
+          settlers.forEach(cluster::killNode);
+          return findLastSeal(settlers.get(1))
+              >= Math.max(findLastSeal(settlers.get(0)), findLastSeal(settlers.get(2)));
+        });
     SettlingCluster.waitForValue(
         "an overdue statement",
         () ->
@@ -446,7 +455,7 @@ class StatementPublicationTest {
         "[\"settler-2\"]",
         fixture.waitForStatus(settlers.get(1), "disagreeing_peers", JsonNode::isArray).toString());
     long lastSeal = fixture.waitForSeal(1).seal();
-    assertEquals(listManifests(settlers.get(2)).size(), lastSeal);
+    assertEquals(findLastSeal(settlers.get(2)), lastSeal);
 
     cluster.startNode(settlers.get(0));
     long period = fixture.waitForSeal(lastSeal + 1).period();
@@ -646,6 +655,10 @@ class StatementPublicationTest {
     mapper.writeValue(
         file.toFile(),
         document.put("sha256", Digest.compute(mapper.writeValueAsBytes(manifest)).toHex()));
+  }
+
+  private static long findLastSeal(NodeId settler) throws IOException {
+    return Long.parseLong(listManifests(settler).getLast().getFileName().toString(), 0, 10, 10);
   }
 
   private static List<Path> listManifests(NodeId settler) throws IOException {

@@ -1,14 +1,20 @@
 package com.rubicell.simulation;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EarlyReading;
 import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.metering.ReadingRefusal;
+import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Checks that the metering journals hold each acknowledged reading once, and nothing invented. */
@@ -19,8 +25,13 @@ final class ReadingChecker {
   private final FleetModel fleet;
   private final ReadingBatch batch = new ReadingBatch();
   private final Set<Reading> validReadings = new HashSet<>();
-  private final Set<ReadingKey> committedKeys = new HashSet<>();
-  private final Set<ReadingKey> earlyKeys = new HashSet<>();
+  private final Map<Integer, Long> cutIndexByJournal = new HashMap<>();
+
+  /** The index of the reading batch that holds each committed reading. */
+  private final Map<ReadingKey, Long> batchIndexByKey = new HashMap<>();
+
+  /** The first entry of each early reading. */
+  private final Map<ReadingKey, EntryHeader> earlyHeaderByKey = new LinkedHashMap<>();
 
   ReadingChecker(RunContext context, CommittedJournals journals, FleetModel fleet) {
     this.context = context;
@@ -30,11 +41,13 @@ final class ReadingChecker {
           if (entry.header().type() == ReadingBatch.ENTRY_TYPE) {
             checkCommittedBatch(entry);
           } else if (entry.header().type() == EarlyReadingChange.ENTRY_TYPE) {
-            for (EarlyReading reading : EarlyReadingChange.decode(entry.payload()).added()) {
-              context.statistics().incrementCount("early readings committed");
-              earlyKeys.add(
-                  new ReadingKey(fleet.getBatteryId(reading.batteryIndex()), reading.second()));
-            }
+            checkEarlyReadings(entry);
+          }
+        });
+    journals.addDispatchListener(
+        (_, payload) -> {
+          if (payload instanceof Seal seal) {
+            seal.cuts().forEach(cut -> checkCut(seal, cut));
           }
         });
   }
@@ -45,7 +58,7 @@ final class ReadingChecker {
 
   boolean isAwaitingCommit(Reading reading) {
     return validReadings.contains(reading)
-        && !committedKeys.contains(new ReadingKey(reading.batteryId(), reading.second()));
+        && !batchIndexByKey.containsKey(new ReadingKey(reading.batteryId(), reading.second()));
   }
 
   void checkRefusal(Reading reading, String reason) {
@@ -61,7 +74,7 @@ final class ReadingChecker {
     var key = new ReadingKey(batteryId, second);
     context.statistics().incrementCount("readings acknowledged");
     Check.P3_READING.require(
-        committedKeys.contains(key) || earlyKeys.contains(key),
+        batchIndexByKey.containsKey(key) || earlyHeaderByKey.containsKey(key),
         () -> key + " was acknowledged, but is not committed");
   }
 
@@ -83,17 +96,62 @@ final class ReadingChecker {
   }
 
   private void checkCommittedBatch(Entry entry) {
-    int journalId = entry.header().journalId();
     for (Reading reading : decodeReadings(entry)) {
+      var key = new ReadingKey(reading.batteryId(), reading.second());
       Check.P3_READING.require(
-          committedKeys.add(new ReadingKey(reading.batteryId(), reading.second())),
+          batchIndexByKey.put(key, entry.header().index()) == null,
           () -> reading + " is committed twice");
-      Check.P3_READING.require(
-          validReadings.contains(reading),
-          () -> reading + " is committed, but is not a valid metered value");
-      Check.P3_READING.require(
-          journalId == JournalIds.forShard(fleet.getShard(reading.batteryId())),
-          () -> reading + " is in journal " + journalId + ", which is not its shard's");
+      checkValueAndShard(reading, entry.header().journalId());
     }
+  }
+
+  private void checkEarlyReadings(Entry entry) {
+    var change = EarlyReadingChange.decode(entry.payload());
+    for (EarlyReading early : change.added()) {
+      context.statistics().incrementCount("early readings committed");
+      ReadingKey key = createKey(early);
+      if (!batchIndexByKey.containsKey(key)
+          && earlyHeaderByKey.putIfAbsent(key, entry.header()) == null) {
+        checkValueAndShard(
+            new Reading(
+                key.batteryId(), key.second(), early.energyJoules(), early.instructionIndex()),
+            entry.header().journalId());
+      }
+    }
+    for (EarlyReading early : change.removed()) {
+      Check.P3_READING.require(
+          batchIndexByKey.containsKey(createKey(early)),
+          () -> early + " is removed, but is in no reading batch");
+    }
+  }
+
+  /** A cut that advances must count the early readings below it whose periods are closed. */
+  private void checkCut(Seal seal, Cut cut) {
+    if (cut.index() == cutIndexByJournal.getOrDefault(cut.journalId(), 0L)) {
+      return;
+    }
+    cutIndexByJournal.put(cut.journalId(), cut.index());
+    long endSecond = (seal.lastClosedPeriod() + 1) * context.settings().periodSeconds();
+    earlyHeaderByKey.forEach(
+        (key, header) ->
+            Check.P3_READING.require(
+                header.journalId() != cut.journalId()
+                    || header.index() > cut.index()
+                    || key.second() >= endSecond
+                    || batchIndexByKey.getOrDefault(key, Long.MAX_VALUE) <= cut.index(),
+                () -> "seal " + seal.number() + " omits the early " + key));
+  }
+
+  private ReadingKey createKey(EarlyReading early) {
+    return new ReadingKey(fleet.getBatteryId(early.batteryIndex()), early.second());
+  }
+
+  private void checkValueAndShard(Reading reading, int journalId) {
+    Check.P3_READING.require(
+        validReadings.contains(reading),
+        () -> reading + " is committed, but is not a valid metered value");
+    Check.P3_READING.require(
+        journalId == JournalIds.forShard(fleet.getShard(reading.batteryId())),
+        () -> reading + " is in journal " + journalId + ", which is not its shard's");
   }
 }

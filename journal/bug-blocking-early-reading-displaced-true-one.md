@@ -26,8 +26,8 @@ won if the early one had been held on a connection that closed.
 
 **Cost.** An entry type, and a component in the upload, the cut request and the metering snapshot, all in format 3. An early reading is
 journaled three times. A replica keeps up to 524,288, an estimated 40 MB, and beyond that an early value still stands. A cut
-that must move readings waits about 100 ms for each 16,384. Early readings are never reported as duplicates,
-so they do not reveal a shared certificate.
+that must move readings waits about 100 ms for each 16,384. At first, early readings also
+[hid a shared certificate](bug-early-clock-hides-shared-certificate.md).
 
 **Tests.** `EarlyReadingTest.journalsTheOnTimeValueOfASecond`, `MeteringTest.cutIncludesTheEarlyReadingsOfItsPeriodsAfterEveryReplicaRestarts`
 and `ClusterRestorerTest.discardsTheEarlyReadingsOfBatteriesWhoseEnrolmentIsLost`. `EarlyReadingTest.journalsATrueValueThatArrivesAsBacklog` is

@@ -129,6 +129,29 @@ class BatteryHealthTest {
   }
 
   @Test
+  void earlySecondsThatAnotherDeviceReportsAgainAreAConflict() {
+    var clone = new JsonClient(fixture, fixture.startSecondGateway(), Optional.empty());
+    clone.sendPacket(JsonClient.createConnect("battery:b1").build());
+    clone.expectPacket("CONNACK", 0, "");
+    for (int count = 0; count < 12; count++) {
+      clone.sendReport(formatReading(0, fixture.getSecond() - 1, 50));
+      sendReports(1, 3, 40);
+    }
+
+    assertEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+  }
+
+  @Test
+  void resendingEveryEarlyReadingIsNoConflict() {
+    for (int count = 0; count < 12; count++) {
+      battery.sendReport(formatReading(0, fixture.getSecond() + 1, 0));
+      sendReports(1, 3, 0);
+    }
+
+    assertNotEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+  }
+
+  @Test
   void resendingEveryReadingIsNoConflict() {
     for (int count = 0; count < 10; count++) {
       battery.sendReport(formatReading(0, fixture.getSecond() - 1, 0));

@@ -8,6 +8,8 @@ import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -84,6 +86,7 @@ final class ShardLeader {
   private final EarlyReadingSet earlyReadings;
   private final List<EarlyReading> openEarlyReadings = new ArrayList<>();
   private final List<EarlyReading> openRemovals = new ArrayList<>();
+  private final Int2ObjectMap<NodeId> repeatingGatewayByBattery = new Int2ObjectOpenHashMap<>();
   private ReadingSet acceptedReadings;
 
   /** Whether a page-out has reset {@code acceptedReadings} to the committed readings. */
@@ -149,6 +152,15 @@ final class ShardLeader {
     BitSet earlyRows = BitSet.valueOf(upload.earlyRows());
     var pagedRows = new IntArrayList();
     for (int row : upload.listRowsInProcessingOrder()) {
+      int batteryIndex = upload.batteryIndexes()[row];
+      boolean isWaiting = earlyReadings.findReading(batteryIndex, upload.seconds()[row]) != null;
+      if (!upload.backlog()
+          && detectOtherSource(gateway, batteryIndex, earlyRows.get(row), isWaiting)) {
+        duplicateRows.set(row);
+      }
+      if (earlyRows.get(row) && isWaiting) {
+        continue;
+      }
       if (earlyRows.get(row)
           && earlyReadings.getReadingCount() + uncommittedEarlyCount
               < EarlyReadingSet.MAX_READING_COUNT) {
@@ -156,6 +168,7 @@ final class ShardLeader {
         uncommittedEarlyCount++;
       } else if (!acceptedReadings.isResident(
           upload.batteryIndexes()[row], upload.seconds()[row])) {
+        duplicateRows.clear(row); // finishSearch drops the rows that are set.
         pagedRows.add(row);
       } else if (!acceptReading(upload, row)) {
         duplicateRows.set(row);
@@ -171,6 +184,21 @@ final class ShardLeader {
       searchStore(new Search(gateway, upload, duplicateRows, pagedRows.toIntArray(), keys), 0);
     }
     appendWhenDue(upload);
+  }
+
+  /**
+   * Records a live reading, and returns whether it is early although another gateway has just
+   * repeated an early second of its battery. It is then answered as a duplicate, which is the
+   * gateway's evidence of a shared identity. A battery whose clock was corrected sends no more
+   * early readings.
+   */
+  private boolean detectOtherSource(
+      NodeId gateway, int batteryIndex, boolean isEarly, boolean isWaiting) {
+    NodeId repeatingGateway = isEarly ? repeatingGatewayByBattery.remove(batteryIndex) : null;
+    if (isWaiting) {
+      repeatingGatewayByBattery.put(batteryIndex, gateway);
+    }
+    return repeatingGateway != null && !repeatingGateway.equals(gateway);
   }
 
   /** Starts again from {@code committedReadings}, from which the entry paged intervals out. */

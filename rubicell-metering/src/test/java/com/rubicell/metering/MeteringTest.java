@@ -220,6 +220,12 @@ class MeteringTest {
     fixture.commitReadings(excess);
 
     assertEquals(excess, fixture.readJournal(0));
+
+    Reading waiting = createReadings(0, START_SECOND + 100, 1).getFirst();
+    fixture.commitReadings(List.of(new Reading(0, waiting.second(), 4999)));
+    assertEquals(excess, fixture.readJournal(0));
+    requestCut(waiting.second() + 1);
+    assertTrue(fixture.readJournal(0).contains(waiting));
   }
 
   private CutResponse requestCut(long endSecond) {

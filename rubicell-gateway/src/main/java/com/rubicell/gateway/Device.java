@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,9 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class Device {
   /**
    * A battery that left the hub during {@code lastSecond}. The hub may upload its readings up to
-   * then.
+   * then. {@code enrolment} was requested in {@code lookupSecond}, which is also the {@code
+   * lastSecond} of a battery that has returned.
    */
-  record FormerBattery(String batteryId, BatteryEnrolment enrolment, long lastSecond) {}
+  record FormerBattery(
+      String batteryId, BatteryEnrolment enrolment, long lastSecond, long lookupSecond) {}
 
   final int index;
   final Identity identity;
@@ -44,6 +47,7 @@ final class Device {
   private final Gateway gateway;
   private final Int2IntMap slotsByBatteryIndex;
   private final Int2ObjectMap<FormerBattery> formerBatteryBySlot;
+  private final BitSet refreshingSlots = new BitSet(0);
   private @Nullable BatterySession[] sessions = new BatterySession[1];
 
   /** The battery id of each of a hub's slots that is attached or being looked up. */
@@ -88,6 +92,24 @@ final class Device {
   /** Returns the battery of the slot's refused attachment, if it was once enrolled to this hub. */
   @Nullable FormerBattery findFormerBattery(int slot) {
     return formerBatteryBySlot.get(slot);
+  }
+
+  /** Looks a former battery up again, at most once a second, because it may have returned. */
+  void refreshFormerBattery(int slot, FormerBattery former) {
+    long lookupSecond = gateway.delivery.getJournalTimeMillis() / 1000;
+    if (lookupSecond <= former.lookupSecond() || refreshingSlots.get(slot)) {
+      return;
+    }
+    boolean isRequested =
+        gateway.delivery.lookUpBattery(
+            former.batteryId(),
+            enrolment -> {
+              refreshingSlots.clear(slot);
+              if (enrolment.isPresent() && former.equals(findFormerBattery(slot))) {
+                recordFormerBattery(slot, former.batteryId(), enrolment.get(), lookupSecond);
+              }
+            });
+    refreshingSlots.set(slot, isRequested);
   }
 
   /** Returns the slot that the battery has, or last had. */
@@ -139,8 +161,9 @@ final class Device {
       batteryIds = Arrays.copyOf(batteryIds, sessions.length);
     }
     batteryIds[slot] = batteryId;
+    long lookupSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     if (!gateway.delivery.lookUpBattery(
-        batteryId, enrolment -> completeAttachment(slot, batteryId, enrolment))) {
+        batteryId, enrolment -> completeAttachment(slot, batteryId, enrolment, lookupSecond))) {
       closeSlot(slot, "the gateway is overloaded");
     }
   }
@@ -178,13 +201,13 @@ final class Device {
   }
 
   private void completeAttachment(
-      int slot, String batteryId, Optional<BatteryEnrolment> enrolment) {
+      int slot, String batteryId, Optional<BatteryEnrolment> enrolment, long lookupSecond) {
     if (!isAttaching(slot) || !batteryId.equals(batteryIds[slot])) {
       return;
     }
     if (enrolment.isEmpty() || !enrolment.get().hubId().equals(identity.name())) {
       closeSlot(slot, "battery_id " + batteryId + " is not enrolled to hub " + identity.name());
-      enrolment.ifPresent(present -> recordFormerBattery(slot, batteryId, present));
+      enrolment.ifPresent(present -> recordFormerBattery(slot, batteryId, present, lookupSecond));
       return;
     }
     startSession(slot, enrolment.get());
@@ -196,10 +219,15 @@ final class Device {
     }
   }
 
-  private void recordFormerBattery(int slot, String batteryId, BatteryEnrolment enrolment) {
-    long lastSecond = enrolment.findDepartureSecond(identity.name());
+  private void recordFormerBattery(
+      int slot, String batteryId, BatteryEnrolment enrolment, long lookupSecond) {
+    long lastSecond =
+        enrolment.hubId().equals(identity.name())
+            ? lookupSecond
+            : enrolment.findDepartureSecond(identity.name());
     if (lastSecond >= 0) {
-      formerBatteryBySlot.put(slot, new FormerBattery(batteryId, enrolment, lastSecond));
+      formerBatteryBySlot.put(
+          slot, new FormerBattery(batteryId, enrolment, lastSecond, lookupSecond));
       slotsByBatteryIndex.put(enrolment.batteryIndex(), slot);
       Objects.requireNonNull(slotHistory).recordAttachment(slot, batteryId);
     }

@@ -340,6 +340,10 @@ final class DeviceConnection extends MqttConnection {
     }
     if (admitMessage(packetId)) {
       inputFormat = topic.format();
+      SlotHistory history = getDevice().slotHistory;
+      if (history != null && packetId != NO_PACKET_ID) {
+        history.recordMessage(packetId, isResend());
+      }
       gateway.reports.processMessage(this, topic, packetId, bytes, offset, length);
     }
     checkInputRate();

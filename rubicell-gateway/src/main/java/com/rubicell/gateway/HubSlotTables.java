@@ -40,12 +40,17 @@ public final class HubSlotTables {
 
   /**
    * The slots of the connection that began at the journal time {@code connectMillis}, and last had
-   * input at {@code inputMillis}.
+   * input at {@code inputMillis}. {@code lastPacketId} is that of its latest message, or else of
+   * its subscription.
    */
   @Since(3)
   @MessageId(262)
   public record SlotTable(
-      HubClient client, long connectMillis, long inputMillis, List<SlotAssignment> assignments)
+      HubClient client,
+      long connectMillis,
+      long inputMillis,
+      int lastPacketId,
+      List<SlotAssignment> assignments)
       implements Message {
     boolean containsBattery(String batteryId) {
       return streamBatteryIds().anyMatch(batteryId::equals);

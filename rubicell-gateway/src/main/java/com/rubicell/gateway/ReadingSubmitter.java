@@ -131,19 +131,21 @@ final class ReadingSubmitter implements UploadListener {
     BatterySession session = getSource().getDevice().findSession(slot);
     Device.FormerBattery former =
         session == null ? getSource().getDevice().findFormerBattery(slot) : null;
+    SlotHistory history = getSource().getDevice().slotHistory;
+    if (session != null || former != null) {
+      isResend |= history != null && !isRetry && history.isQueuedReading(packetId, second, isLive);
+    }
     BatteryEnrolment enrolment;
     if (session != null) {
       enrolment = session.getEnrolment();
     } else if (former != null
-        && (second <= former.lastSecond() || getSource().responder.hasWithheldWindow())) {
+        && (second <= former.lastSecond() || isDepartureFinal(former, second))) {
       enrolment = former.enrolment();
       gateway.enrolments.addEnrolment(enrolment);
     } else {
       holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
       return;
     }
-    SlotHistory history = getSource().getDevice().slotHistory;
-    isResend |= history != null && !isRetry && history.isQueuedReading(packetId, second, isLive);
     if (isResend && history != null && !attachedSlots.get(slot)) {
       if (!history.isLoaded()) {
         holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
@@ -340,7 +342,12 @@ final class ReadingSubmitter implements UploadListener {
                   PubAck.NOT_AUTHORIZED,
                   "a reading names slot " + slot + ", which is not attached");
     }
-    isResend |= !isRetry && !attachedSlots.get(slot);
+    Device.FormerBattery former = device.findFormerBattery(slot);
+    if (former == null) {
+      isResend |= !isRetry && !attachedSlots.get(slot);
+    } else {
+      device.refreshFormerBattery(slot, former);
+    }
     if (device.isAttaching(slot)) {
       message.waitStartMillis = gateway.getTickMillis();
     } else if (!device.isHub || getSource().isBlockedOnResend()) {
@@ -350,6 +357,18 @@ final class ReadingSubmitter implements UploadListener {
     if (message.bindSlot(slot, batteryId)) {
       message.readings.addReading(slot, second, energyJoules, instructionIndex);
     }
+  }
+
+  /**
+   * Returns whether a reading from after {@code former} left must be refused to unblock the hub. A
+   * lookup that followed its second or its arrival must have shown that the battery had not
+   * returned.
+   */
+  private boolean isDepartureFinal(Device.FormerBattery former, long second) {
+    long heldSeconds = held == null ? 0 : (gateway.getTickMillis() - held.waitStartMillis) / 1000;
+    return getSource().responder.hasWithheldWindow()
+        && former.lastSecond() < former.lookupSecond()
+        && Math.min(second, journalSecond - heldSeconds) < former.lookupSecond();
   }
 
   private @Nullable String findBatteryId(int slot) {

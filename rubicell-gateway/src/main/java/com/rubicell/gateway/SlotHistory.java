@@ -36,6 +36,9 @@ final class SlotHistory {
   /** Within this time even an idle connection sends a PINGREQ, and its table is repeated. */
   private static final int SUCCESSOR_TIMEOUT_MILLIS = 80_000;
 
+  /** Paho also gives packet ids to the QoS 0 messages before its first reading. */
+  private static final int MAX_INITIAL_PACKET_ID = 256;
+
   private final Gateway gateway;
   private final DeviceConnection connection;
   private final HubClient client;
@@ -53,6 +56,11 @@ final class SlotHistory {
   private long publishMillis;
   private boolean hasNewMessage;
   private int subscriptionPacketId = NO_PACKET_ID;
+  private int lastPacketId = NO_PACKET_ID;
+  private int previousLastPacketId = NO_PACKET_ID;
+
+  /** The packet id of the first message, unless that had the DUP flag. */
+  private int initialPacketId = NO_PACKET_ID;
 
   /** The resent messages of this connection with a reading that has not been taken. */
   int pendingResendCount;
@@ -110,6 +118,17 @@ final class SlotHistory {
     }
   }
 
+  /** Records a QoS 1 message, before its records are read. */
+  void recordMessage(int packetId, boolean hasDupFlag) {
+    if (lastPacketId == NO_PACKET_ID && !hasDupFlag) {
+      initialPacketId = packetId;
+      if (hasLibraryRestarted()) {
+        discardPreviousSlots();
+      }
+    }
+    lastPacketId = packetId;
+  }
+
   /**
    * Returns whether a reading's message may have been composed before this connection. Paho sends
    * the messages that it queued while offline without the DUP flag, and after the attachments. But
@@ -139,14 +158,28 @@ final class SlotHistory {
     hasNewMessage = true;
     if (pendingResendCount == 0
         && (!isLoaded || !reassignedSlots.isEmpty() || hasPreviousSlots())) {
-      isLoaded = true;
-      reassignedSlots.clear();
-      previousBySlot.clear();
-      previousBatteryIds.clear();
-      currentBySlot.replaceAll(
-          (slot, assignment) -> new SlotAssignment(slot, assignment.batteryId(), NOT_REASSIGNED));
-      schedulePublication();
+      discardPreviousSlots();
     }
+  }
+
+  /**
+   * A library whose packet ids start again holds no message of the previous connection. A hub that
+   * reads reason codes needs no such inference, because a rejection does not block it.
+   */
+  private boolean hasLibraryRestarted() {
+    return initialPacketId != NO_PACKET_ID
+        && initialPacketId <= Math.min(previousLastPacketId, MAX_INITIAL_PACKET_ID)
+        && !connection.checksReasonCodes();
+  }
+
+  private void discardPreviousSlots() {
+    isLoaded = true;
+    reassignedSlots.clear();
+    previousBySlot.clear();
+    previousBatteryIds.clear();
+    currentBySlot.replaceAll(
+        (slot, assignment) -> new SlotAssignment(slot, assignment.batteryId(), NOT_REASSIGNED));
+    schedulePublication();
   }
 
   void checkTimer(long nowMillis) {
@@ -184,6 +217,11 @@ final class SlotHistory {
       return;
     }
     SlotTable previous = gateway.slotTables.findTable(client, firstBatteryId);
+    previousLastPacketId = previous == null ? NO_PACKET_ID : previous.lastPacketId();
+    if (hasLibraryRestarted()) {
+      discardPreviousSlots();
+      return;
+    }
     SlotTable successor =
         previous == null || client.clientId().isEmpty()
             ? null
@@ -236,6 +274,11 @@ final class SlotHistory {
             - (publishMillis - connection.getInputMillis())
             - TIME_TOLERANCE_MILLIS;
     gateway.slotTables.publishTable(
-        new SlotTable(client, connectMillis, inputMillis, List.copyOf(assignmentBySlot.values())));
+        new SlotTable(
+            client,
+            connectMillis,
+            inputMillis,
+            lastPacketId == NO_PACKET_ID ? subscriptionPacketId : lastPacketId,
+            List.copyOf(assignmentBySlot.values())));
   }
 }

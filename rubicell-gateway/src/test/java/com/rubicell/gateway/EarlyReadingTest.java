@@ -30,6 +30,7 @@ class EarlyReadingTest {
   void journalsTheOnTimeValueOfASecond(String earlyTopic, int leadSeconds) {
     reportSecondTwice(earlyTopic, leadSeconds, "report");
 
+    assertEquals(0, fixture.gateway.getUploader().getStatistics().duplicateCount());
     assertEquals(List.of(3000), listJournaledEnergies());
   }
 
@@ -110,6 +111,7 @@ class EarlyReadingTest {
 
     battery.runSeconds(1);
     assertEquals(List.of(0), battery.takeReasonCodes());
+    assertEquals(1, fixture.gateway.getUploader().getStatistics().committedCount());
   }
 
   /** Lets battery b2 report for 80 s, and returns the values of b1 in the reading batches. */

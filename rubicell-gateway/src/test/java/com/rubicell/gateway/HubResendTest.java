@@ -90,8 +90,11 @@ class HubResendTest {
   @CsvSource({"report, -9", "backlog, -9", "report, 20"})
   void detectsARenumberingIfAllQueuedMessagesFollowTheAttachments(
       String topicKind, int leadSeconds) {
-    runConnection("b2", "b3");
+    JsonClient previous = connectHub();
+    attachBatteries(previous, "b2", "b3");
+    reportAndDisconnect(previous);
     JsonClient hub = connectHub();
+    hub.continuePacketIds(previous);
     byte[] queued =
         hub.encodePublish(
             "v1/json/" + topicKind, formatReading(0, fixture.getSecond() + leadSeconds, 1));
@@ -101,6 +104,48 @@ class HubResendTest {
 
     hub.runSeconds(8);
     assertEquals(List.of(), hub.takeReasonCodes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void takesTheQueuedMessagesOfAHubThatRestartedWithOtherSlots(boolean attachesFirst) {
+    runConnection("b2", "b3");
+    JsonClient hub = connectHub();
+    byte[] first = hub.encodePublish("v1/json/report", report);
+    byte[] second =
+        hub.encodePublish("v1/json/report", formatReading(0, fixture.getSecond() - 4, 1));
+    if (attachesFirst) {
+      attachBatteries(hub, "b3", "b2");
+      hub.sendBytes(first);
+    } else {
+      hub.sendBytes(first);
+      attachBatteries(hub, "b3", "b2");
+    }
+
+    hub.sendBytes(second);
+
+    hub.runSeconds(3);
+    assertEquals(List.of(0, 0), hub.takeReasonCodes());
+  }
+
+  @Test
+  void commitsTheReadingsBehindOneFromAfterItsBatteryLeft() {
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
+    hub.sendAttachments("b2", "b3");
+    hub.runSeconds(3);
+    long second = fixture.getSecond() - 1;
+
+    hub.sendReport(
+        List.of(
+                formatReading(0, second, 1),
+                formatReading(0, second - 9, 1),
+                formatReading(1, second, 1))
+            .toString());
+
+    hub.runSeconds(7);
+    assertEquals(List.of(0x87), hub.takeReasonCodes());
+    assertEquals(2, countCommittedReadings());
   }
 
   @Test
@@ -117,6 +162,14 @@ class HubResendTest {
   @Test
   void takesAMessageBehindMoreHeldResendsThanReceiveMaximum() {
     assertEquals(List.of(0), reportBehindHeldResends(300, "b4"));
+  }
+
+  @Test
+  void takesAMessageBehindAnyNumberOfHeldResends() {
+    List<Integer> reasonCodes = reportBehindHeldResends(4400, "b4");
+    KnownIssue.expectFailure(
+        "4,352 resends for a slot that is never attached exclude all later messages of a Paho hub",
+        () -> assertEquals(List.of(0), reasonCodes));
   }
 
   @ParameterizedTest
@@ -157,6 +210,25 @@ class HubResendTest {
     assertEquals(List.of(0), hub.takeReasonCodes());
     assertEquals(2, countCommittedReadings());
     assertTrue(hub.isOpen());
+  }
+
+  @Test
+  void refusesNoReadingOfABatteryThatHasReturnedToABlockedHub() {
+    JsonClient hub = blockHubWithAFormerBattery();
+    fixture.importRows(GatewayFixture.createRow("b2", "h1"));
+    hub.runSeconds(2);
+
+    assertEquals(List.of(0), reportFirstSlot(hub, -1));
+    assertEquals(1, countCommittedReadings());
+
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    hub.runSeconds(2);
+    assertEquals(List.of(0x83), reportFirstSlot(hub, -1));
+  }
+
+  @Test
+  void refusesAnEarlyReadingOfAFormerBatteryThatBlocksItsHub() {
+    assertEquals(List.of(0x83), reportFirstSlot(blockHubWithAFormerBattery(), 3600));
   }
 
   @Test
@@ -369,6 +441,25 @@ class HubResendTest {
 
     hub.runSeconds(8);
     assertEquals(List.of(0x87), hub.takeReasonCodes());
+  }
+
+  private JsonClient blockHubWithAFormerBattery() {
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    JsonClient hub = connectHub();
+    attachBatteries(hub, "b2", "b3");
+    hub.runSeconds(2);
+    for (int count = 0; count < 20; count++) {
+      hub.sendReport(formatReading(0, fixture.getSecond() - 1, 1));
+    }
+    hub.runSeconds(8);
+    assertEquals(Collections.nCopies(20, 0x83), hub.takeReasonCodes());
+    return hub;
+  }
+
+  private List<Integer> reportFirstSlot(JsonClient hub, int leadSeconds) {
+    hub.sendReport(formatReading(0, fixture.getSecond() + leadSeconds, 1));
+    hub.runSeconds(3);
+    return hub.takeReasonCodes();
   }
 
   private List<Integer> reportBehindHeldResends(int resendCount, String firstBatteryId) {

@@ -141,6 +141,11 @@ final class JsonClient {
     sendBytes(HexFormat.of().parseHex(writesReasonCode ? "700400010000" : "70020001"));
   }
 
+  /** Continues the packet ids of {@code previous}, as a library does when it reconnects. */
+  void continuePacketIds(JsonClient previous) {
+    lastPacketId = previous.lastPacketId;
+  }
+
   void reusePacketId() {
     lastPacketId--;
   }

@@ -319,15 +319,19 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   @Override
   public void handleCredit(int readingCount) {
     hasRequestedCredit = false;
-    for (int remainingCount = Math.min(readingCount, ProtocolLimits.MAX_CREDIT);
-        remainingCount > 0
-            && store.getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT;
-        remainingCount -= ProtocolLimits.MESSAGE_READING_COUNT) {
-      publishReadings(
-          Topic.Kind.BACKLOG,
+    int remainingCount = Math.min(readingCount, ProtocolLimits.MAX_CREDIT);
+    while (remainingCount > 0
+        && store.getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
+      ReadingQueue message =
           store.takeBacklog(
               selectBacklogSlots(),
-              Math.min(remainingCount, ProtocolLimits.MESSAGE_READING_COUNT)));
+              attachedSlots,
+              Math.min(remainingCount, ProtocolLimits.MESSAGE_READING_COUNT));
+      if (message.getReadingCount() == 0) {
+        break;
+      }
+      remainingCount -= message.getReadingCount();
+      publishReadings(Topic.Kind.BACKLOG, message);
     }
     if (store.countSendableBacklog(selectBacklogSlots()) == 0) {
       flushReports();

@@ -150,8 +150,12 @@ final class ReadingStore {
     moveAllToBacklog(liveReadings);
   }
 
-  /** Slots take turns, so that those of an unavailable shard cannot use up every credit. */
-  ReadingQueue takeBacklog(BitSet slots, int maxCount) {
+  /**
+   * Slots take turns, so that those of an unavailable shard cannot use up every credit. A part of a
+   * refused slot's backlog gets a message of its own, because a rejection that another slot causes
+   * would defer the remainder.
+   */
+  ReadingQueue takeBacklog(BitSet slots, BitSet attachedSlots, int maxCount) {
     var message = new ReadingQueue();
     for (int turn = 0;
         turn < backlogsBySlot.length && message.getReadingCount() < maxCount;
@@ -162,6 +166,10 @@ final class ReadingStore {
         continue;
       }
       int count = Math.min(countBacklog(slot), maxCount - message.getReadingCount());
+      if (count < countBacklog(slot) && message.getReadingCount() > 0 && !attachedSlots.get(slot)) {
+        nextBacklogSlot = slot;
+        break;
+      }
       if (count > 0) {
         getBacklog(slot).moveReadings(message, count);
         backlogCount -= count;

@@ -484,6 +484,28 @@ class BatteryClientTest {
     assertEquals(List.of("acknowledged 11"), events);
   }
 
+  @Test
+  void rejectionOfOneRefusedSlotDoesNotEndTheBacklogOfAnother() {
+    BatteryClient hub = connectHub();
+    sendCommand(
+        "[{'type':'detached','slot':0,'reason':'moved'},{'type':'detached','slot':1,'reason':'moved'}]");
+    for (int slot = 0; slot < 2; slot++) {
+      var backlog = new ReadingQueue();
+      backlog.addReading(slot, 10 + 2L * slot, 100, 0);
+      backlog.addReading(slot, 11 + 2L * slot, 100, 0);
+      hub.addBacklog(slot, backlog);
+    }
+
+    sendCommand("{'type':'credit','reading_count':3}");
+    sendAcknowledgement(1, 0x87);
+    sendCommand("{'type':'credit','reading_count':3}");
+
+    assertEquals(3, stream.countSent("v1/json/backlog"));
+    sendAcknowledgement(2, 0);
+    sendAcknowledgement(3, 0);
+    assertEquals(List.of("acknowledged 12", "acknowledged 13"), events);
+  }
+
   /** Replaces {@link #client} with a hub of two slots. */
   private BatteryClient connectHub() {
     client.close();

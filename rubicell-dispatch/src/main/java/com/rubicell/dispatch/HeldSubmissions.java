@@ -2,12 +2,12 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -19,8 +19,8 @@ final class HeldSubmissions {
   private final LeaderLog log;
   private final Predicate<String> isDecided;
   private final Runnable timeoutListener;
-  private final Map<String, Item> heldById = new TreeMap<>();
-  private final Map<String, Set<Item>> itemsByAwaitedId = new TreeMap<>();
+  private final Map<String, Item> heldById = new LinkedHashMap<>();
+  private final Map<String, Set<Item>> itemsByAwaitedId = new LinkedHashMap<>();
 
   private static final class Item {
     private final Submit submission;

@@ -26,6 +26,7 @@ import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -59,6 +60,11 @@ public final class InstructionProcessor {
   private final AppendedDecisions appended;
   private final InstructionDecision.Context context;
 
+  /**
+   * Each element of a batch asks for all ids before it, and the event store decodes each answer.
+   */
+  private final Set<String> recentlyDecidedIds = new LinkedHashSet<>();
+
   InstructionProcessor(
       LeaderLog log,
       DispatchState state,
@@ -82,7 +88,7 @@ public final class InstructionProcessor {
   }
 
   boolean hasEntry(String instructionId) {
-    return appended.findIndex(instructionId) > 0;
+    return recentlyDecidedIds.contains(instructionId) || appended.findIndex(instructionId) > 0;
   }
 
   /**
@@ -111,6 +117,8 @@ public final class InstructionProcessor {
       var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);
       DispatchEntry entry = decision.createEntry();
       index = appendDecision(submission, predecessorIds, entry, timeMillis);
+      recentlyDecidedIds.add(instructionId);
+      log.schedule(MAX_AGE_MILLIS * 1_000_000, () -> recentlyDecidedIds.remove(instructionId));
       long setpointCount =
           entry
               .findInstruction()

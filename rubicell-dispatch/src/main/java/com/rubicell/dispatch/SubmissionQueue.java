@@ -8,6 +8,7 @@ import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,7 +48,7 @@ final class SubmissionQueue {
   private final InstructionProcessor processor;
   private final FleetChangeStarter fleetChanges;
   private final ArrayDeque<Item> readyItems = new ArrayDeque<>();
-  private final Set<String> readyIds = new TreeSet<>();
+  private final Set<String> readyIds = new LinkedHashSet<>();
   private final HeldSubmissions held;
   private final PredecessorHistory history;
 

@@ -9,6 +9,7 @@ import com.rubicell.consensus.Admission;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -23,7 +24,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All requests of one test have the same issue time, so only their predecessors order them. */
 class SubmissionOrderTest {
@@ -116,6 +121,37 @@ class SubmissionOrderTest {
   }
 
   @Test
+  void limitsTheIdsThatABacklogOfBatchesResends() {
+    List<String> ids = IntStream.range(0, 4_000).mapToObj(i -> "i" + i).toList();
+    var sentIdCount = new AtomicInteger();
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof DispatchCall call
+                  && call.request() instanceof DispatchRequest.Submit submission) {
+                sentIdCount.addAndGet(submission.precedingIds().size());
+              }
+              return true;
+            });
+    for (int i = 0; i < ids.size(); i++) {
+      cluster.client.submitInstruction(
+          new DispatchRequest.Submit(
+              "operator:test",
+              createInstruction(ids.get(i), "south"),
+              Optional.of("lost"),
+              3_000,
+              ids.subList(i - i % 200, i)),
+          _ -> {});
+    }
+    sentIdCount.set(0);
+    cluster.runForMillis(1_000);
+
+    assertTrue(sentIdCount.get() > 0 && sentIdCount.get() <= 500_000, sentIdCount::toString);
+  }
+
+  @Test
   void doesNotWaitForAnElementWhoseOutcomeIsUnknown() {
     var _ =
         startSubmission(
@@ -199,6 +235,20 @@ class SubmissionOrderTest {
     var stop = submitBehindBacklog(createCease("stop"), "second");
     awaitIndex(first);
     assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(stop));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "between"})
+  void refusesAnOvertakenSuccessorOfACeaseThatPassedTheQueue(String awaitedId) {
+    var last = startSubmission(createInstruction("last", "north"), awaitedId, 50);
+    awaitIndex(submitBehindBacklog(fixture.createCease("stop", issuedAtMillis, "south"), ""));
+    awaitIndex(last);
+    var first = startSubmission(createInstruction("first", "north"), "stop", 100);
+
+    assertEquals(
+        RefusalReason.OUT_OF_ORDER,
+        assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(first)).reason());
+    awaitIndex(startSubmission(createInstruction("next", "south"), "stop", 100));
   }
 
   @Test

@@ -43,6 +43,9 @@ public final class DispatchClient {
   private static final long SETTLER_PROBE_INTERVAL_NANOS = 200_000_000;
   private static final long RESEND_INTERVAL_NANOS = 100_000_000;
 
+  /** Each element of a batch repeats the ids before it, which the leader must decode. */
+  private static final int RESENT_IDS_PER_INTERVAL = 50_000;
+
   /** How long a report permits sending. */
   private static final long REPORT_VALIDITY_NANOS = 300_000_000;
 
@@ -349,10 +352,19 @@ public final class DispatchClient {
       if (elapsedNanos - call.startNanos >= timeoutNanos) {
         removeCall(call);
         failCall(call, isReportValid() && admission != Admission.OPEN);
-      } else if (!call.wasSent || elapsedNanos - call.lastSendNanos >= RESEND_INTERVAL_NANOS) {
+      } else if (!call.wasSent
+          || elapsedNanos - call.lastSendNanos >= computeResendIntervalNanos(call)) {
         sendCall(call);
       }
     }
+  }
+
+  private long computeResendIntervalNanos(Call call) {
+    int idCount =
+        call.request instanceof DispatchRequest.Submit submission
+            ? submission.precedingIds().size()
+            : 0;
+    return RESEND_INTERVAL_NANOS * (1 + idCount * openCalls.size() / RESENT_IDS_PER_INTERVAL);
   }
 
   private void removeCall(Call call) {

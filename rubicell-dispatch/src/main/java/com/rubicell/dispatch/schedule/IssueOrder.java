@@ -113,7 +113,7 @@ public final class IssueOrder {
     overtakingIds.removeAll(
         collectReachableIds(
             submission.collectPredecessorIds(),
-            overtakes,
+            selectInheritedOvertakes(overtakes),
             Overtake::instructionId,
             Overtake::afterId));
     for (Overtake overtake : overtakes) {
@@ -123,6 +123,22 @@ public final class IssueOrder {
       }
     }
     return regions;
+  }
+
+  /**
+   * Returns those whose {@code afterId} already had an overtake. Only they prove that a request
+   * follows that id, because a stop also overtakes the queue that it passes.
+   */
+  private static List<Overtake> selectInheritedOvertakes(List<Overtake> overtakes) {
+    Set<String> earlierIds = new TreeSet<>();
+    List<Overtake> inherited = new ArrayList<>();
+    for (Overtake overtake : overtakes) {
+      if (earlierIds.contains(overtake.afterId())) {
+        inherited.add(overtake);
+      }
+      earlierIds.add(overtake.instructionId());
+    }
+    return inherited;
   }
 
   /**

@@ -4,7 +4,10 @@
 
 **Cause.** A move ends the battery's session, and its new offset is `offline` until it has reconnected after its backoff.
 
-**Why it is open.** No fix was attempted. `docs/fleet.md` promises that the session ends, and the specification gives a new offset the state `offline`. A fix would have to change both.
+**Failed attempt.** Reconnecting without a backoff. In the simulated cluster, the gap was 687 ms after a backoff of 500 ms, and 288 ms after 100 ms or none.
+The booking's first re-split leaves out the offline battery, and the next one follows after 250 ms.
+
+**Why it is open.** `docs/fleet.md` promises that the session ends, and the specification gives a new offset the state `offline`. A fix would have to change both.
 
 The same check found that a dead battery stays `available` while it is idle. Its readings then equal those of a healthy one, so only power that no instruction asked for could show it.
 

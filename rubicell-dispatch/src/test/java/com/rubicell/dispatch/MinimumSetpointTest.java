@@ -59,7 +59,9 @@ class MinimumSetpointTest {
     assertDeliverableWattsAfter(10_000, 40_000);
   }
 
-  /** Each battery holds 30 Wh. The step takes 17 Wh of each on average, and the peak needs all. */
+  /**
+   * The profile takes 90% of the 28 Wh that each battery can export, and the peak needs all ten.
+   */
   @Test
   void lowStepFitsTheEnergyOfEachBattery() {
     var rating = new BatteryRating(200, 200, 30, "");
@@ -81,10 +83,10 @@ class MinimumSetpointTest {
             "steps",
             40,
             new ProfilePoints(
-                new int[] {0, 1_200_500, 1_200_500, 1_320_500},
+                new int[] {0, 1_343_500, 1_343_500, 1_463_500},
                 new long[] {500, 500, 2_000, 2_000}),
             "west"));
-    for (int second = 1; second <= 1_320; second++) {
+    for (int second = 1; second <= 1_463; second++) {
       fixture.runUntil(40 + second);
       int deliveredWatts = 0;
       for (int i = 0; i < 10; i++) {
@@ -94,7 +96,7 @@ class MinimumSetpointTest {
         inverters.get(i).chargeWattHours = storedJoules[i] / 3600;
         deliveredWatts += watts < 100 ? 0 : watts;
       }
-      assertEquals(second <= 1_200 ? 500 : 2_000, deliveredWatts, "second " + second);
+      assertEquals(second <= 1_343 ? 500 : 2_000, deliveredWatts, "second " + second);
     }
   }
 

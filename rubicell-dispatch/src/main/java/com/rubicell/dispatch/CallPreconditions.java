@@ -86,6 +86,7 @@ final class CallPreconditions {
           List.of("fleet import");
       case Append(RulesetEntry _), Append(RulesetWithdrawal _) -> List.of("ruleset timeline");
       case Append append when ImportPlan.isProposal(append.entry()) -> List.of("market values");
+      case DispatchRequest.ImportMarketValues _ -> List.of("market values");
       default -> List.of();
     };
   }

@@ -13,6 +13,7 @@ import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.DispatchRequest.Append;
 import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
+import com.rubicell.dispatch.request.DispatchRequest.ImportMarketValues;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Baseline;
@@ -118,7 +119,9 @@ final class CommandProcessor {
     while (!isBusy && !queue.isEmpty()) {
       Item item = queue.removeFirst();
       boolean changesFleet =
-          !(item.command() instanceof Append append) || append.entry() instanceof FleetImportPart;
+          item.command() instanceof Append append
+              ? append.entry() instanceof FleetImportPart
+              : !(item.command() instanceof ImportMarketValues);
       if (changesFleet && state.getImports().isFullyStaged() && !canPassImport(item)) {
         deferredItems.add(item);
       } else if (item.precondition().getAsBoolean()) {
@@ -169,6 +172,7 @@ final class CommandProcessor {
           changeRulesets(item, entry, 0, timeMillis);
       case Append(DispatchEntry entry) when ImportPlan.isProposal(entry) ->
           importMarketValues(item, entry, timeMillis);
+      case ImportMarketValues command -> importMarketValues(item, command.proposal(), timeMillis);
       case Append append -> appendOnce(item, append.entry(), timeMillis);
     }
   }
@@ -216,6 +220,13 @@ final class CommandProcessor {
       return;
     }
     ImportPlan plan = market.planImport(proposal, timeMillis);
+    MarketImport preview = plan.createReply(MarketImport.PREVIEW_INDEX);
+    if (!plan.getEntries().isEmpty()
+        && item.command() instanceof ImportMarketValues command
+        && !command.expectedValues().equals(preview.values())) {
+      item.responder().accept(preview);
+      return;
+    }
     long lastIndex = log.getAppliedIndex();
     for (DispatchEntry entry : plan.getEntries()) {
       lastIndex = market.appendEntry(entry, timeMillis);
@@ -230,6 +241,9 @@ final class CommandProcessor {
 
   private static boolean isAllowed(NodeId source, DispatchRequest.Command command) {
     NodeRole role = source.role();
+    if (command instanceof ImportMarketValues values && !ImportPlan.isProposal(values.proposal())) {
+      return false;
+    }
     if (!(command instanceof Append append)) {
       return role == NodeRole.API;
     }

@@ -10,6 +10,7 @@ import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketImport.Result;
+import com.rubicell.dispatch.request.MarketImportSession;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferPrices;
@@ -61,6 +62,46 @@ class MarketInputTest {
     fixture.getReplicas().forEach(fixture::restartReplica);
     assertEquals(
         Result.FIXED_BY_INSTRUCTION, getResult(fixture.appendEntry(createPrices(period - 25, 1))));
+  }
+
+  @Test
+  void reportsAChangeWhoseReplyWasLostInAFailover() {
+    startGbBalancing();
+    long period = getCurrentPeriod() + 50;
+    fixture.appendEntry(createPrices(period, 150));
+    var session = new MarketImportSession(createPrices(period, 160));
+    assertEquals(Optional.empty(), runSessionCommand(session, 1));
+
+    fixture.runCommand(session.createCommand());
+    fixture.getReplicas().forEach(fixture::restartReplica);
+
+    assertEquals(160, findOfferPrice(period));
+    assertEquals(
+        List.of(new MarketImport.Value(0, Result.CHANGED, List.of(150L, 0L), List.of(160L, 0L))),
+        runSessionCommand(session, 2).orElseThrow().values());
+  }
+
+  @Test
+  void reportsNoChangeThatAConcurrentImportMade() {
+    startGbBalancing();
+    long period = getCurrentPeriod() + 50;
+    var equalSession = new MarketImportSession(createPrices(period, 150));
+    var otherSession = new MarketImportSession(createPrices(period, 160));
+    assertEquals(Optional.empty(), runSessionCommand(equalSession, 1));
+    assertEquals(Optional.empty(), runSessionCommand(otherSession, 1));
+    assertEquals(120, findOfferPrice(period));
+
+    fixture.appendEntry(createPrices(period, 150));
+
+    assertEquals(Result.UNCHANGED, getResult(runSessionCommand(equalSession, 1).orElseThrow()));
+    assertEquals(Optional.empty(), runSessionCommand(otherSession, 1));
+    assertEquals(
+        List.of(150L, 0L),
+        runSessionCommand(otherSession, 1).orElseThrow().values().getFirst().previousPrices());
+  }
+
+  private Optional<MarketImport> runSessionCommand(MarketImportSession session, long term) {
+    return session.handleReply((MarketImport) fixture.runCommand(session.createCommand()), term);
   }
 
   @Test

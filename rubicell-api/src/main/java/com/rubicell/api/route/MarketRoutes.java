@@ -13,6 +13,7 @@ import com.rubicell.dispatch.request.DispatchReply.FleetStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
+import com.rubicell.dispatch.request.MarketImportSession;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -115,16 +116,7 @@ public final class MarketRoutes {
 
   private void sendNextEntry(Upload upload) {
     if (upload.entries().hasNext()) {
-      access.fetchResult(
-          upload.request(),
-          new DispatchRequest.Append(upload.entries().next()),
-          result -> {
-            if (result instanceof DispatchReply.Rejected rejected) {
-              throw DispatchAccess.createRejection(rejected.detail());
-            }
-            upload.report().addResult((MarketImport) result);
-            sendNextEntry(upload);
-          });
+      sendEntry(upload, new MarketImportSession(upload.entries().next()));
     } else if (upload.report().hasOnlyBegunPeriods()) {
       throw DispatchAccess.createRejection(
           "the file has no row for a period from "
@@ -133,6 +125,25 @@ public final class MarketRoutes {
     } else {
       upload.request().sendJson(200, upload.report().toJson());
     }
+  }
+
+  private void sendEntry(Upload upload, MarketImportSession session) {
+    access.fetchResult(
+        upload.request(),
+        session.createCommand(),
+        reply -> {
+          if (reply instanceof DispatchReply.Rejected rejected) {
+            throw DispatchAccess.createRejection(rejected.detail());
+          }
+          session
+              .handleReply((MarketImport) reply, DispatchAccess.getResultTerm(upload.request()))
+              .ifPresentOrElse(
+                  result -> {
+                    upload.report().addResult(result);
+                    sendNextEntry(upload);
+                  },
+                  () -> sendEntry(upload, session));
+        });
   }
 
   private void listValues(ApiRequest request) {

@@ -75,7 +75,7 @@ public sealed interface DispatchRequest
 
   /** A change other than an instruction, answered with {@link DispatchReply.CommandResult}. */
   sealed interface Command extends DispatchRequest
-      permits Append, ChangeBatteries, StagePartWithoutHubs {}
+      permits Append, ChangeBatteries, StagePartWithoutHubs, ImportMarketValues {}
 
   /**
    * Journals an entry, unless the same one is already in force. An api node may send a ruleset
@@ -107,6 +107,14 @@ public sealed interface DispatchRequest
   /** As an {@link Append} of {@code part}, but each enrolled battery keeps its hub. */
   @Since(3)
   record StagePartWithoutHubs(FleetImportPart part) implements Command {}
+
+  /**
+   * As an {@link Append} of a market entry, but only if its results are {@code expectedValues}.
+   * Otherwise the reply is a {@linkplain MarketImport#isPreview preview}.
+   */
+  @Since(3)
+  record ImportMarketValues(DispatchEntry proposal, List<MarketImport.Value> expectedValues)
+      implements Command {}
 
   /** What {@link ChangeBatteries} does. */
   enum BatteryAction {

@@ -89,23 +89,25 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
     for second, energy in instructed_by_second.items():
         if energy:
             assessments[second // parameters["assessment_window_s"], 1 if energy > 0 else -1].append(second)
-    shortfall_j = scaled_charge = delivered_value = 0
+    shortfall_j = scaled_charge = delivered_instructed_j = 0
     for (_, direction), seconds in assessments.items():
         instructed_j = abs(sum(instructed_by_second[second] for second in seconds))
         attributed_j = sum(region.attributed_by_second[second] for second in seconds)
         shortfall = min(instructed_j, max(0, instructed_j - direction * attributed_j))
         highest_price = max(direction * price for second in seconds for price in prices_by_second[second])
         rate = max(parameters["non_delivery_price"], highest_price)
-        delivered_value += (instructed_j - shortfall) * rate
+        delivered_instructed_j += instructed_j - shortfall
         if shortfall * 10_000 > instructed_j * parameters["tolerance_bp"]:
             shortfall_j += shortfall
             scaled_charge += shortfall * rate
     if inputs.ruleset.version == PAY_AS_INSTRUCTED_3:
-        reversal_value = 0
+        reversal_value = reversal_price = 0
         for second, value in value_by_second.items():
             net_value = max(instructed_by_second[second] * price for price in prices_by_second[second])
-            reversal_value += max(0, value - net_value)
-        scaled_charge += max(0, reversal_value - delivered_value)
+            if value > net_value:
+                reversal_value += value - net_value
+                reversal_price = max(reversal_price, *map(abs, prices_by_second[second]))
+        scaled_charge += max(0, reversal_value - delivered_instructed_j * reversal_price)
     charge_pence = -rounder.round_amount(-scaled_charge)
     totals = format_decimals(amount_pence=amount_pence, shortfall_j=shortfall_j, non_delivery_charge_pence=charge_pence)
     return amount_pence - charge_pence, {"pay_as_instructed": {"lines": lines, **totals}}

@@ -158,6 +158,29 @@ class SpanSettlementTest {
         name);
   }
 
+  /** The reversals are worth 389 pence, and the delivered 2,000 J less than a penny. */
+  @ParameterizedTest(name = "non_delivery_price={0}")
+  @CsvSource({"0", "15000000", "100000000000"})
+  void paysNoMoreReversalsUnderAHigherNonDeliveryPrice(long nonDeliveryPrice) throws IOException {
+    List<Statement> statements =
+        settleJournals(
+            new Ruleset.PayAsInstructed(3, 60, 200, nonDeliveryPrice, 30),
+            journals -> {
+              var rating = new BatteryRating(50_000_000, 50_000_000, 200_000_000, "");
+              int batteryIndex =
+                  journals.enrolBatteries("north", 0, 1, START_MILLIS / 1000, rating);
+              appendReversals(journals, 10);
+              long steadyIndex =
+                  journals.appendBooking("steady", START_MILLIS + 60_000, 2000, 1, 16_000_000);
+              var readings = new ReadingBatchBuilder();
+              readings.addReading(batteryIndex, 60, 2000, steadyIndex);
+              journals.advanceTime(START_MILLIS + 61_000);
+              journals.appendReadings(0, PERIOD, readings.encode());
+            });
+
+    assertEquals(0, statements.getFirst().netPence());
+  }
+
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void anIdleFleetNeverProfits(int seed) throws IOException {

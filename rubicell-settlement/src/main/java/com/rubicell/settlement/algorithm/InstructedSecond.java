@@ -39,4 +39,8 @@ final class InstructedSecond {
         ? BigInteger.valueOf(maxPrice)
         : BigInteger.valueOf(minPrice).negate();
   }
+
+  BigInteger getMaxAbsolutePrice() {
+    return BigInteger.valueOf(maxPrice).max(BigInteger.valueOf(minPrice).negate());
+  }
 }

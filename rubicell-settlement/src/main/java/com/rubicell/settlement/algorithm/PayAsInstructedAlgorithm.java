@@ -26,7 +26,7 @@ public final class PayAsInstructedAlgorithm {
   private final AmountRounder rounder;
   private long shortfallJoules;
   private BigInteger chargeValue = BigInteger.ZERO;
-  private BigInteger deliveredValue = BigInteger.ZERO;
+  private BigInteger deliveredInstructedJoules = BigInteger.ZERO;
 
   /** Computes the instructed energy and its amounts, which need no readings. */
   public PayAsInstructedAlgorithm(
@@ -114,10 +114,17 @@ public final class PayAsInstructedAlgorithm {
 
   /** No reading shows a reversal, so reversals are paid only up to the period's delivered value. */
   private BigInteger computeReversalCharge() {
-    return Arrays.stream(instructedSeconds)
-        .map(InstructedSecond::computeReversalValue)
-        .reduce(BigInteger.ZERO, BigInteger::add)
-        .subtract(deliveredValue)
+    BigInteger totalValue = BigInteger.ZERO;
+    BigInteger reversalPrice = BigInteger.ZERO;
+    for (InstructedSecond second : instructedSeconds) {
+      BigInteger value = second.computeReversalValue();
+      if (value.signum() > 0) {
+        totalValue = totalValue.add(value);
+        reversalPrice = reversalPrice.max(second.getMaxAbsolutePrice());
+      }
+    }
+    return totalValue
+        .subtract(deliveredInstructedJoules.multiply(reversalPrice))
         .max(BigInteger.ZERO);
   }
 
@@ -136,7 +143,7 @@ public final class PayAsInstructedAlgorithm {
     }
     BigInteger shortfall =
         instructed.subtract(BigInteger.valueOf(Math.max(attributed, 0))).max(BigInteger.ZERO);
-    deliveredValue = deliveredValue.add(instructed.subtract(shortfall).multiply(rate));
+    deliveredInstructedJoules = deliveredInstructedJoules.add(instructed.subtract(shortfall));
     BigInteger tolerance = instructed.multiply(BigInteger.valueOf(ruleset.toleranceBp()));
     if (shortfall.multiply(BASIS_POINTS).compareTo(tolerance) > 0) {
       shortfallJoules = Math.addExact(shortfallJoules, shortfall.longValueExact());

@@ -286,7 +286,7 @@ paths:
                 issued_until:
                   type: integer
                   format: int64
-                  description: The identity's certificates that were issued up to this Unix second are revoked. The default is now, and the maximum is 60 s later.
+                  description: The identity's certificates that were issued up to this Unix second are revoked. The default is the cluster's time, and the maximum is 60 s later.
       responses:
         "200":
           description: The revocation is journaled.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.api.ApiException;
+import com.rubicell.api.ApiRequest;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.dispatch.request.DispatchReply;
@@ -14,7 +15,6 @@ import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.SigningKeyRetirement;
 import com.rubicell.security.Identity;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 
@@ -48,20 +48,45 @@ final class RevocationRoute {
         1024,
         request -> {
           JsonNode body = request.parseJsonBody();
-          String caller = request.getCaller().toString();
-          ObjectNode answer = JsonNodeFactory.instance.objectNode();
-          DispatchEntry entry =
-              body.has("identity")
-                  ? parseIdentity(caller, body, answer)
-                  : body.has("signing_key")
-                      ? parseSigningKey(caller, body)
-                      : parseSerialNumber(caller, body, answer);
-          access.sendCommands(
-              request,
-              List.of(new DispatchRequest.Append(entry)).iterator(),
-              answer,
-              rejected -> request.sendProblem(DispatchAccess.createRejection(rejected.detail())));
+          long localSecond = access.getWallClockMillis() / 1_000;
+          if (body.has("identity")
+              && body.path("issued_until").asLong(Long.MAX_VALUE)
+                  > localSecond + MAX_CLOCK_LEAD_SECONDS) {
+            // This node's clock may be wrong, but journal time follows most hosts.
+            access.fetchReply(
+                request,
+                new DispatchRequest.GetFleet(1),
+                DispatchReply.FleetStatus.class,
+                fleet -> {
+                  long journalSecond = fleet.timeMillis() / 1_000;
+                  sendRevocation(
+                      access,
+                      request,
+                      body,
+                      Math.clamp(
+                          localSecond, journalSecond, journalSecond + MAX_CLOCK_LEAD_SECONDS));
+                });
+          } else {
+            sendRevocation(access, request, body, localSecond);
+          }
         });
+  }
+
+  private static void sendRevocation(
+      DispatchAccess access, ApiRequest request, JsonNode body, long nowSecond) {
+    String caller = request.getCaller().toString();
+    ObjectNode answer = JsonNodeFactory.instance.objectNode();
+    DispatchEntry entry =
+        body.has("identity")
+            ? parseIdentity(caller, body, answer, nowSecond)
+            : body.has("signing_key")
+                ? parseSigningKey(caller, body)
+                : parseSerialNumber(caller, body, answer);
+    access.sendCommands(
+        request,
+        List.of(new DispatchRequest.Append(entry)).iterator(),
+        answer,
+        rejected -> request.sendProblem(DispatchAccess.createRejection(rejected.detail())));
   }
 
   private static Revocation parseSerialNumber(String caller, JsonNode body, ObjectNode answer) {
@@ -85,10 +110,11 @@ final class RevocationRoute {
         fields.getInteger("first_seal", 1, Integer.MAX_VALUE));
   }
 
-  private static IdentityRevocation parseIdentity(String caller, JsonNode body, ObjectNode answer) {
+  private static IdentityRevocation parseIdentity(
+      String caller, JsonNode body, ObjectNode answer, long nowSecond) {
     var fields = new JsonFields(body, List.of("identity", "issued_until"));
     Identity identity = Identity.parse(fields.getText("identity"));
-    long second = Instant.now().getEpochSecond();
+    long second = nowSecond;
     if (body.has("issued_until")) {
       second = fields.getInteger("issued_until", 0, second + MAX_CLOCK_LEAD_SECONDS);
     }

@@ -26,8 +26,8 @@ from receipts import read_signed_receipts
 from trust import MAX_TRUST_FILE_BYTES, parse_trust_file
 
 T = TypeVar("T")
-MAX_DEPTH = 2
-"""A directory of zip files, each extracted into a directory of its own name."""
+MAX_LINK_DEPTH = 1
+"""A deeper symbolic link is not searched, which bounds a cycle."""
 
 
 def parse_digest(text: str) -> str:
@@ -69,7 +69,7 @@ def check_arguments(arguments: argparse.Namespace) -> None:
 
 
 def has_bundle_content(directory: Path) -> bool:
-    return (directory / "statement.json").exists() or (directory / "seals").exists()
+    return any(os.access(directory / name, os.F_OK) for name in ("statement.json", "seals"))
 
 
 def parse_bundle_name(directory: Path) -> list[int]:
@@ -78,13 +78,25 @@ def parse_bundle_name(directory: Path) -> list[int]:
     return [int(number) for number in match.groups()] if match else []
 
 
+def is_searchable(directory: Path, depth: int) -> bool:
+    """File systems and zip tools keep snapshots and attributes of the bundles in metadata directories."""
+    is_metadata = directory.name.startswith(".") or directory.name == "__MACOSX"
+    return (
+        os.access(directory, os.R_OK)
+        and directory.is_dir()
+        and (depth == 0 or not is_metadata)
+        and (depth <= MAX_LINK_DEPTH or not directory.is_symlink())
+    )
+
+
 def find_bundles(directory: Path, depth: int = 0) -> list[Path]:
     """An incomplete or empty bundle counts, so that it fails and is not skipped."""
-    children = []
     with prefix_errors(directory):
-        if depth < MAX_DEPTH and directory.is_dir() and not has_bundle_content(directory):
-            children = sorted(path for path in directory.iterdir() if parse_bundle_name(path) or has_bundle_content(path))
-    return [bundle for child in children for bundle in find_bundles(child, depth + 1)] or [directory]
+        if has_bundle_content(directory):
+            return [directory]
+        children = sorted(directory.iterdir()) if is_searchable(directory, depth) else []
+    bundles = [bundle for child in children for bundle in find_bundles(child, depth + 1)]
+    return bundles or ([directory] if depth == 0 or parse_bundle_name(directory) else [])
 
 
 def load_file(path: Path, size_limit: int, parse_content: Callable[[bytes], T]) -> T:

@@ -113,6 +113,15 @@ class GoldenBundlesTest(unittest.TestCase):
         for bundle in bundles:
             self.assert_result(0, compute_hash((bundle / "statement.json").read_bytes()).hex(), bundle)
 
+    def test_examines_a_bundle_in_a_subdirectory(self) -> None:
+        root = self.bundle.parent
+        (root / "downloads/latest").mkdir(parents=True)
+        (root / "__MACOSX/911698-r0/seals").mkdir(parents=True)
+        nested_bundle = self.bundle.rename(root / "downloads/latest" / self.bundle.name)
+        self.assert_result(0, compute_hash((nested_bundle / "statement.json").read_bytes()).hex(), root)
+        (nested_bundle / "statement.json").unlink()
+        self.assert_result(1, "statement.json", root)
+
     def test_names_a_truncated_oversized_or_missing_file(self) -> None:
         for path in [path for path in self.bundle.rglob("*") if path.is_file()]:
             content = path.read_bytes()

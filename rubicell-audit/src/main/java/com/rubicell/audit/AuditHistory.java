@@ -26,10 +26,20 @@ final class AuditHistory {
    * The latest verified revision of a period.
    *
    * @param digests the SHA-256 of each revision up to it
+   * @param rulesetDigest empty if an earlier release verified the period
    */
-  record Period(long seal, List<String> digests, String netPence, ReceiptCheck receipts) {
+  record Period(
+      long seal,
+      List<String> digests,
+      String netPence,
+      String rulesetDigest,
+      ReceiptCheck receipts) {
     Period withReceipts(ReceiptCheck newReceipts) {
-      return new Period(seal, digests, netPence, newReceipts);
+      return new Period(seal, digests, netPence, rulesetDigest, newReceipts);
+    }
+
+    Period withRulesetDigest(Digest digest) {
+      return new Period(seal, digests, netPence, digest.toHex(), receipts);
     }
   }
 
@@ -110,6 +120,7 @@ final class AuditHistory {
                 seal.number(),
                 bundle.claims().stream().map(claim -> claim.statementDigest().toHex()).toList(),
                 Long.toString(bundle.statement().netPence()),
+                bundle.statement().ruleset().digest().toHex(),
                 receipts));
   }
 
@@ -156,6 +167,24 @@ final class AuditHistory {
                     .formatted(expected.period(), expected.inputSeal())));
       }
     }
+    return alarms;
+  }
+
+  /** Lists each ruleset of a verified period that is not pinned, unless none is pinned. */
+  List<Alarm> listUnpinnedRulesets(List<Digest> pinnedRulesets) {
+    var alarms = new ArrayList<Alarm>();
+    var knownDigests = new TreeSet<>(pinnedRulesets.stream().map(Digest::toHex).toList());
+    periods.forEach(
+        (period, verified) -> {
+          String digest = verified.rulesetDigest();
+          if (!pinnedRulesets.isEmpty() && !digest.isEmpty() && knownDigests.add(digest)) {
+            alarms.add(
+                new Alarm(
+                    Kind.DIFFERENCE,
+                    "ruleset %s, first used in period %s, is not among those of --ruleset"
+                        .formatted(digest, period)));
+          }
+        });
     return alarms;
   }
 

@@ -119,6 +119,9 @@ final class Auditor {
                       .receipts()
                       .applyEarlierReceipts(evidence.receipts(), evidence.trustFile())));
       auditListing(client, listing, evidence);
+      if (!settings.pinnedRulesets().isEmpty()) {
+        fetchUnknownRulesets(client);
+      }
     } finally {
       listingAlarms = history.compareListing(listing);
       saveHistory();
@@ -132,6 +135,7 @@ final class Auditor {
   List<Alarm> listAlarms(Instant now) {
     var alarms = new ArrayList<>(listingAlarms);
     bundleFailure.ifPresent(alarms::add);
+    alarms.addAll(history.listUnpinnedRulesets(settings.pinnedRulesets()));
     periods.forEach((period, verified) -> addReceiptAlarms(period, verified.receipts(), alarms));
     long cutoffSecond = now.getEpochSecond() - settings.overdueSeconds();
     if (!hasFailedBundle()) {
@@ -175,6 +179,23 @@ final class Auditor {
         if (System.nanoTime() - lastSaveNanos > SAVE_INTERVAL.toNanos()) {
           saveHistory();
         }
+      }
+    }
+  }
+
+  /** A statement with the verified digest names the ruleset, so no bundle is needed. */
+  private void fetchUnknownRulesets(StatementClient client) throws IOException {
+    for (var entry : periods.entrySet()) {
+      AuditHistory.Period verified = entry.getValue();
+      if (verified.rulesetDigest().isEmpty()) {
+        byte[] statement = client.getStatement(entry.getKey(), 0);
+        if (!Digest.compute(statement).toHex().equals(verified.digests().getFirst())) {
+          throw new IOException(
+              "revision 0 of period "
+                  + entry.getKey()
+                  + " is not the verified statement, so its ruleset is unknown");
+        }
+        entry.setValue(verified.withRulesetDigest(Statement.parse(statement).ruleset().digest()));
       }
     }
   }

@@ -51,6 +51,11 @@ final class StateDirectory implements AutoCloseable {
           object.put("receipts_digest", ReceiptCheck.UNKNOWN_DIGEST);
         }
       }
+      for (JsonNode period : document.path("periods")) {
+        if (period instanceof ObjectNode object && !object.has("ruleset_digest")) {
+          object.put("ruleset_digest", "");
+        }
+      }
       var snapshot =
           StatementJson.decodeValue(
               StatementJson.encodeValue(document), AuditHistory.Snapshot.class);

@@ -129,7 +129,7 @@ class AuditHistoryTest {
 
   private static AuditHistory.Period createPeriod(long seal, String... digests) {
     return new AuditHistory.Period(
-        seal, List.of(digests), "5", new ReceiptCheck(0, 0, 0, "", List.of(), List.of()));
+        seal, List.of(digests), "5", "", new ReceiptCheck(0, 0, 0, "", List.of(), List.of()));
   }
 
   private static Seal createSeal(long number, boolean revisesAll, long... periods) {

@@ -37,7 +37,7 @@ class AuditStatementsCommandTest {
     var summary = new StatementSummary(period, 0, 1, "a", "", "", 1, "0", 0, 0, List.of());
     var verified =
         new AuditHistory.Period(
-            1, List.of("a"), "0", new ReceiptCheck(0, 0, 0, "", List.of(), List.of()));
+            1, List.of("a"), "0", "", new ReceiptCheck(0, 0, 0, "", List.of(), List.of()));
     try (var directory = new StateDirectory(root)) {
       directory.writeHistory(
           new AuditHistory(

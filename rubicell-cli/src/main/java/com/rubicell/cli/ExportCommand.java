@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
@@ -77,12 +78,16 @@ public final class ExportCommand implements Callable<Integer> {
     }
     Optional<Checkpoint> storedCheckpoint =
         Optional.ofNullable(checkpointFile).map(ExportCommand::readCheckpoint);
+    var pendingPeriods = new TreeSet<Long>();
     try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
       var client = new StatementClient(apiClient);
       List<StatementSummary> statements =
           entryIndex != null
               ? List.of(client.getStatementOfEntry(entryIndex))
-              : selection.selectStatements(client).stream()
+              : selection
+                  .selectStatements(
+                      client, (from, to) -> client.listStatementsUpToSeal(from, to, pendingPeriods))
+                  .stream()
                   .filter(
                       listed ->
                           !skipsIntermediate
@@ -105,6 +110,8 @@ public final class ExportCommand implements Callable<Integer> {
         spec.commandLine().getOut().println(bundleDirectory);
       }
     }
+    // The bundles are written first, because they are the evidence if a correction is withheld.
+    StatementClient.requireNoPendingPeriod(pendingPeriods);
     return 0;
   }
 

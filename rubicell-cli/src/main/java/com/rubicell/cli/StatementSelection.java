@@ -32,6 +32,11 @@ final class StatementSelection {
   @Option(names = "--to", paramLabel = "PERIOD", description = "Last period of a span, inclusive.")
   private @Nullable String to;
 
+  /** Lists every revision of a span of periods. */
+  interface SpanLister {
+    List<StatementSummary> listStatements(String from, String to) throws IOException;
+  }
+
   boolean isSinglePeriod() {
     return period != null;
   }
@@ -42,12 +47,17 @@ final class StatementSelection {
 
   /** Returns exactly one revision for {@code --period}, and all revisions if no option is given. */
   List<ListedStatement> selectStatements(StatementClient client) throws IOException {
+    return selectStatements(client, client::listStatements);
+  }
+
+  List<ListedStatement> selectStatements(StatementClient client, SpanLister spanLister)
+      throws IOException {
     if (period == null) {
       if (revision != null) {
         throw new IllegalArgumentException("--revision needs --period");
       }
       return ListedStatement.markSuperseded(
-          client.listStatements(
+          spanLister.listStatements(
               Objects.requireNonNullElse(from, "0"),
               Objects.requireNonNullElse(to, Long.toString(Long.MAX_VALUE))));
     }

@@ -48,6 +48,21 @@ class VerifierCommandsTest {
   }
 
   @Test
+  void examinesABundleInASubdirectory() throws IOException {
+    Path root = correction.getParent();
+    Path nestedBundle =
+        Files.move(
+            correction,
+            Files.createDirectories(root.resolve("downloads/latest"))
+                .resolve(correction.getFileName()));
+    Files.createDirectories(root.resolve("__MACOSX/911698-r0/seals"));
+    verifyBundles(root).assertResult(0, "3 statements of 2 periods");
+
+    Files.delete(nestedBundle.resolve("statement.json"));
+    verifyBundles(root).assertResult(1, "statement.json");
+  }
+
+  @Test
   void acceptsOnlyPinnedRulesets() {
     runCommand(
             "verify",

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -26,6 +27,7 @@ import java.util.function.LongConsumer;
 public final class StatementClient {
   private static final int MAX_RETRIES = 20;
   private static final long RETRY_DELAY_NANOS = 250_000_000;
+  private static final long CORRECTION_TIMEOUT_NANOS = 60_000_000_000L;
 
   /** The required members of a listing. */
   record Page(List<StatementSummary> statements, boolean truncated) {}
@@ -70,6 +72,45 @@ public final class StatementClient {
   public List<StatementSummary> listCompleteStatements(String from, String to) throws IOException {
     var pendingPeriods = new TreeSet<Long>();
     List<StatementSummary> statements = listStatements(from, to, pendingPeriods);
+    requireNoPendingPeriod(pendingPeriods);
+    return statements;
+  }
+
+  /**
+   * Lists the revisions up to one seal, and waits for the corrections of those seals.
+   *
+   * @param pendingPeriods receives the periods whose correction is not published in time
+   */
+  public List<StatementSummary> listStatementsUpToSeal(
+      String from, String to, Set<Long> pendingPeriods) throws IOException {
+    long deadlineNanos = System.nanoTime() + CORRECTION_TIMEOUT_NANOS;
+    long lastSeal =
+        awaitCorrections(from, to, new TreeSet<>(), deadlineNanos).stream()
+            .mapToLong(StatementSummary::seal)
+            .max()
+            .orElse(0);
+    // The first pages of that listing may have been read before lastSeal was published.
+    return awaitCorrections(from, to, pendingPeriods, deadlineNanos).stream()
+        .filter(statement -> statement.seal() <= lastSeal)
+        .toList();
+  }
+
+  /**
+   * Waits only for the periods that are pending at first, since later seals may keep adding others.
+   */
+  private List<StatementSummary> awaitCorrections(
+      String from, String to, Set<Long> pendingPeriods, long deadlineNanos) throws IOException {
+    List<StatementSummary> statements = listStatements(from, to, pendingPeriods);
+    while (!pendingPeriods.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      var remainingPeriods = new TreeSet<Long>();
+      statements = listStatements(from, to, remainingPeriods);
+      pendingPeriods.retainAll(remainingPeriods);
+    }
+    return statements;
+  }
+
+  public static void requireNoPendingPeriod(SortedSet<Long> pendingPeriods) throws IOException {
     if (!pendingPeriods.isEmpty()) {
       throw new IOException(
           "the corrections of "
@@ -78,7 +119,6 @@ public final class StatementClient {
               + pendingPeriods.first()
               + ", are not yet published; repeat the command later");
     }
-    return statements;
   }
 
   private List<StatementSummary> listStatements(String from, String to, Set<Long> pendingPeriods)

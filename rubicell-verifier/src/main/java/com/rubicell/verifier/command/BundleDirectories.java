@@ -17,8 +17,11 @@ import java.util.stream.Stream;
 final class BundleDirectories {
   private static final Pattern BUNDLE_NAME = Pattern.compile("([0-9]{1,18})-r([0-9]{1,18})");
 
-  /** A directory of zip files, each extracted into a directory of its own name. */
-  private static final int MAX_DEPTH = 2;
+  /** File systems and zip tools keep snapshots and attributes of the bundles under these names. */
+  private static final Pattern METADATA_NAME = Pattern.compile("\\..*|__MACOSX", Pattern.DOTALL);
+
+  /** A deeper symbolic link is not searched, which bounds a cycle. */
+  private static final int MAX_LINK_DEPTH = 1;
 
   private BundleDirectories() {}
 
@@ -36,22 +39,26 @@ final class BundleDirectories {
 
   /** An incomplete or empty bundle counts, so that it fails and is not skipped. */
   private static void addBundles(Path directory, int depth, List<Path> bundles) throws IOException {
-    List<Path> children = List.of();
-    if (depth < MAX_DEPTH && !hasBundleContent(directory) && Files.isDirectory(directory)) {
+    int previousCount = bundles.size();
+    boolean hasContent = hasBundleContent(directory);
+    if (!hasContent && isSearchable(directory, depth)) {
       try (Stream<Path> paths = Files.list(directory)) {
-        children =
-            paths
-                .filter(path -> parseName(path).length > 0 || hasBundleContent(path))
-                .sorted()
-                .toList();
+        for (Path child : paths.sorted().toList()) {
+          addBundles(child, depth + 1, bundles);
+        }
       }
     }
-    if (children.isEmpty()) {
+    if (bundles.size() == previousCount
+        && (hasContent || depth == 0 || parseName(directory).length > 0)) {
       bundles.add(directory);
     }
-    for (Path child : children) {
-      addBundles(child, depth + 1, bundles);
-    }
+  }
+
+  private static boolean isSearchable(Path directory, int depth) {
+    return Files.isDirectory(directory)
+        && Files.isReadable(directory)
+        && (depth == 0 || !METADATA_NAME.matcher(String.valueOf(directory.getFileName())).matches())
+        && (depth <= MAX_LINK_DEPTH || !Files.isSymbolicLink(directory));
   }
 
   private static boolean hasBundleContent(Path directory) {

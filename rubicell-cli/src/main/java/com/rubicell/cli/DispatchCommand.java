@@ -2,6 +2,7 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.InstructionRequest;
@@ -256,6 +257,8 @@ public final class DispatchCommand {
 
   @Command(name = "events", description = "Show the feed of outcomes and statements.")
   static final class Events implements Callable<Integer> {
+    private static final long RETRY_DELAY_MILLIS = 1_000;
+
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
     @Mixin private JsonOption output = new JsonOption();
 
@@ -272,15 +275,43 @@ public final class DispatchCommand {
     public Integer call() throws IOException, InterruptedException {
       try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
         String query = afterIndex == null ? "" : "?after=" + afterIndex;
+        JsonNode page = client.getJson("/v1/events" + query);
         while (true) {
-          JsonNode page = client.getJson("/v1/events" + query);
           page.path("events").forEach(event -> output.print(event, DispatchPrinter::printEvent));
           if (System.out.checkError()
               || (!follows && (page.path("events").isEmpty() || query.isEmpty()))) {
             return 0;
           }
           query = "?after=" + page.path("next_after").asLong() + (follows ? "&wait_s=30" : "");
+          String path = "/v1/events" + query;
+          page =
+              follows
+                  ? awaitResponse(client, path).requireSuccess().parseJson()
+                  : client.getJson(path);
         }
+      }
+    }
+
+    /** Repeats the request while no api node can serve it. */
+    private static ApiResponse awaitResponse(ApiClient client, String path)
+        throws InterruptedException {
+      String previousFailure = "";
+      while (true) {
+        String failure;
+        try {
+          ApiResponse response = client.get(path);
+          if (response.status() != 503 && response.status() != 429) {
+            return response;
+          }
+          failure = "HTTP " + response.status();
+        } catch (IOException e) {
+          failure = String.valueOf(e.getMessage());
+        }
+        if (!failure.equals(previousFailure)) {
+          System.err.println("The feed is unavailable, retrying: " + failure);
+        }
+        previousFailure = failure;
+        Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
   }

@@ -32,6 +32,7 @@ final class ConsoleAssets {
           "instructions.js",
           "main.js",
           "power-chart.js",
+          "provisional.js",
           "regions.js",
           "route.js",
           "schedule.js",

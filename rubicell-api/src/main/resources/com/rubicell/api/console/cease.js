@@ -1,7 +1,7 @@
 import { ApiError, Poller, describeError, fetchJson, sendRequest } from "./api.js";
 import { countSetpoints } from "./delivery.js";
 import { createElement, createSpan, getElement } from "./dom.js";
-import { formatCount, formatIds } from "./format.js";
+import { formatCount, formatIds, sumValues } from "./format.js";
 
 const TIMEOUT_MILLIS = 10_000;
 
@@ -178,31 +178,45 @@ export class CeaseDialog {
  * @returns {["success" | "warning" | "error", string]}
  */
 function describePresentState(delivery, ceaseIndex, regionId, fleet) {
-  const [severity, text] = describeDelivery(delivery);
+  const regions = fleet?.regions.filter((region) => !regionId || region.region_id === regionId);
+  const [severity, text] = describeDelivery(
+    delivery,
+    sumValues(regions ?? [], (region) => region.battery_count),
+  );
   if (fleet === undefined || fleet.index < ceaseIndex) {
     return severity === "success"
       ? ["warning", "Waiting for the present power…"]
       : [severity, text];
   }
-  const instructedIds = fleet.regions
-    .filter((region) => (!regionId || region.region_id === regionId) && region.instructed_w !== 0)
+  const instructedIds = (regions ?? [])
+    .filter((region) => region.instructed_w !== 0)
     .map((region) => region.region_id);
   return instructedIds.length > 0
     ? ["warning", `A later instruction is in force in ${formatIds(instructedIds)}.`]
     : [severity, text];
 }
 
-/** @param {Delivery} delivery @returns {["success" | "warning" | "error", string]} */
-function describeDelivery(delivery) {
+/**
+ * A re-split, as after a move, counts its region's batteries again and supersedes their setpoints.
+ * @param {Delivery} delivery
+ * @param {number} batteryCount of the ceased regions
+ * @returns {["success" | "warning" | "error", string]}
+ */
+function describeDelivery(delivery, batteryCount) {
   const totalCount = countSetpoints(delivery);
   const stoppedCount = delivery.applied + delivery.continued + delivery.idle;
-  const text = `${formatCount(stoppedCount)} of ${formatCount(totalCount)} batteries are known to have stopped.`;
+  const mayIncludeResplits = totalCount > batteryCount;
+  const text =
+    `${formatCount(stoppedCount)} of ${formatCount(totalCount)} ` +
+    (mayIncludeResplits
+      ? "setpoints, re-splits included, are known to have stopped their batteries."
+      : "batteries are known to have stopped.");
   if (stoppedCount > 0 && stoppedCount === totalCount) {
     return ["success", text];
   }
   return [
     stoppedCount === 0 ? "error" : "warning",
-    delivery.superseded > 0
+    delivery.superseded > 0 && !mayIncludeResplits
       ? `${text} A newer instruction has replaced the cease.`
       : `${text} The others may run until their leases end.`,
   ];

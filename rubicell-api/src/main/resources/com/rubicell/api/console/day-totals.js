@@ -3,6 +3,7 @@
 import { Poller, fetchJson } from "./api.js";
 import { createMetric, createSpan, getElement, updateChildren } from "./dom.js";
 import { formatCompleteness, formatCount, formatMoney, formatTime, sumValues } from "./format.js";
+import { isProvisional, loadProvisionalStates } from "./provisional.js";
 
 /** A day of 2 s periods has 87 pages of statements. */
 const TIMEOUT_MILLIS = 120_000;
@@ -43,7 +44,9 @@ export function pollDayTotals(date) {
     async (signal) => {
       /** @type {SettlementDay} */
       const day = await fetchJson(`/day?date=${date}`, signal);
-      renderDayTotals(day, await fetchSummaries(day.first_period, day.last_period, signal));
+      const summaries = await fetchSummaries(day.first_period, day.last_period, signal);
+      await loadProvisionalStates(summaries, signal);
+      renderDayTotals(day, summaries);
     },
     (message) =>
       updateChildren(container, [
@@ -74,15 +77,17 @@ export function renderDayTotals(day, summaries) {
     Math.min(day.current_period, day.last_period + 1) -
     Math.max(day.first_period, day.first_settled_period);
   const missingCount = endedCount - latest.length;
+  const provisionalCount = latest.filter(isProvisional).length;
+  const uncheckedCount = latest.filter((summary) => isProvisional(summary) === undefined).length;
   updateChildren(container, [
     createMetric(
       "Net amount of the day",
       formatMoney(latest.reduce((sum, summary) => sum + BigInt(summary.net_pence), 0n)),
       `${day.date} · latest revisions at ${formatTime(day.now_ms)}` +
-        (missingCount > 0
-          ? ` · without ${formatCount(missingCount)} ended ${missingCount === 1 ? "period" : "periods"}`
-          : ""),
-      missingCount > 0 ? "warning" : "",
+        describePeriods("without", missingCount, "ended period") +
+        describePeriods("provisional in", provisionalCount, "period") +
+        describePeriods("possibly provisional in", uncheckedCount, "unchecked period"),
+      missingCount > 0 || provisionalCount + uncheckedCount > 0 ? "warning" : "",
     ),
     createMetric(
       "Published periods",
@@ -101,6 +106,11 @@ export function renderDayTotals(day, summaries) {
       "revisions after the first",
     ),
   ]);
+}
+
+/** @param {string} prefix @param {number} count @param {string} noun */
+function describePeriods(prefix, count, noun) {
+  return count > 0 ? ` · ${prefix} ${formatCount(count)} ${noun}${count === 1 ? "" : "s"}` : "";
 }
 
 /** @param {StatementSummary} summary */

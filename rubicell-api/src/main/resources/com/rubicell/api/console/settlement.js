@@ -16,6 +16,7 @@ import {
   updateChildren,
 } from "./dom.js";
 import { formatCompleteness, formatCount, formatMoney, formatTime, formatZone } from "./format.js";
+import { isProvisional, loadProvisionalStates } from "./provisional.js";
 import { getIntegerParameter, getParameter, setParameters } from "./route.js";
 import { showStatement } from "./statement.js";
 
@@ -98,6 +99,7 @@ async function refreshPeriods(signal) {
   );
   const firstPeriod = lastPeriod - pageSize + 1;
   const summaries = await fetchSummaries(firstPeriod, lastPeriod, signal);
+  await loadProvisionalStates(summaries, signal);
   revisionsByPeriod = Map.groupBy(summaries, (summary) => summary.period);
 
   // A date that is being typed is replaced only when the day changes, as after Back.
@@ -171,7 +173,7 @@ function renderPeriod(day, period, latest) {
   return createElement(
     "button",
     {
-      className: `period ${isIncomplete(latest) ? "warning" : "success"}`,
+      className: `period ${isIncomplete(latest) || isProvisional(latest) ? "warning" : "success"}`,
       title,
       ariaPressed: String(period === getIntegerParameter("period")),
       onclick: () => setParameters({ ...shownPage, period, revision: latest.revision, path: "" }),
@@ -182,6 +184,7 @@ function renderPeriod(day, period, latest) {
       createSpan("accent", latest.revision > 0 ? ` · r${latest.revision}` : ""),
     ),
     createElement("strong", {}, formatMoney(latest.net_pence)),
-    `${formatCompleteness(latest.readings_counted, latest.readings_expected)} · ${latest.signers.length} sig.`,
+    `${formatCompleteness(latest.readings_counted, latest.readings_expected)} · ${latest.signers.length} sig.` +
+      (isProvisional(latest) ? " · provisional" : ""),
   );
 }

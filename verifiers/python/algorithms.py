@@ -106,7 +106,7 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
             net_value = max(instructed_by_second[second] * price for price in prices_by_second[second])
             if value > net_value:
                 reversal_value += value - net_value
-                reversal_price = max(reversal_price, *map(abs, prices_by_second[second]))
+                reversal_price = max(reversal_price, *(abs(price) for price in prices_by_second[second]))
         scaled_charge += max(0, reversal_value - delivered_instructed_j * reversal_price)
     charge_pence = -rounder.round_amount(-scaled_charge)
     totals = format_decimals(amount_pence=amount_pence, shortfall_j=shortfall_j, non_delivery_charge_pence=charge_pence)

@@ -8,6 +8,7 @@ import com.rubicell.api.CallerLimits;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.api.HttpListeners;
 import com.rubicell.api.route.InstructionRoutes;
+import com.rubicell.api.route.RulesetRoutes;
 import com.rubicell.api.route.StatementRoutes;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
@@ -107,6 +108,7 @@ public final class ConsoleServer {
                         monitor.pollSamples(), request.findParameter("region"), getCurrentTime())
                     .put("journal_time_ms", monitor.estimateJournalTimeMillis())));
     var access = new DispatchAccess(node.getEnvironment(), client);
+    new RulesetRoutes(access, node.getSettings().periodSeconds()).registerListing(router);
     router.addGet(
         "/events?after",
         ApiRouter.READERS,

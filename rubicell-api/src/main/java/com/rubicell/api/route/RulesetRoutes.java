@@ -36,7 +36,7 @@ public final class RulesetRoutes {
     this.periodSeconds = periodSeconds;
   }
 
-  public void register(ApiRouter router) {
+  public void registerListing(ApiRouter router) {
     router.addGet(
         PATH,
         ApiRouter.READERS,
@@ -46,6 +46,10 @@ public final class RulesetRoutes {
                 new DispatchRequest.ListRulesets(),
                 DispatchReply.Rulesets.class,
                 this::formatRulesets));
+  }
+
+  public void register(ApiRouter router) {
+    registerListing(router);
     router.addPost(
         PATH + "?effective_period", ApiRouter.ADMINISTRATORS, MAX_BODY_BYTES, this::publishRuleset);
     router.addPost(

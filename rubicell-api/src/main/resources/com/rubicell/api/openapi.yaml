@@ -67,7 +67,7 @@ paths:
   /v1/instructions/{id}:
     get:
       operationId: getInstruction
-      summary: Outcome, state and delivery of an instruction, until 24 hours after it ends
+      summary: Outcome, state and delivery of an instruction, normally until 24 hours after it ends
       x-roles: [operator, administrator, viewer, auditor]
       parameters: [{$ref: "#/components/parameters/Id"}]
       responses:

@@ -10,6 +10,6 @@
 
 **Not chosen.** Importing the row into the next period that is not fixed. That period would then keep it against a later correction of the row.
 
-**Cost.** Entry type 53, which settlement ignores. A row that is refused for its own period now changes later periods that have no prices of their own.
+**Cost.** Entry type 53, which settlement ignores. A row that is refused for a fixed period now changes later periods that have no prices of their own.
 
-**Test.** `MarketInputTest.pricesThatAFixedPeriodRefusesCarryForward` and `pricesThatABegunPeriodRefusesCarryForward`.
+**Test.** `MarketInputTest.pricesThatAFixedPeriodRefusesCarryForward`.

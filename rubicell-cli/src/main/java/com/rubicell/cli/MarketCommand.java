@@ -144,6 +144,16 @@ public final class MarketCommand {
                         + " ("
                         + range.path("reason").asText().replace('_', ' ')
                         + ")"));
+    if (result
+        .path("refused")
+        .valueStream()
+        .anyMatch(
+            range ->
+                range.has("proposed")
+                    && range.path("reason").asText().equals("fixed_by_instruction"))) {
+      IO.println(
+          "The prices that a fixed period refused apply to later periods that have none of their own.");
+    }
     if (!result.path("skipped_units").isEmpty()) {
       IO.println(
           "Skipped "

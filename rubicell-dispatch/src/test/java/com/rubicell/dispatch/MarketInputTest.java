@@ -204,14 +204,14 @@ class MarketInputTest {
   }
 
   @Test
-  void pricesThatABegunPeriodRefusesCarryForward() {
+  void pricesThatABegunPeriodRefusesChangeNothing() {
     startGbBalancing();
     long period = getCurrentPeriod();
 
     assertEquals(
         Result.PERIOD_HAS_BEGUN, getResult(fixture.appendEntry(createPrices(period, 200))));
 
-    assertEquals(List.of(120L, 200L), List.of(findOfferPrice(period), findOfferPrice(period + 1)));
+    assertEquals(List.of(120L, 120L), List.of(findOfferPrice(period), findOfferPrice(period + 1)));
   }
 
   @Test

@@ -76,12 +76,10 @@ public final class ImportPlan {
               listPrices(prices));
       if (needsEntry) {
         accepted.add(prices);
-      } else if (period >= currentPeriod && !imported.equals(Optional.of(prices))) {
+      } else if (period >= currentPeriod
+          && result != Result.PERIOD_HAS_BEGUN
+          && !imported.equals(Optional.of(prices))) {
         carried.add(prices);
-        // A begun period without an entry of its own would take the carried prices too.
-        if (region.findJournaledPrices(period).isEmpty()) {
-          previous.ifPresent(accepted::add);
-        }
       }
     }
     if (!accepted.isEmpty()) {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,10 +61,10 @@ public final class CertificateCommand {
     printCertificate(certificate, outputDirectory);
   }
 
-  private static void recordCertificate(ClusterDirectory directory, X509Certificate certificate)
+  private static void recordCertificate(ClusterDirectory directory, X509Certificate... certificates)
       throws IOException {
     new CertificateInventory(directory)
-        .addCertificates(List.of(CertificateSummary.fromCertificate(certificate)));
+        .addCertificates(Stream.of(certificates).map(CertificateSummary::fromCertificate).toList());
   }
 
   private static List<String> listHosts(ClusterDirectory directory, Identity identity) {
@@ -227,7 +228,8 @@ public final class CertificateCommand {
         // A new key, because renewing the old one would undo a revocation.
         Credentials renewed =
             authority.issueCredentials(identity, listHosts(clusterDirectory, identity));
-        recordCertificate(clusterDirectory, renewed.certificate());
+        // The only record of a certificate of cluster init is the file that is replaced here.
+        recordCertificate(clusterDirectory, renewed.certificate(), previous);
         renewed.save(directory);
         authority.writeRsaCredentials(identity, listHosts(clusterDirectory, identity), directory);
         printCertificate(renewed.certificate(), directory);

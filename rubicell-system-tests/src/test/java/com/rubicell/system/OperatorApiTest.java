@@ -336,6 +336,8 @@ class OperatorApiTest {
     assertEquals(1, result.exitStatus(), result.toString());
     assertEquals(revoked, Credentials.load(credentials).certificate());
     assertNotEquals(valid, Credentials.load(validCredentials).certificate());
+    TestCluster.runCommand(cluster, "certificate", "revoke", valid.getSerialNumber().toString(16))
+        .requireSuccess();
     TestCluster.runCommand(cluster, "certificate", "renew", "--no-revocation-check", credentials)
         .requireSuccess();
     assertNotEquals(revoked, Credentials.load(credentials).certificate());

@@ -936,7 +936,7 @@ components:
         truncated: {type: boolean}
         pending_periods:
           type: array
-          description: The periods of the requested span for which a published seal yields a correction that is not yet published.
+          description: The periods of the requested span for which a published seal yields a revision that is not yet published.
           items: {type: integer, format: int64}
     StatementSummary:
       type: object

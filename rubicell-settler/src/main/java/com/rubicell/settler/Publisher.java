@@ -86,7 +86,9 @@ final class Publisher implements SignatureExchange.Listener {
       MerkleFrontier start,
       MerkleFrontier end,
       List<StoredFile> files,
+      List<Long> closedPeriods,
       List<Long> correctedPeriods) {
+    catalog.registerClosedPeriods(sealNumber, closedPeriods);
     var checkpoint = new Checkpoint(clusterId, end.treeSize(), end.computeRootHash(), sealNumber);
     return publishInOrder(
         collectQuorum(createProposal(new SignedCheckpoint(checkpoint, List.of()), files)),

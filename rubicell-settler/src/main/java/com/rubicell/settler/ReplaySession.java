@@ -214,7 +214,13 @@ final class ReplaySession implements AutoCloseable {
     seal.publications()
         .add(
             publisher.publishSeal(
-                sealNumber, cutIndexes, startFrontier, frontier, files, prepared.revisedPeriods()));
+                sealNumber,
+                cutIndexes,
+                startFrontier,
+                frontier,
+                files,
+                prepared.closedPeriods(),
+                prepared.revisedPeriods()));
     for (long period : prepared.closedPeriods()) {
       seal.publications()
           .add(

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.ManifestId;
 import com.rubicell.settler.archive.SealManifest;
@@ -57,6 +59,21 @@ class CorrectionSchedulerTest {
     assertEquals(2, store.storage.catalog().listStatements(8, 8).statements().size());
     assertEquals(List.of(), store.storage.catalog().listStatements(8, 8).pendingCorrections());
     assertEquals(2, store.storage.catalog().listStatements(0, 8).pendingCorrections().size());
+  }
+
+  @Test
+  void listsTheRestOfAPartlyPublishedSealAsPending() throws IOException {
+    Catalog catalog = store.storage.catalog();
+    catalog.registerClosedPeriods(1, List.of(8L, 9L));
+    catalog.openSeal(new SealManifest(1, List.of(0L), "", "", "", List.of(), List.of(), List.of()));
+    assertEquals(List.of(), catalog.listStatements(0, 9).pendingCorrections());
+
+    var summary = new StatementSummary(8, 0, 1, "", "", "", 1, "0", 0, 0, List.of());
+    catalog.addStatement(new SealManifest.PublishedStatement(summary, "", List.of()));
+
+    assertEquals(
+        List.of(new StatementPage.PendingCorrection(9, 1)),
+        catalog.listStatements(0, 9).pendingCorrections());
   }
 
   @Test

@@ -41,6 +41,7 @@ public final class Catalog {
 
   private final DirectoryArchive store;
   private final Map<Long, SealManifest> openSeals = new TreeMap<>();
+  private final NavigableMap<Long, List<Long>> closedPeriodsBySeal = new TreeMap<>();
   private final Map<ManifestId, CorrectionManifest> openCorrections = new TreeMap<>();
   private final NavigableSet<ManifestId> pendingCorrections = new TreeSet<>();
   private final NavigableSet<ManifestId> completeCorrections = new TreeSet<>();
@@ -97,6 +98,12 @@ public final class Catalog {
 
   public long getLastCompleteSeal() {
     return lastCompleteSeal;
+  }
+
+  /** Records the periods whose revision 0 a seal will yield. */
+  public synchronized void registerClosedPeriods(long sealNumber, List<Long> periods) {
+    closedPeriodsBySeal.put(sealNumber, periods);
+    closedPeriodsBySeal.headMap(lastCompleteSeal, true).clear();
   }
 
   /** Publishes a checkpoint and its files, unless they are already published. */
@@ -270,7 +277,7 @@ public final class Catalog {
       throws IOException {
     var statements = new ArrayList<StatementSummary>();
     List<StatementPage.PendingCorrection> pending =
-        pendingCorrections.stream()
+        Stream.concat(streamUnpublishedStatements(), pendingCorrections.stream())
             .filter(
                 id ->
                     id.period() >= fromPeriod
@@ -286,6 +293,21 @@ public final class Catalog {
       statements.addAll(listRevisions(period));
     }
     return new StatementPage(statements, false, pending);
+  }
+
+  /** Returns the missing revisions 0 of each open seal that has published any revision. */
+  private Stream<ManifestId> streamUnpublishedStatements() {
+    return openSeals.values().stream()
+        .filter(
+            seal ->
+                !seal.statements().isEmpty()
+                    || openCorrections.keySet().stream()
+                        .anyMatch(id -> id.sealNumber() == seal.sealNumber()))
+        .flatMap(
+            seal ->
+                closedPeriodsBySeal.getOrDefault(seal.sealNumber(), List.of()).stream()
+                    .filter(period -> seal.findStatement(period).isEmpty())
+                    .map(period -> new ManifestId(seal.sealNumber(), period)));
   }
 
   private List<StatementSummary> listRevisions(long period) throws IOException {

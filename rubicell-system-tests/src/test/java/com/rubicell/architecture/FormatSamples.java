@@ -145,6 +145,8 @@ final class FormatSamples {
     int number = random.nextInt(bound);
     return switch ((Class<?>) type) {
       case Class<?> raw when raw == Digest.class -> Digest.compute(new byte[] {(byte) number});
+      // Only a retry has this bound. A record with a key or a digest needs 64 hexadecimal digits.
+      case Class<?> raw when raw == String.class && bound == 8 -> Digest.ZERO.toHex();
       case Class<?> raw when raw == String.class -> "a" + number;
       case Class<?> raw when raw == boolean.class || raw == Boolean.class -> number % 2 == 1;
       case Class<?> raw when raw == byte.class -> (byte) number;

@@ -63,10 +63,8 @@ final class LinkAuthenticator {
     return hello;
   }
 
-  /**
-   * Throws {@link FormatException} unless {@code certificate} is valid now and names {@code peer}.
-   */
-  void checkCertificate(NodeId peer, CertificateSummary certificate) {
+  /** Throws {@link FormatException} unless {@code certificate} names {@code peer}. */
+  void checkIdentity(NodeId peer, CertificateSummary certificate) {
     if (!certificate.identity().equals(Identity.forNode(peer))) {
       throw new FormatException(
           "expected the certificate of "
@@ -74,7 +72,6 @@ final class LinkAuthenticator {
               + ", but got "
               + certificate.identity());
     }
-    checkValidity(certificate);
   }
 
   /** Throws {@link FormatException} if {@code certificate} is revoked or has expired. */
@@ -108,6 +105,10 @@ final class LinkAuthenticator {
         && (peer.role() == NodeRole.DISPATCH || peer.role() == NodeRole.METERING)) {
       restoredReplicaHello = Optional.of(hello);
     }
+  }
+
+  boolean hasEarlierEpoch(LinkHello hello) {
+    return hello.epoch() < settings.epoch();
   }
 
   /**

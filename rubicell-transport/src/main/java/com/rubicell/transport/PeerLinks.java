@@ -302,7 +302,7 @@ final class PeerLinks {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       if (tlsProvider.isEmpty() && key != null) {
-        sendHello(context.channel(), key);
+        sendHello(context.channel(), key, /* checksValidity= */ true);
       }
     }
 
@@ -312,7 +312,7 @@ final class PeerLinks {
           && completion.isSuccess()
           && key != null
           && readyChannel == null) {
-        sendHello(context.channel(), key);
+        sendHello(context.channel(), key, /* checksValidity= */ true);
       }
     }
 
@@ -380,8 +380,11 @@ final class PeerLinks {
       }
     }
 
-    private void sendHello(Channel channel, LinkKey linkKey) {
+    private void sendHello(Channel channel, LinkKey linkKey, boolean checksValidity) {
       authenticatePeer(channel, linkKey.peer());
+      if (checksValidity && peerCertificate != null) {
+        authenticator.checkValidity(peerCertificate);
+      }
       LinkHello hello = authenticator.createHello(linkKey.peer(), linkKey.lane());
       channel.writeAndFlush(MessageRouter.encodeFrame(hello), channel.voidPromise());
     }
@@ -389,7 +392,9 @@ final class PeerLinks {
     private void handleHello(Channel channel, LinkHello hello) {
       var acceptedKey = new LinkKey(hello.source(), hello.lane());
       if (key == null) {
-        sendHello(channel, acceptedKey); // Also tells a replaced peer why it is refused.
+        // Also tells a replaced peer why it is refused. A peer of an earlier epoch, which
+        // checkEpoch refuses, must get this epoch even if its certificate is revoked.
+        sendHello(channel, acceptedKey, !authenticator.hasEarlierEpoch(hello));
       } else {
         authenticator.recordAnswer(key.peer(), hello);
       }
@@ -420,7 +425,7 @@ final class PeerLinks {
             CertificateSummary.fromCertificate(
                 Identity.getPeerCertificate(
                     channel.pipeline().get(SslHandler.class).engine().getSession()));
-        authenticator.checkCertificate(peer, peerCertificate);
+        authenticator.checkIdentity(peer, peerCertificate);
       }
     }
   }

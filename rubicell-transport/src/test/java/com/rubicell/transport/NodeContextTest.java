@@ -21,6 +21,7 @@ import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.security.Pem;
 import com.rubicell.security.PrivateFiles;
+import com.rubicell.testkit.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.DataInputStream;
@@ -69,6 +70,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs nodes in this process and connects to them over loopback. */
 @Timeout(120)
@@ -233,16 +236,28 @@ class NodeContextTest {
   }
 
   @Test
-  void closesEveryLinkOnceAReplicaAnswersWithALaterEpoch() throws Exception {
+  void refusesLinksOfAnEndedEpochBeforeItReachesARestoredReplica() throws Exception {
+    startRestoredNode(NodeId.parse("dispatch-0"));
+
+    boolean isAnswered =
+        isAnswered(
+            issueCredentials(AccessRole.NODE, CLIENT.toString()),
+            createHello(),
+            new Echo(new byte[0]));
+
+    KnownIssue.expectFailure(
+        "a node of an ended epoch runs until it reaches a restored replica",
+        () -> assertFalse(isAnswered));
+  }
+
+  @ParameterizedTest(name = "isRevoked={0}")
+  @ValueSource(booleans = {false, true})
+  void closesEveryLinkOnceAReplicaAnswersWithALaterEpoch(boolean isRevoked) throws Exception {
     NodeId replica = NodeId.parse("dispatch-0");
-    Path file = directory.resolve("cluster.toml");
-    Path restoredDirectory = directory.resolve("restored").resolve(replica.toString());
-    issueCredentials(AccessRole.NODE, replica.toString()).save(restoredDirectory);
-    Files.writeString(
-        restoredDirectory.resolveSibling("cluster.toml"),
-        Files.readString(file).replace("base_port", "epoch = 2\nbase_port"));
-    nodes.add(new NodeContext(restoredDirectory, received::add));
-    nodes.getLast().start(_ -> {});
+    NodeContext restoredNode = startRestoredNode(replica);
+    if (isRevoked) {
+      restoredNode.getRevocations().revoke(Identity.forNode(SERVER) + "@" + Long.MAX_VALUE);
+    }
     Credentials credentials = issueCredentials(AccessRole.NODE, CLIENT.toString());
     try (Socket socket = sendMessages(credentials, createHello(), new Echo(new byte[0]))) {
       assertTrue(readHelloAndAnswer(socket));
@@ -553,6 +568,19 @@ class NodeContextTest {
     var node = new NodeContext(nodeDirectory, received::add);
     nodes.add(node);
     node.start(starter);
+    return node;
+  }
+
+  private NodeContext startRestoredNode(NodeId nodeId) throws Exception {
+    Path nodeDirectory = directory.resolve("restored").resolve(nodeId.toString());
+    issueCredentials(AccessRole.NODE, nodeId.toString()).save(nodeDirectory);
+    Files.writeString(
+        nodeDirectory.resolveSibling("cluster.toml"),
+        Files.readString(directory.resolve("cluster.toml"))
+            .replace("base_port", "epoch = 2\nbase_port"));
+    var node = new NodeContext(nodeDirectory, received::add);
+    nodes.add(node);
+    node.start(_ -> {});
     return node;
   }
 

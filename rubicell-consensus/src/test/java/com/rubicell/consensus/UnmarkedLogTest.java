@@ -2,8 +2,10 @@ package com.rubicell.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.SimulatedDisk;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,17 @@ class UnmarkedLogTest {
 
     cluster.commitEntries(1);
     cluster.runUntil(cluster::isConverged);
+  }
+
+  @Test
+  void verifiesItsLogWithoutAnAssertionWhileItsOnlyRunningPeerIsLagging() {
+    SimulatedCluster cluster = createClusterWithLaggingMinority(3);
+    cluster.replicas.subList(0, 2).forEach(SimulatedReplica::restart);
+    cluster.runForMillis(30_000);
+
+    KnownIssue.expectFailure(
+        "a lagging peer cannot verify an unmarked log",
+        () -> assertNotEquals(Optional.of(LogOrigin.PRESUMED), cluster.replicas.get(1).origin));
   }
 
   @Test

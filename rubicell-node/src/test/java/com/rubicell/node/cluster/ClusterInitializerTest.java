@@ -209,6 +209,20 @@ class ClusterInitializerTest {
         () -> assertTrue(newNodes.stream().map(cluster::getDataDirectory).allMatch(Files::exists)));
   }
 
+  @Test
+  void doesNotCreateAnArchiveInAnEmptyMountPoint(@TempDir Path root, @TempDir Path mountPoint)
+      throws IOException {
+    ClusterInitializer.createCluster(
+        root,
+        new ClusterConfiguration(LocalTopology.createDocument(1, 1, 1))
+            .edit(
+                document -> document.putObject("archive").put("directory", mountPoint.toString())));
+
+    KnownIssue.expectFailure(
+        "a loopback cluster takes an empty mount point for a new archive",
+        () -> assertTrue(Files.notExists(mountPoint.resolve("manifests"))));
+  }
+
   private NodeId[] listAddedReplicas() {
     return cluster.configuration().getSettings().getMeteringReplicas(1).toArray(NodeId[]::new);
   }

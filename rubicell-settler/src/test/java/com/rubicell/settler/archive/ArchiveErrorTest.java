@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.protocol.Digest;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -30,6 +31,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An archive of three seals whose reads fail or block. */
 class ArchiveErrorTest {
   private static final String FIRST_MANIFEST = ManifestId.forSeal(1).formatPath();
+  private static final FileSource PARTLY_UNREACHABLE_PEERS =
+      path -> {
+        throw new IOException("one peer lacks " + path + ", and the other does not answer");
+      };
 
   private final FaultyArchive archive = new FaultyArchive();
   @TempDir private Path directory;
@@ -171,17 +176,24 @@ class ArchiveErrorTest {
   @Test
   void doesNotConfirmAnEmptyHistoryFromAnEmptyMountPoint(@TempDir Path mountPoint)
       throws IOException {
-    TestStore replacement =
-        createEmptyStore(
-            mountPoint,
-            path -> {
-              throw new IOException("one peer lacks " + path + ", and the other does not answer");
-            });
+    TestStore replacement = createEmptyStore(mountPoint, PARTLY_UNREACHABLE_PEERS);
 
     boolean isConfirmed = replacement.storage.fetcher().fetchAllManifests();
 
     assertEquals(0, replacement.catalog.getLastCompleteSeal());
     assertFalse(isConfirmed);
+  }
+
+  @Test
+  void doesNotConfirmAnEmptyHistoryFromTheArchiveOfANewHost() throws IOException {
+    TestStore replacement = createEmptyStore(Path.of("host-archive"), PARTLY_UNREACHABLE_PEERS);
+
+    boolean isConfirmed = replacement.storage.fetcher().fetchAllManifests();
+
+    assertEquals(0, replacement.catalog.getLastCompleteSeal());
+    KnownIssue.expectFailure(
+        "the empty archive of a new host confirms an empty history",
+        () -> assertFalse(isConfirmed));
   }
 
   @Test

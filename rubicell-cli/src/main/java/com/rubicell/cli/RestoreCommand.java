@@ -189,6 +189,10 @@ public final class RestoreCommand implements Callable<Integer> {
         "Instructions kept with another entry hash than in their receipts",
         report.rehashedInstructionIds(),
         output);
+    printSection(
+        "Instructions whose ruleset, prices or baseline may be lost; check their payments",
+        report.instructionIdsAfterGap(),
+        output);
     printSection("Not recovered", lost, output);
     printSection("Disks not used", report.ignoredDisks(), output);
   }

@@ -170,6 +170,7 @@ public final class ClusterRestorer {
             .toList()) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }
+    sources.requireNoTrustInRetiredKeys(state.getRegistry());
     rebuilder.finishReplicas(idleMillis);
 
     var reports =
@@ -199,7 +200,8 @@ public final class ClusterRestorer {
         dispatchTail.listInstructionIdsAfter(dispatch.getCommitIndex()),
         annulledSeals,
         dispatchTail.listInstructionIdsAfter(lastUnchangedIndex),
-        restrictions.entries().size(),
+        dispatchTail.listInstructionIdsAfter(dispatch.getLastContiguousIndex()),
+        restrictions.lostEntryCount(),
         restrictions.missingPaths(),
         missingSeals,
         gapEditor.getDiscardedEntries(),

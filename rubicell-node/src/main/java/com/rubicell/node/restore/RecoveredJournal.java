@@ -9,6 +9,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settler.history.ArchivedHistory;
@@ -37,6 +38,12 @@ import java.util.stream.Stream;
  * is the entries after the last signed seal.
  */
 final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
+  private static final Set<DispatchEntryType> EXCLUSION_TYPES =
+      Set.of(
+          DispatchEntryType.BATTERY_EXCLUSION,
+          DispatchEntryType.EXCLUSION_BY_ID,
+          DispatchEntryType.EXCLUSION_EXPIRY);
+
   private final int journalId;
   private final ArchivedHistory history;
   private final ArchivedSnapshots snapshots;
@@ -49,6 +56,7 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   private final NavigableMap<Long, Gap> gapByLastIndex = new TreeMap<>();
   private final Set<String> sourceNames = new TreeSet<>();
   private final Map<Long, Entry> restrictionByIndex = new TreeMap<>();
+  private final List<Entry> exclusionChanges = new ArrayList<>();
   private Optional<EntryHeader> lastHeader = Optional.empty();
   private long commitIndex;
 
@@ -99,6 +107,16 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
     if (UnsealedRestrictions.isRestriction(entry)) {
       restrictionByIndex.put(entry.header().index(), entry);
     }
+    if (DispatchEntryType.findByNumber(entry.header().type())
+        .filter(EXCLUSION_TYPES::contains)
+        .isPresent()) {
+      exclusionChanges.add(entry);
+    }
+  }
+
+  /** Returns the tail's exclusions, their end times and its inclusions. */
+  List<Entry> getExclusionChanges() {
+    return exclusionChanges;
   }
 
   Set<Long> getRestrictionIndexes() {

@@ -14,6 +14,8 @@ import java.util.List;
  * @param annulledSeals unsigned seals that were removed, because they cover lost entries
  * @param rehashedInstructionIds the instructions after the first gap or annulled seal. They are
  *     kept, but no longer have the entry hash of their receipts.
+ * @param instructionIdsAfterGap the instructions after the first gap, which may have held their
+ *     ruleset, prices or baseline
  * @param repeatedRestrictionCount the lost exclusions and revocations that were journaled again
  * @param missingRestrictions the archive objects of those that have no intact copy
  * @param missingSeals signed seals whose entries are in no archive and on no disk
@@ -30,6 +32,7 @@ public record RestoreReport(
     List<String> uncertainInstructionIds,
     List<Long> annulledSeals,
     List<String> rehashedInstructionIds,
+    List<String> instructionIdsAfterGap,
     int repeatedRestrictionCount,
     List<String> missingRestrictions,
     List<Long> missingSeals,

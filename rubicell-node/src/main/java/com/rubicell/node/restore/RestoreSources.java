@@ -9,6 +9,7 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.RevocationList;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileSource;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -117,6 +119,26 @@ final class RestoreSources {
                 + ", which dispatch entry "
                 + announcement.index()
                 + " announces. Use a cluster directory from after that rotate-key. If none exists, copy the auditors' trust file there and to each settler's directory, and rotate that key again after the restore");
+      }
+    }
+  }
+
+  /** Settlers do not sign with a retired key, so the trust file must have its successor. */
+  void requireNoTrustInRetiredKeys(Registry registry) throws IOException {
+    var revocations = new RevocationList();
+    registry.getRevocationKeys().forEach(revocations::addKey);
+    for (TrustedKey key : trustFile.keys()) {
+      long retirementSeal =
+          revocations.getRetirementSeal(HexFormat.of().formatHex(key.key().toBytes()));
+      if (retirementSeal != Long.MAX_VALUE && key.lastSeal() >= retirementSeal) {
+        throw new IOException(
+            "a key of "
+                + key.signer()
+                + " is retired from seal "
+                + retirementSeal
+                + ", but the trust file "
+                + cluster.getTrustFile()
+                + " still trusts it. Use a cluster directory from after that rotate-key. If none exists, follow 'Outdated trust file' in docs/restore.md");
       }
     }
   }

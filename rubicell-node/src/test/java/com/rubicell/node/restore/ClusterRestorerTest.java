@@ -152,6 +152,7 @@ class ClusterRestorerTest extends RestoreFixture {
     assertArrayEquals(dispatchLog.get(4).payload(), restoredLog.get(4).payload());
     assertEquals(List.of(new Gap(4, 4)), report.journals().getFirst().gaps());
     assertEquals(List.of("after"), report.rehashedInstructionIds());
+    assertEquals(List.of("after"), report.instructionIdsAfterGap());
   }
 
   @Test

@@ -1,8 +1,13 @@
 package com.rubicell.node.restore;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import com.rubicell.attestation.SigningKey;
+import com.rubicell.attestation.TrustFile;
+import com.rubicell.attestation.TrustedKey;
+import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -11,13 +16,17 @@ import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RevocationEntry;
+import com.rubicell.model.dispatch.SigningKeyRetirement;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.history.UnsealedRestrictions;
+import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -159,6 +168,66 @@ class RestoreRestrictionsTest extends RestoreFixture {
     assertEquals(List.of(1L), openRestorer().restoreCluster().annulledSeals());
 
     assertEquals(0, openRestorer().restoreCluster().repeatedRestrictionCount());
+  }
+
+  @ParameterizedTest(name = "isExcluded={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderOfALostExclusionAndALaterChange(boolean isExcluded) throws IOException {
+    appendEntry(dispatchLog, 1, new ExclusionById("test", List.of("battery-0"), Optional.of(123L)));
+    appendEntry(
+        dispatchLog,
+        1,
+        isExcluded
+            ? new ExclusionById("test", List.of("battery-0"), Optional.empty())
+            : new BatteryExclusion("test", false, new int[] {0}));
+    writeReplica("dispatch-0", dispatchLog, 4);
+    archiveRestrictions();
+    damagePayload("dispatch-0", dispatchLog, 3);
+
+    assertEquals(1, createRestorer(true).restoreCluster().repeatedRestrictionCount());
+
+    List<Entry> entries =
+        readLog("dispatch-4").stream().filter(entry -> entry.payload().length > 0).toList();
+    assertArrayEquals(dispatchLog.getLast().payload(), entries.getLast().payload());
+  }
+
+  @Test
+  void doesNotRepeatADeposedLeadersInclusion() throws IOException {
+    var deposedLog = new ArrayList<>(dispatchLog);
+    appendEntry(deposedLog, 1, new AvailabilityEntry(List.of()));
+    appendEntry(deposedLog, 1, new BatteryExclusion("test", false, new int[] {0}));
+    writeReplica("dispatch-0", deposedLog, 2);
+    appendEntry(dispatchLog, 2, new BatteryExclusion("test", true, new int[] {0}));
+    archiveRestrictions();
+
+    assertEquals(
+        List.of(false, true),
+        restoreEntries(BatteryExclusion.class, false).stream()
+            .map(BatteryExclusion::excluded)
+            .toList());
+  }
+
+  @ParameterizedTest(name = "survivingEntryCount={0}")
+  @ValueSource(ints = {2, 3})
+  void refusesATrustFileThatTrustsARetiredKey(int survivingEntryCount) throws IOException {
+    TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
+    TrustedKey key = trustFile.keys().getFirst();
+    appendEntry(
+        dispatchLog,
+        1,
+        new SigningKeyRetirement("test", HexFormat.of().formatHex(key.key().toBytes()), 5));
+    writeReplica("dispatch-0", dispatchLog.subList(0, survivingEntryCount), survivingEntryCount);
+    archiveRestrictions();
+
+    assertRefused("retired from seal 5");
+
+    Files.writeString(
+        cluster.getTrustFile(),
+        trustFile
+            .rotateKey(
+                key.signer(), SigningKey.generate(new SecureRandom()).getVerificationKey(), 5)
+            .format());
+    assertEquals(1, restoreEntries(SigningKeyRetirement.class, false).size());
   }
 
   private List<Revocation> appendRevocations(int count) {

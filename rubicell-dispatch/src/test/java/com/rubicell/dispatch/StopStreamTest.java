@@ -8,6 +8,7 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -86,6 +87,22 @@ class StopStreamTest {
 
     assertTrue(
         fixture.fetchStatus("cease-1000").index() < fixture.fetchStatus("cease-500").index());
+  }
+
+  @Test
+  void instructionOfAnotherIdentityDoesNotWaitForAllQueuedCeases() {
+    submitCeases("operator:stream", 1_000, Optional.of("first"));
+    var export =
+        cluster.startSubmission(
+            cluster.createRequest("export", 1_000, "north"), Optional.of("first"));
+    cluster.requireAccepted(cluster.createRequest("first", 1_000, "north"));
+    long exportIndex =
+        assertInstanceOf(DispatchReply.Accepted.class, cluster.awaitResult(export)).index();
+    long ceaseIndex = fixture.fetchStatus("cease-999").index();
+
+    KnownIssue.expectFailure(
+        "an instruction waits for the whole backlog of another identity",
+        () -> assertTrue(exportIndex < ceaseIndex));
   }
 
   private void submitCeases(String caller, int count, Optional<String> afterId) {

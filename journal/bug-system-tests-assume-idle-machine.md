@@ -3,7 +3,7 @@
 **Found by.** A model that read every system test after [one had failed in CI](bug-test-assumes-prompt-seal.md).
 
 **Symptom.** Most were found by reading. To check the changes, the tests ran on an overloaded machine while all dispatch replicas
-were paused for 1.8 s, about every 20 s. `GeneratedClientTest` then failed with 503.
+were paused for 1.8 s, about every 20 s. `GeneratedClientTest` then failed with 503, and `SlowHostTest` because the run had 7 cores.
 
 | Assumption | Why a sound cluster breaks it | Fix |
 |---|---|---|
@@ -16,6 +16,7 @@ were paused for 1.8 s, about every 20 s. `GeneratedClientTest` then failed with 
 | An event is among the feed's first 100 | A slow run publishes more statements | Read from a known index, or 1,000 events |
 | A gateway knows a change when its command returns | It follows the journal | `waitForGateways` |
 | A node reports within 2 s; a metrics file or the dialog's class changes with the text | They are separate steps | Wait for the condition |
+| A delay of 30 ms is slow (`SlowHostTest`) | A small machine has a longer election timeout, and so a threshold of 62 ms | The delays follow that timeout, and are unchanged at its default |
 | Five clicks take under 5 s (`ConsoleTest`) | The first cease then expires | Cease that region again; the other region is what the test checks |
 | The system price causes the only correction (`ConsoleSettlementTest`) | Late readings cause others | Open the revision that has the price |
 

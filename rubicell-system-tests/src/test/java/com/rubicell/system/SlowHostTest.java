@@ -98,9 +98,11 @@ final class SlowHostTest {
   @ValueSource(ints = {0, 1})
   void slowLeaderHandsOverAndIsNamed(int journalId) throws Exception {
     NodeId leader = cluster.findLeader(journalId);
-    cluster.delayNode(leader, 30);
+    // The threshold is 5/12 of this timeout, which a small machine raises.
+    int timeoutMillis = cluster.getSettings().electionTimeoutMillis();
+    cluster.delayNode(leader, timeoutMillis / 2);
     waitUntil("the leader is slow", () -> cluster.fetchStatus(List.of(leader)).isSlow(leader));
-    cluster.delayNode(leader, 60);
+    cluster.delayNode(leader, timeoutMillis);
 
     waitUntil("another replica leads", () -> !cluster.findLeader(journalId).equals(leader));
     waitForStatusLine(leader + " on 127.0.0.1 is slow");

@@ -25,4 +25,7 @@ were paused for 1.8 s, about every 20 s. `GeneratedClientTest` then failed with 
 **Not changed.** Tests of availability keep a plain client and their limits: the failover in `BookingScheduleTest`, `QueryFairnessTest`
 and the benchmarks under faults. A stall of over 5 s can still fail a test, because its instruction expires or its batteries go offline.
 
+`QueryFairnessTest` failed once, on 7 cores that it shared with benchmarks and the simulation: the operator's first connection took over 5 s.
+The cause was not established, so the test is unchanged.
+
 **Cost.** `ApiClient` is no longer final.

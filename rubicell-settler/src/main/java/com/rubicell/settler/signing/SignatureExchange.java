@@ -4,6 +4,7 @@ import com.rubicell.attestation.TrustedKey;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,9 @@ public final class SignatureExchange {
     if (pending == null) {
       listener
           .findCompletedProposal(subject)
-          .ifPresent(completed -> compareAndReply(peer, offer, completed));
+          .ifPresent(
+              completed ->
+                  compareAndReply(peer, offer, mergeSignatures(completed, offer.proposal())));
     } else {
       if (pending.proposal().hasSameResult(offer.proposal())) {
         offer
@@ -111,6 +114,24 @@ public final class SignatureExchange {
       compareAndReply(peer, offer, attachSignatures(pending));
       completeIfQuorum(pending);
     }
+  }
+
+  /** A peer whose trust file lacks a key of {@code completed} needs its own signature returned. */
+  private Proposal mergeSignatures(Proposal completed, Proposal offered) {
+    if (!completed.hasSameResult(offered)) {
+      return completed;
+    }
+    var signatures = new ArrayList<>(completed.signatures());
+    for (byte[] signature : offered.signatures()) {
+      if (keyRing
+          .get()
+          .findSigner(completed.subject().sealNumber(), completed.message(), signature)
+          .isPresent()) {
+        signatures.add(signature);
+      }
+    }
+    return new Proposal(
+        completed.subject(), completed.message(), completed.filesDigest(), signatures);
   }
 
   private void compareAndReply(NodeId peer, SignatureOffer offer, Proposal localProposal) {

@@ -120,6 +120,21 @@ class SignatureExchangeTest {
   }
 
   @Test
+  void completesLastAlthoughItsTrustFileLacksAPeersNewKey() {
+    settlers.get(2).outdatedTrustFile = Optional.of(trustFile);
+    SigningKey newKey = SigningKey.generate(new SecureRandom());
+    trustFile =
+        trustFile.rotateKey(NODES.get(0), newKey.getVerificationKey(), SUBJECT.sealNumber());
+    settlers.get(0).signingKeys.add(newKey);
+    submitAndRun(0, CORRECT);
+    submitAndRun(1, CORRECT);
+
+    submitAndRun(2, CORRECT);
+
+    assertCompletionCounts(1, 1, 1);
+  }
+
+  @Test
   void doesNotUseARetiredKeyThatEveryTrustFileStillLists() {
     revocations.addKey(
         new SigningKeyRetirement(

@@ -195,6 +195,10 @@ public final class DispatchReplica implements StateMachine {
     return IntStream.range(0, state.getRegionCount()).map(state::getBatteryCount).toArray();
   }
 
+  public String getRegionId(int regionIndex) {
+    return state.getFleet().getRegion(regionIndex).getRegionId();
+  }
+
   public int getShardCount() {
     return state.getShardCount();
   }

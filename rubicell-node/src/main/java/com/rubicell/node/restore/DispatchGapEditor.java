@@ -10,16 +10,19 @@ import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
-import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.SealDelay;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Continues the dispatch journal after a gap. Each entry keeps its index, and its payload unless it
@@ -32,7 +35,7 @@ final class DispatchGapEditor {
   private final Set<Long> replacedIndexes = new HashSet<>();
   private final List<RestoreReport.DiscardedEntry> discardedEntries = new ArrayList<>();
   private final Set<String> discardedInstructionIds = new LinkedHashSet<>();
-  private long lastCeaseIndex;
+  private final Map<Integer, Long> lastCeaseIndexByRegion = new HashMap<>();
   private boolean isImportIncomplete;
   private boolean needsCease = true;
 
@@ -48,7 +51,7 @@ final class DispatchGapEditor {
   Entry editEntry(Entry entry) {
     EntryHeader header = entry.header();
     if (journal.isLostEntry(header.index())) {
-      return replaceEntry(entry, /* mayEndInstructions= */ true);
+      return replaceEntry(entry, _ -> true);
     }
     Optional<DispatchEntry> decoded =
         replacedIndexes.isEmpty() ? Optional.empty() : DispatchEntry.decode(entry);
@@ -82,7 +85,21 @@ final class DispatchGapEditor {
                 .toLowerCase(Locale.ROOT)));
     Optional<String> instructionId = DispatchTail.findInstructionId(payload);
     instructionId.ifPresent(discardedInstructionIds::add);
-    return replaceEntry(entry, instructionId.isPresent() && !refersToLostEntry);
+    return replaceEntry(
+        entry,
+        region ->
+            instructionId.isPresent() && !refersToLostEntry && mayCoverRegion(payload, region));
+  }
+
+  /** A cancellation does not list the regions in which its target has yet to start. */
+  private static boolean mayCoverRegion(DispatchEntry payload, int regionIndex) {
+    return payload
+        .findInstruction()
+        .map(
+            instruction ->
+                instruction.regions().stream()
+                    .anyMatch(split -> split.regionIndex() == regionIndex))
+        .orElse(true);
   }
 
   List<RestoreReport.DiscardedEntry> getDiscardedEntries() {
@@ -104,32 +121,38 @@ final class DispatchGapEditor {
       default ->
           payload
               .findResplit()
-              .map(Resplit::instructionIndex)
-              .filter(index -> index < lastCeaseIndex || replacedIndexes.contains(index))
+              .filter(
+                  resplit ->
+                      resplit.instructionIndex()
+                              < lastCeaseIndexByRegion.getOrDefault(
+                                  resplit.split().regionIndex(), 0L)
+                          || replacedIndexes.contains(resplit.instructionIndex()))
               .isPresent();
     };
   }
 
-  private Entry replaceEntry(Entry entry, boolean mayEndInstructions) {
+  /** Ceases the regions in which {@code entry} may have ended an instruction. */
+  private Entry replaceEntry(Entry entry, IntPredicate regionFilter) {
     EntryHeader header = entry.header();
     replacedIndexes.add(header.index());
     isImportIncomplete = true;
-    if (!mayEndInstructions || !needsCease) {
+    if (!needsCease) {
       return JournalRebuilder.annulEntry(entry);
     }
-    needsCease = false;
-    lastCeaseIndex = header.index();
-    return FleetCease.createCease(
-            dependencies.state(),
-            "rubicell-restore-epoch-"
-                + dependencies.settings().epoch()
-                + "-entry-"
-                + header.index(),
-            header.timeMillis())
-        .map(
-            cease ->
-                JournalRebuilder.replacePayload(
-                    entry, cease.getType(), cease.getHeaderPeriod(), cease.encode()))
-        .orElseGet(() -> JournalRebuilder.annulEntry(entry));
+    String instructionId =
+        "rubicell-restore-epoch-" + dependencies.settings().epoch() + "-entry-" + header.index();
+    Instruction cease =
+        FleetCease.createCease(
+                dependencies.state(), instructionId, header.timeMillis(), regionFilter)
+            .orElse(null);
+    if (cease == null) {
+      return JournalRebuilder.annulEntry(entry);
+    }
+    needsCease = !cease.requestsAllRegions();
+    cease
+        .regions()
+        .forEach(split -> lastCeaseIndexByRegion.put(split.regionIndex(), header.index()));
+    return JournalRebuilder.replacePayload(
+        entry, cease.getType(), cease.getHeaderPeriod(), cease.encode());
   }
 }

@@ -12,7 +12,9 @@ import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.ReserveChange;
@@ -179,7 +181,33 @@ class ClusterRestorerTest extends RestoreFixture {
     assertArrayEquals(dispatchLog.get(6).payload(), readLog("dispatch-1").get(6).payload());
   }
 
+  @Test
+  void ceasesOnlyTheRegionsOfADiscardedInstruction() throws IOException {
+    var battery = new Enrolment.Battery("battery-1", 1, 0, new BatteryRating(5000, 5000, 9000, ""));
+    appendEntry(
+        dispatchLog,
+        1,
+        new Enrolment(
+            "test", settings.settlementStartSecond(), List.of("south"), 1, List.of(battery)));
+    enrolBattery(2, List.of());
+    appendInstruction(/* regionIndex= */ 1, "kept", 1000);
+    appendInstruction("dependent", 1000, 1000);
+    writeReplica("dispatch-0", dispatchLog, 6);
+    damagePayload("dispatch-0", dispatchLog, 4);
+
+    assertEquals(List.of("dependent"), createRestorer(true).restoreCluster().lostInstructionIds());
+
+    var cease = (Instruction) DispatchEntry.decode(readLog("dispatch-1").get(5)).orElseThrow();
+    assertEquals(List.of(0), cease.regions().stream().map(RegionSplit::regionIndex).toList());
+    assertEquals(
+        cease.reconstructRequest(List.of("north", "south")).computeDigest(), cease.requestDigest());
+  }
+
   private void appendInstruction(String instructionId, int... setpointWatts) {
+    appendInstruction(/* regionIndex= */ 0, instructionId, setpointWatts);
+  }
+
+  private void appendInstruction(int regionIndex, String instructionId, int... setpointWatts) {
     long[] levels = new long[2];
     Arrays.fill(levels, Arrays.stream(setpointWatts).sum());
     long startMillis = timeMillis + 1000;
@@ -199,7 +227,7 @@ class ClusterRestorerTest extends RestoreFixture {
             levels,
             List.of(
                 new RegionSplit(
-                    0, levels, new byte[2], List.of(IntColumn.encode(setpointWatts))))));
+                    regionIndex, levels, new byte[2], List.of(IntColumn.encode(setpointWatts))))));
   }
 
   @Test

@@ -17,6 +17,7 @@ were paused for 1.8 s, about every 20 s. `GeneratedClientTest` then failed with 
 | A gateway knows a change when its command returns | It follows the journal | `waitForGateways` |
 | A node reports within 2 s; a metrics file or the dialog's class changes with the text | They are separate steps | Wait for the condition |
 | A delay of 30 ms is slow (`SlowHostTest`) | A small machine has a longer election timeout, and so a threshold of 62 ms | The delays follow that timeout, and are unchanged at its default |
+| Power is accepted while no gateway can send (`SlowHostTest`) | It is refused after 2 s | Heal the cluster and repeat the fault |
 | Five clicks take under 5 s (`ConsoleTest`) | The first cease then expires | Cease that region again; the other region is what the test checks |
 | The system price causes the only correction (`ConsoleSettlementTest`) | Late readings cause others | Open the revision that has the price |
 

@@ -31,6 +31,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -157,8 +158,8 @@ final class SlowHostTest {
         });
   }
 
-  @Test
-  void reportsAnInstructionThatNoGatewayCouldSend() throws Exception {
+  /** Heals the cluster after a refusal, which is right once no gateway could send for 2 s. */
+  private Optional<OperatorInstruction> submitWithoutUsableGrant() throws Exception {
     waitUntil(
         "the battery is available",
         () -> client.getJson("/v1/regions").at("/regions/0/available_count").asInt() == 1);
@@ -169,6 +170,22 @@ final class SlowHostTest {
           "the grant has expired", () -> !cluster.fetchStatus(List.of(gateway)).isReady(gateway));
     }
     OperatorInstruction instruction = createInstruction(-1_000);
+    InstructionResult result =
+        TestCluster.submitUntilFinal(new OperatorClient(client), instruction);
+    if (result.getReason().equals("insufficient_capacity")) {
+      healCluster();
+      // The 2 s start again only after 1.5 s with usable grants.
+      Thread.sleep(2_000);
+      return Optional.empty();
+    }
+    return Optional.of(instruction);
+  }
+
+  @Test
+  void reportsAnInstructionThatNoGatewayCouldSend() throws Exception {
+    OperatorInstruction instruction =
+        SettlingCluster.waitForValue(
+            "an instruction with capacity", this::submitWithoutUsableGrant);
     InstructionResult result =
         TestCluster.submitUntilFinal(new OperatorClient(client), instruction);
     assertEquals(InstructionResult.Status.ACCEPTED, result.status(), result::toString);

@@ -29,4 +29,7 @@ and the benchmarks under faults. A stall of over 5 s can still fail a test, beca
 `QueryFairnessTest` failed once, on 7 cores that it shared with benchmarks and the simulation: the operator's first connection took over 5 s.
 The cause was not established, so the test is unchanged.
 
+`dispatchesWithCurlAsDocumented` once timed out waiting for its battery, at a load average of 190, and left no log. A 503 for the
+documented script's import would have that effect, so the script is then started again. Any other early end fails with its output.
+
 **Cost.** `ApiClient` is no longer final.

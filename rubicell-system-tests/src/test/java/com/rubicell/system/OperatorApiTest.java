@@ -107,21 +107,9 @@ class OperatorApiTest {
         ExternalPrograms.isInstalled("curl") && ExternalPrograms.isInstalled("mosquitto_pub"),
         "curl or mosquitto_pub is not on PATH");
     Process battery =
-        DocumentedExamples.createProcess(
-                "battery-protocol.md", cluster, directory.resolve("battery"))
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("battery.log").toFile())
-            .start();
+        SettlingCluster.waitForValue(
+            "the documented battery", OperatorApiTest::startDocumentedBattery);
     try {
-      waitUntil(
-          "b1 is available",
-          () ->
-              operator
-                  .get("/v1/batteries/b1")
-                  .parseJson()
-                  .path("availability")
-                  .asText()
-                  .equals("available"));
       List<String> lines =
           CommandResult.runProcess(
                   DocumentedExamples.createProcess(
@@ -144,9 +132,45 @@ class OperatorApiTest {
       waitUntil("15 readings are committed", () -> fetchCommittedReadingCount() >= 15);
       assertEquals(15, fetchCommittedReadingCount());
     } finally {
-      battery.descendants().forEach(ProcessHandle::destroy);
-      battery.destroy();
+      stopScript(battery);
     }
+  }
+
+  /** Returns the script once b1 is available, or empty if an election ended it at its import. */
+  private static Optional<Process> startDocumentedBattery() throws Exception {
+    Path log = directory.resolve("battery.log");
+    Process battery =
+        DocumentedExamples.createProcess(
+                "battery-protocol.md", cluster, directory.resolve("battery"))
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      waitUntil(
+          "b1 is available",
+          () ->
+              !battery.isAlive()
+                  || operator
+                      .get("/v1/batteries/b1")
+                      .parseJson()
+                      .path("availability")
+                      .asText()
+                      .equals("available"));
+    } catch (Exception | AssertionError e) {
+      stopScript(battery);
+      throw new AssertionError(Files.readString(log), e);
+    }
+    if (battery.isAlive()) {
+      return Optional.of(battery);
+    }
+    String output = Files.readString(log);
+    assertTrue(output.contains("(HTTP 503)"), "exit status " + battery.exitValue() + ": " + output);
+    return Optional.empty();
+  }
+
+  private static void stopScript(Process script) {
+    script.descendants().forEach(ProcessHandle::destroy);
+    script.destroy();
   }
 
   @ParameterizedTest

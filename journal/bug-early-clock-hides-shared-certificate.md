@@ -9,6 +9,8 @@
 **Fix.** The shard's leader notes the gateway that repeats an early second. If the battery's next early reading comes through another gateway,
 it is answered as a duplicate, but still kept. A battery whose clock was corrected sends no further early reading.
 
-**Cost.** One lookup in the early readings for each reading. Two devices with the same lead are missed if the second reading arrives before the first commits.
+**Cost.** One lookup in the early readings for each reading.
 
-**Tests.** `BatteryHealthTest.earlySecondsThatAnotherDeviceReportsAgainAreAConflict` and `resendingEveryEarlyReadingIsNoConflict`.
+**Failed attempt.** Comparing only with committed early readings missed two devices with the same lead. The leader now also keeps each battery's last early second.
+
+**Tests.** `BatteryHealthTest.earlySecondsThatAnotherDeviceReportsAgainAreAConflict`, `twoDevicesWithTheSameLeadAreAConflict` and `resendingEveryEarlyReadingIsNoConflict`.

@@ -39,6 +39,9 @@ final class SlotHistory {
   /** Paho also gives packet ids to the QoS 0 messages before its first reading. */
   private static final int MAX_INITIAL_PACKET_ID = 256;
 
+  /** After a higher packet id, a low one may be a wrap. A table can be 10 s old. */
+  private static final int MAX_UNWRAPPED_PACKET_ID = 0xFFFF - 1024;
+
   private final Gateway gateway;
   private final DeviceConnection connection;
   private final HubClient client;
@@ -169,6 +172,7 @@ final class SlotHistory {
   private boolean hasLibraryRestarted() {
     return initialPacketId != NO_PACKET_ID
         && initialPacketId <= Math.min(previousLastPacketId, MAX_INITIAL_PACKET_ID)
+        && previousLastPacketId <= MAX_UNWRAPPED_PACKET_ID
         && !connection.checksReasonCodes();
   }
 

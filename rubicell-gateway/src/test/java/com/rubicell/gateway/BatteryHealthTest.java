@@ -142,6 +142,21 @@ class BatteryHealthTest {
   }
 
   @Test
+  void twoDevicesWithTheSameLeadAreAConflict() {
+    var clone = new JsonClient(fixture, fixture.startSecondGateway(), Optional.empty());
+    clone.sendPacket(JsonClient.createConnect("battery:b1").build());
+    clone.expectPacket("CONNACK", 0, "");
+    for (int count = 0; count < 12; count++) {
+      String reading = formatReading(0, fixture.getSecond() + 2, 50);
+      fixture.simulation.schedule(
+          Duration.ofMillis(100).toNanos(), () -> clone.sendReport(reading));
+      sendReports(1, 3, 40);
+    }
+
+    assertEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+  }
+
+  @Test
   void resendingEveryEarlyReadingIsNoConflict() {
     for (int count = 0; count < 12; count++) {
       battery.sendReport(formatReading(0, fixture.getSecond() + 1, 0));

@@ -129,6 +129,40 @@ class HubResendTest {
   }
 
   @Test
+  void detectsARenumberingWhenPacketIdsWrap() {
+    JsonClient previous = connectHub();
+    previous.setLastPacketId(65_530);
+    attachBatteries(previous, "b2", "b3");
+    reportAndDisconnect(previous);
+
+    assertEquals(List.of(), reportBeforeRenumbering());
+  }
+
+  @Test
+  void detectsARenumberingByAHubThatStoresItsPayloadsAcrossARestart() {
+    runConnection("b2", "b3");
+
+    List<Integer> reasonCodes = reportBeforeRenumbering();
+
+    KnownIssue.expectFailure(
+        "payloads that a hub publishes again after a restart count for their slots' new batteries",
+        () -> assertEquals(List.of(), reasonCodes));
+  }
+
+  @Test
+  void takesTheResendsOfARestartedHubWhoseFirstConnectionFailed() {
+    runConnection("b2", "b3");
+    connectHub().closeStream();
+    JsonClient hub = reconnectHub("b3", "b2");
+
+    hub.runSeconds(8);
+
+    KnownIssue.expectFailure(
+        "a hub that restarts with other slots is blocked if its first connection fails",
+        () -> assertEquals(List.of(0), hub.takeReasonCodes()));
+  }
+
+  @Test
   void commitsTheReadingsBehindOneFromAfterItsBatteryLeft() {
     fixture.importRows(GatewayFixture.createRow("b2", "h2"));
     JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
@@ -441,6 +475,14 @@ class HubResendTest {
 
     hub.runSeconds(8);
     assertEquals(List.of(0x87), hub.takeReasonCodes());
+  }
+
+  private List<Integer> reportBeforeRenumbering() {
+    JsonClient hub = connectHub();
+    hub.sendReport(report);
+    attachBatteries(hub, "b3", "b2");
+    hub.runSeconds(8);
+    return hub.takeReasonCodes();
   }
 
   private JsonClient blockHubWithAFormerBattery() {

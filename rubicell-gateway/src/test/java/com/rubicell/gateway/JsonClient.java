@@ -146,6 +146,10 @@ final class JsonClient {
     lastPacketId = previous.lastPacketId;
   }
 
+  void setLastPacketId(int packetId) {
+    lastPacketId = packetId;
+  }
+
   void reusePacketId() {
     lastPacketId--;
   }

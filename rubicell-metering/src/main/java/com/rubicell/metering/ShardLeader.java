@@ -8,6 +8,8 @@ import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -87,6 +89,7 @@ final class ShardLeader {
   private final List<EarlyReading> openEarlyReadings = new ArrayList<>();
   private final List<EarlyReading> openRemovals = new ArrayList<>();
   private final Int2ObjectMap<NodeId> repeatingGatewayByBattery = new Int2ObjectOpenHashMap<>();
+  private final Int2LongMap lastEarlySecondByBattery = new Int2LongOpenHashMap();
   private ReadingSet acceptedReadings;
 
   /** Whether a page-out has reset {@code acceptedReadings} to the committed readings. */
@@ -155,7 +158,8 @@ final class ShardLeader {
       int batteryIndex = upload.batteryIndexes()[row];
       boolean isWaiting = earlyReadings.findReading(batteryIndex, upload.seconds()[row]) != null;
       if (!upload.backlog()
-          && detectOtherSource(gateway, batteryIndex, earlyRows.get(row), isWaiting)) {
+          && detectOtherSource(
+              gateway, batteryIndex, upload.seconds()[row], earlyRows.get(row), isWaiting)) {
         duplicateRows.set(row);
       }
       if (earlyRows.get(row) && isWaiting) {
@@ -193,9 +197,12 @@ final class ShardLeader {
    * early readings.
    */
   private boolean detectOtherSource(
-      NodeId gateway, int batteryIndex, boolean isEarly, boolean isWaiting) {
+      NodeId gateway, int batteryIndex, long second, boolean isEarly, boolean isWaiting) {
     NodeId repeatingGateway = isEarly ? repeatingGatewayByBattery.remove(batteryIndex) : null;
-    if (isWaiting) {
+    // The first copy may be uncommitted.
+    boolean repeatsLastSecond =
+        isEarly && lastEarlySecondByBattery.put(batteryIndex, second) == second;
+    if (isWaiting || repeatsLastSecond) {
       repeatingGatewayByBattery.put(batteryIndex, gateway);
     }
     return repeatingGateway != null && !repeatingGateway.equals(gateway);

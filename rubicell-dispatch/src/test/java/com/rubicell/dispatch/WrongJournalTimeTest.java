@@ -1,11 +1,13 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,22 @@ class WrongJournalTimeTest {
     stepAllClocks(5_000);
     fixture.requireAccepted(createCease(5_000, "north"));
     assertRefused(RefusalReason.OUT_OF_ORDER, fixture.createRequest("delayed", 10_000, "north"));
+  }
+
+  @Test
+  void ceaseThatIsSecondsAheadDoesNotBlockItsRegionOnceMostClocksAreRight() {
+    stepAllClocks(55_000);
+    fixture.requireAccepted(createCease(55_000, "north"));
+    stepAllClocks(0);
+
+    DispatchReply reply = fixture.submitRequest(fixture.createRequest("next", 10_000, "north"));
+
+    KnownIssue.expectFailure(
+        "a cease that a fast clock admitted blocks its regions for up to 60 s",
+        () ->
+            assertFalse(
+                reply instanceof DispatchReply.Refused refused
+                    && refused.reason() == RefusalReason.OUT_OF_ORDER));
   }
 
   private void stepAllClocks(long offsetMillis) {

@@ -12,6 +12,14 @@ from urllib3 import Retry
 HOST, OPERATOR_DIRECTORY, ADMINISTRATOR_DIRECTORY = sys.argv[1:]
 
 
+class CountingRetry(Retry):
+    retry_count = 0
+
+    def increment(self, *args, **kwargs):
+        CountingRetry.retry_count += 1
+        return super().increment(*args, **kwargs)
+
+
 def create_api(credentials_directory):
     configuration = Configuration(
         host=HOST, ssl_ca_cert=f"{credentials_directory}/ca.pem"
@@ -19,7 +27,7 @@ def create_api(credentials_directory):
     configuration.cert_file = f"{credentials_directory}/certificate.pem"
     configuration.key_file = f"{credentials_directory}/key.pem"
     # These answers are not final, and follow an election on a busy machine.
-    configuration.retries = Retry(
+    configuration.retries = CountingRetry(
         total=10, status_forcelist=(503, 504), allowed_methods=None, backoff_factor=0.1
     )
     return DefaultApi(ApiClient(configuration))
@@ -37,7 +45,10 @@ def submit_instruction(instruction_id, **fields):
 
 operator = create_api(OPERATOR_DIRECTORY)
 fleet_csv = "battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh\npython,west,5000,5000,10000\n"
-assert create_api(ADMINISTRATOR_DIRECTORY).import_fleet(fleet_csv).row_count == 1
+report = create_api(ADMINISTRATOR_DIRECTORY).import_fleet(fleet_csv)
+assert report.row_count == 1
+# A repeated import can find the battery enrolled.
+assert report.enrolled_count == 1 or CountingRetry.retry_count > 0
 assert operator.list_regions().regions[-1].region_id == "west"
 
 start = datetime.now(timezone.utc) + timedelta(hours=1)

@@ -8,6 +8,8 @@ import com.rubicell.consensus.EntryListener;
 import com.rubicell.consensus.JournalSubscriber;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.KnownIssue;
@@ -81,6 +83,22 @@ class EarlyReadingTest {
 
     battery.runSeconds(17);
     assertEquals(List.of(0x83), battery.takeReasonCodes());
+  }
+
+  @Test
+  void refusesAnEarlyReadingThatALaterFleetChangeMakesInvalid() {
+    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+    battery.sendReport(formatReading(0, second, 3000));
+    battery.runSeconds(1);
+
+    fixture.importRows(
+        new FleetImportPart.Row("b1", "north", new BatteryRating(1000, 1000, 13_500, "")));
+
+    List<Integer> energies = listJournaledEnergies();
+    assertEquals(battery.takeReasonCodes().contains(0) ? List.of(3000) : List.of(), energies);
+    KnownIssue.expectFailure(
+        "an early reading counts although its battery is retired or derated before its second",
+        () -> assertEquals(List.of(), energies));
   }
 
   @Test

@@ -156,7 +156,17 @@ class ArchiveFaultTest {
       startAllNodes();
     }
     StatementSummary statement = fixture.waitForSeal(fixture.waitForSeal(1).seal() + 1);
-    fixture.verifyBundles(fixture.exportBundles("--period", statement.period())).requireSuccess();
+    // Unlike exportBundles, this makes a single attempt.
+    Path output = directory.resolve("without-archive");
+    CommandResult.runRubicell(
+            "export",
+            "--output",
+            output,
+            "--period",
+            statement.period(),
+            "--cluster=" + cluster.getDirectory().root())
+        .requireSuccess();
+    fixture.verifyBundles(output).requireSuccess();
   }
 
   @Test

@@ -17,6 +17,7 @@ import com.rubicell.attestation.SignedCheckpoint.NoteSignature;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.client.operator.ApiResponse;
+import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.Digest;
@@ -412,7 +413,8 @@ class StatementPublicationTest {
     assertEquals(List.of("settler-0", "settler-2"), statement.signers());
     assertArrayEquals(
         expectedBytes,
-        fixture.statements.getStatement(firstStatement.period(), firstStatement.revision()));
+        new StatementClient(fixture.singleAttemptClient)
+            .getStatement(firstStatement.period(), firstStatement.revision()));
     Path bundles = fixture.exportBundles("--all");
     fixture.verifyBundles(bundles).requireSuccess();
     CommandResult withOldKeys =

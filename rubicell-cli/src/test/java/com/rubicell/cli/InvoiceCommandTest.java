@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,9 +22,11 @@ class InvoiceCommandTest {
       """;
 
   @ParameterizedTest
-  @CsvSource({"'', 0", "7, 1"})
-  void printsNoInvoiceWhileACorrectionIsPending(String pendingPeriods, int expectedStatus)
-      throws IOException {
+  @CsvSource({"'', '', 0", "7, 7, 1", "'', 7, 1"})
+  void printsNoInvoiceWhileACorrectionIsPending(
+      String firstPeriods, String laterPeriods, int expectedStatus) throws IOException {
+    // A listing of several pages misses what becomes pending on its first page.
+    var pendingPeriods = new AtomicReference<>(firstPeriods);
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -31,7 +34,8 @@ class InvoiceCommandTest {
           try (exchange) {
             boolean isListing = exchange.getRequestURI().getPath().equals("/v1/statements");
             byte[] body =
-                (isListing ? LISTING.replace("%s", pendingPeriods) : "[]").getBytes(UTF_8);
+                (isListing ? LISTING.replace("%s", pendingPeriods.getAndSet(laterPeriods)) : "[]")
+                    .getBytes(UTF_8);
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
           }

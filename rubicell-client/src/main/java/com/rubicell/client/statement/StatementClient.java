@@ -68,10 +68,11 @@ public final class StatementClient {
     return listStatements(from, to, new TreeSet<>());
   }
 
-  /** As {@link #listStatements}, but throws while a published seal has a correction outstanding. */
+  /** Lists the revisions up to one seal, and throws while a correction is outstanding. */
   public List<StatementSummary> listCompleteStatements(String from, String to) throws IOException {
     var pendingPeriods = new TreeSet<Long>();
-    List<StatementSummary> statements = listStatements(from, to, pendingPeriods);
+    List<StatementSummary> statements =
+        listStatementsUpToSeal(from, to, pendingPeriods, System.nanoTime());
     requireNoPendingPeriod(pendingPeriods);
     return statements;
   }
@@ -83,7 +84,12 @@ public final class StatementClient {
    */
   public List<StatementSummary> listStatementsUpToSeal(
       String from, String to, Set<Long> pendingPeriods) throws IOException {
-    long deadlineNanos = System.nanoTime() + CORRECTION_TIMEOUT_NANOS;
+    return listStatementsUpToSeal(
+        from, to, pendingPeriods, System.nanoTime() + CORRECTION_TIMEOUT_NANOS);
+  }
+
+  private List<StatementSummary> listStatementsUpToSeal(
+      String from, String to, Set<Long> pendingPeriods, long deadlineNanos) throws IOException {
     long lastSeal =
         awaitCorrections(from, to, new TreeSet<>(), deadlineNanos).stream()
             .mapToLong(StatementSummary::seal)

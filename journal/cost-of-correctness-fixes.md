@@ -14,3 +14,12 @@ The commits ran alternately. No run had a violation or a refusal, and every ackn
 
 An earlier comparison found a fault. `6ad1075` had charges of 22.8, 15.1 and 24.4%, against 8.4, 6.6 and 3.7% for `da58602`, because the first
 form of `pay-as-instructed/3` charged for reversals that the fleet had delivered. `73edddb` corrected that. The run with 10.9% was not traced.
+
+A third comparison followed the fixes of early readings and of delivery under overload. Again no run had a violation. Its latencies were not kept.
+On both commits, the highest charge is in the run that lost most CPU time to other tenants of the host.
+
+| Measure | `da58602` | `a672e5d` |
+|---|---|---|
+| Server cores | 7.9, 7.7, 7.3 | 7.8, 8.4, 8.8 |
+| Non-delivery charge, % | 12.2, 7.7, 5.0 | 4.0, 3.6, 15.4 |
+| Stolen cores | 0.59, 0.37, 0.02 | 0.08, 0.22, 0.95 |

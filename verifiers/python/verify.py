@@ -26,8 +26,6 @@ from receipts import read_signed_receipts
 from trust import MAX_TRUST_FILE_BYTES, parse_trust_file
 
 T = TypeVar("T")
-MAX_LINK_DEPTH = 1
-"""A deeper symbolic link is not searched, which bounds a cycle."""
 
 
 def parse_digest(text: str) -> str:
@@ -85,7 +83,7 @@ def is_searchable(directory: Path, depth: int) -> bool:
         os.access(directory, os.R_OK)
         and directory.is_dir()
         and (depth == 0 or not is_metadata)
-        and (depth <= MAX_LINK_DEPTH or not directory.is_symlink())
+        and not any(map(directory.samefile, list(directory.parents)[:depth]))
     )
 
 

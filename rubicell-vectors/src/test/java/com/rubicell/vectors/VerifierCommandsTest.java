@@ -63,6 +63,16 @@ class VerifierCommandsTest {
   }
 
   @Test
+  void followsALinkToADirectoryButNotACycle(@TempDir Path volume) throws IOException {
+    Path root = correction.getParent();
+    Files.move(correction, volume.resolve(correction.getFileName()));
+    Files.createSymbolicLink(
+        Files.createDirectories(root.resolve("2027")).resolve("february"), volume);
+    Files.createSymbolicLink(volume.resolve("cycle"), root);
+    verifyBundles(root).assertResult(0, "3 statements of 2 periods");
+  }
+
+  @Test
   void acceptsOnlyPinnedRulesets() {
     runCommand(
             "verify",

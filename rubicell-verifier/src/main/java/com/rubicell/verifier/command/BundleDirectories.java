@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,9 +20,6 @@ final class BundleDirectories {
 
   /** File systems and zip tools keep snapshots and attributes of the bundles under these names. */
   private static final Pattern METADATA_NAME = Pattern.compile("\\..*|__MACOSX", Pattern.DOTALL);
-
-  /** A deeper symbolic link is not searched, which bounds a cycle. */
-  private static final int MAX_LINK_DEPTH = 1;
 
   private BundleDirectories() {}
 
@@ -54,11 +52,22 @@ final class BundleDirectories {
     }
   }
 
-  private static boolean isSearchable(Path directory, int depth) {
+  private static boolean isSearchable(Path directory, int depth) throws IOException {
     return Files.isDirectory(directory)
         && Files.isReadable(directory)
         && (depth == 0 || !METADATA_NAME.matcher(String.valueOf(directory.getFileName())).matches())
-        && (depth <= MAX_LINK_DEPTH || !Files.isSymbolicLink(directory));
+        && !isCycle(directory, depth);
+  }
+
+  private static boolean isCycle(Path directory, int depth) throws IOException {
+    Path ancestor = directory.toAbsolutePath();
+    for (int count = 0; count < depth; count++) {
+      ancestor = Objects.requireNonNull(ancestor.getParent());
+      if (Files.isSameFile(ancestor, directory)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasBundleContent(Path directory) {

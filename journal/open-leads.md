@@ -31,3 +31,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - A market import that the client repeats on another api node counts its own earlier values as unchanged.
 - A renewal always lasts 397 days. No command rotates a receipt key or the renewal authority.
 - `fleet import --enrolled-from` is ignored for an enrolled battery, without a warning. Seen once.
+- The verifiers disagree below a directory whose name is not UTF-8. Seen once.
+- A revocation without `issued_until` needs a query, which overload may refuse.
+- One failed download may leave the console's later statements unchecked for provisional prices.

@@ -135,7 +135,8 @@ public final class ApiWarmUp {
             access,
             new OutcomeFormatter(NAME, SigningKey.generate(new SecureRandom())),
             (_, _, _) -> {},
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT))
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            /* epoch= */ 1)
         .registerSubmission(router);
     return vertx
         .createHttpServer(HttpListeners.createOptions(credentials, ClientAuth.REQUIRED))

@@ -93,6 +93,7 @@ paths:
                 type: object
                 required: [next_after, events]
                 properties:
+                  epoch: {type: integer, description: "A restore increases it, and reuses lost indexes. If it changes, earlier values of next_after are invalid."}
                   next_after: {type: integer, format: int64}
                   events:
                     type: array

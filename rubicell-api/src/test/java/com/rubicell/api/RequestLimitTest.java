@@ -60,7 +60,8 @@ class RequestLimitTest {
             null,
             new OutcomeFormatter("test", SigningKey.generate(new SecureRandom())),
             (_, _, _) -> {},
-            new SimpleMeterRegistry())
+            new SimpleMeterRegistry(),
+            1)
         .register(router);
     port =
         HttpListeners.createServer(

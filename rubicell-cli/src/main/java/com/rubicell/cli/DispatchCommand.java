@@ -276,7 +276,14 @@ public final class DispatchCommand {
       try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
         String query = afterIndex == null ? "" : "?after=" + afterIndex;
         JsonNode page = client.getJson("/v1/events" + query);
+        JsonNode epoch = page.path("epoch");
         while (true) {
+          if (epoch.isInt() && !page.path("epoch").equals(epoch)) {
+            throw new IOException(
+                "the cluster was restored as epoch "
+                    + page.path("epoch")
+                    + ", so earlier instructions have ended and the feed's position is invalid");
+          }
           page.path("events").forEach(event -> output.print(event, DispatchPrinter::printEvent));
           if (System.out.checkError()
               || (!follows && (page.path("events").isEmpty() || query.isEmpty()))) {

@@ -9,12 +9,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventsCommandTest {
-  @Test
-  void followsTheFeedThroughAnOutageUntilAPermanentError() throws IOException {
-    List<Integer> statuses = List.of(200, 503, 403);
+  @ParameterizedTest
+  @ValueSource(ints = {403, 200})
+  void followsTheFeedThroughAnOutageUntilAnErrorOrARestore(int thirdStatus) throws IOException {
+    List<Integer> statuses = List.of(200, 503, thirdStatus, 403);
     List<String> queries = new CopyOnWriteArrayList<>();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -22,7 +24,10 @@ class EventsCommandTest {
         exchange -> {
           try (exchange) {
             queries.add(exchange.getRequestURI().getQuery());
-            byte[] body = "{\"events\": [], \"next_after\": 9}".getBytes(UTF_8);
+            byte[] body =
+                "{\"events\": [], \"next_after\": 9, \"epoch\": %d}"
+                    .formatted(queries.size())
+                    .getBytes(UTF_8);
             exchange.sendResponseHeaders(statuses.get(queries.size() - 1), body.length);
             exchange.getResponseBody().write(body);
           }

@@ -74,6 +74,7 @@ public final class InstructionRoutes {
   private final OutcomeFormatter formatter;
   private final RefusalListener refusalListener;
   private final MeterRegistry meterRegistry;
+  private final int epoch;
   private final Timer acknowledgementTimer;
   private final Map<Identity, Integer> feedRequestCounts = new HashMap<>();
 
@@ -95,7 +96,8 @@ public final class InstructionRoutes {
             SigningKey.parsePem(
                 Files.readString(node.getNodeDirectory().resolve(SigningKey.FILE_NAME)))),
         new RefusalRecorder(node.getEnvironment(), client)::recordRefusal,
-        node.getMeterRegistry());
+        node.getMeterRegistry(),
+        node.getSettings().epoch());
   }
 
   public InstructionRoutes(
@@ -104,7 +106,9 @@ public final class InstructionRoutes {
       DispatchAccess access,
       OutcomeFormatter formatter,
       RefusalListener refusalListener,
-      MeterRegistry meterRegistry) {
+      MeterRegistry meterRegistry,
+      int epoch) {
+    this.epoch = epoch;
     this.environment = environment;
     this.submitter = submitter;
     this.access = access;
@@ -376,10 +380,11 @@ public final class InstructionRoutes {
         });
   }
 
-  private static byte[] formatPage(DispatchReply.Events reply, long afterIndex) {
+  private byte[] formatPage(DispatchReply.Events reply, long afterIndex) {
     ObjectNode body =
         JsonNodeFactory.instance
             .objectNode()
+            .put("epoch", epoch)
             .put(
                 "next_after",
                 reply.events().isEmpty() ? afterIndex : reply.events().getLast().index());

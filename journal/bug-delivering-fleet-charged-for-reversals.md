@@ -18,9 +18,10 @@ Pence are unrounded and recomputed from the bundles. The percentage comes from r
 
 **Fix.** `/3` charges only the part of a region's reversals that exceeds the value of the instructed energy that it delivered in the period.
 That value is 0 for an idle fleet. The same limit for each assessment window was rejected: with windows of 1 s it left about half of the charge.
+The limit is [now one of energy](bug-peak-price-pays-reversals.md).
 
 **Cost.** A fleet that follows a reversal and one that delivers only that second's net energy have the same metered energy, so the rule treats them alike.
 The second is paid for reversals up to its delivered value, where `/2` has no limit. The first is still charged for reversals above that value.
 
-**Test.** `SpanSettlementTest.chargesOnlyReversalsAboveTheDeliveredValue`. The three golden bundles of `/3` passed under both rules, so
+**Test.** `SpanSettlementTest.chargesOnlyReversalsAboveTwiceTheDeliveredEnergy`. The three golden bundles of `/3` passed under both rules, so
 `bundles-3.zip` and `PythonVerifierTest` gained two seeds whose reversals are paid in full, in part and not at all.

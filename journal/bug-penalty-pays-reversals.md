@@ -7,6 +7,7 @@
 **Cause.** The [limit on paid reversals](bug-delivering-fleet-charged-for-reversals.md) valued delivered energy at the rate of the non-delivery charge.
 
 **Fix.** It is valued at the greatest absolute price among the reversals. Its own price was rejected: a fleet that delivers cheap imports would be charged for reversals that it followed.
+That was [still wrong](bug-peak-price-pays-reversals.md).
 
 **Cost.** Two golden bundles of the unreleased `/3` were written again. The stress benchmark was not repeated.
 

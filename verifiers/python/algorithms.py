@@ -54,12 +54,25 @@ def _integrate_seconds(instruction: Span, start_ms: int, end_ms: int) -> dict[in
     return {second: divide_rounded(*fraction) for second, fraction in fractions.items()}
 
 
+def _compute_reversal_charge(parts_by_second: dict[int, list[tuple[int, int]]], delivered_j: int) -> int:
+    """Return the charge of /3 in joules x price. A part is one instruction's non-zero joules and its price."""
+    reversal_value = reversed_j = 0
+    for parts in parts_by_second.values():
+        net_j = sum(joules for joules, _ in parts)
+        net_direction_parts = [(joules, price) for joules, price in parts if (joules > 0) == (net_j > 0)]
+        gross_j = abs(sum(joules for joules, _ in net_direction_parts))
+        net_value = divide_rounded(abs(net_j) * sum(joules * price for joules, price in net_direction_parts), gross_j)
+        reversal_value += max(0, sum(joules * price for joules, price in parts) - net_value)
+        reversed_j += gross_j - abs(net_j)
+    unpaid_j = reversed_j - 2 * delivered_j
+    return divide_rounded(reversal_value * unpaid_j, reversed_j) if unpaid_j > 0 else 0
+
+
 def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tuple[int, JsonObject]:
     parameters = inputs.ruleset.parameters
     start_ms, end_ms = 1000 * inputs.start_s, 1000 * (inputs.start_s + inputs.period_seconds)
     instructed_by_second: defaultdict[int, int] = defaultdict(int)
-    prices_by_second: defaultdict[int, set[int]] = defaultdict(set)
-    value_by_second: defaultdict[int, int] = defaultdict(int)
+    parts_by_second: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
     lines = []
     amount_pence = 0
     rounder = _AmountRounder(inputs)
@@ -71,8 +84,7 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
         for second, energy in energies.items():
             if energy:
                 instructed_by_second[second] += energy
-                prices_by_second[second].add(instruction.price)
-                value_by_second[second] += energy * instruction.price
+                parts_by_second[second].append((energy, instruction.price))
         instructed_j = sum(energies.values())
         line_pence = rounder.round_amount(instructed_j * instruction.price)
         amount_pence += line_pence
@@ -94,20 +106,14 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
         instructed_j = abs(sum(instructed_by_second[second] for second in seconds))
         attributed_j = sum(region.attributed_by_second[second] for second in seconds)
         shortfall = min(instructed_j, max(0, instructed_j - direction * attributed_j))
-        highest_price = max(direction * price for second in seconds for price in prices_by_second[second])
+        highest_price = max(direction * price for second in seconds for _, price in parts_by_second[second])
         rate = max(parameters["non_delivery_price"], highest_price)
         delivered_instructed_j += instructed_j - shortfall
         if shortfall * 10_000 > instructed_j * parameters["tolerance_bp"]:
             shortfall_j += shortfall
             scaled_charge += shortfall * rate
     if inputs.ruleset.version == PAY_AS_INSTRUCTED_3:
-        reversal_value = reversal_price = 0
-        for second, value in value_by_second.items():
-            net_value = max(instructed_by_second[second] * price for price in prices_by_second[second])
-            if value > net_value:
-                reversal_value += value - net_value
-                reversal_price = max(reversal_price, *(abs(price) for price in prices_by_second[second]))
-        scaled_charge += max(0, reversal_value - delivered_instructed_j * reversal_price)
+        scaled_charge += _compute_reversal_charge(parts_by_second, delivered_instructed_j)
     charge_pence = -rounder.round_amount(-scaled_charge)
     totals = format_decimals(amount_pence=amount_pence, shortfall_j=shortfall_j, non_delivery_charge_pence=charge_pence)
     return amount_pence - charge_pence, {"pay_as_instructed": {"lines": lines, **totals}}

@@ -109,7 +109,7 @@ class GoldenBundlesTest(unittest.TestCase):
 
     def test_reproduces_every_bundle(self) -> None:
         bundles = list(self.directory.glob("*/bundles/*"))
-        self.assertEqual(27, len(bundles))
+        self.assertEqual(29, len(bundles))
         for bundle in bundles:
             self.assert_result(0, compute_hash((bundle / "statement.json").read_bytes()).hex(), bundle)
 

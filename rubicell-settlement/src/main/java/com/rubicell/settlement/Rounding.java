@@ -19,7 +19,7 @@ public final class Rounding {
     return divideUnbounded(numerator, denominator).longValueExact();
   }
 
-  static BigInteger divideUnbounded(BigInteger numerator, BigInteger denominator) {
+  public static BigInteger divideUnbounded(BigInteger numerator, BigInteger denominator) {
     if (numerator.bitLength() < Long.SIZE && denominator.bitLength() < Long.SIZE) {
       return BigInteger.valueOf(divideAndRound(numerator.longValue(), denominator.longValue()));
     }

@@ -25,7 +25,7 @@ class GoldenVectorsTest {
     var bundles = new ArrayList<>(extractGoldenBundles("bundles.zip", directory));
     bundles.addAll(extractGoldenBundles("bundles-2.zip", directory));
     bundles.addAll(extractGoldenBundles("bundles-3.zip", directory));
-    assertEquals(27, bundles.size());
+    assertEquals(29, bundles.size());
     var digests = new ArrayList<String>();
     for (Path bundle : bundles) {
       Path trustFile = bundle.getParent().resolveSibling("trusted-keys.pem");

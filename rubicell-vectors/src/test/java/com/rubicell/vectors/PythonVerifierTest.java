@@ -22,10 +22,11 @@ class PythonVerifierTest {
         .flatMap(name -> Stream.of(name, "spans-" + name, "reversals-" + name));
   }
 
-  /** Few seeds have reversals worth a penny, but 4 and 8 do. */
+  /** Few seeds have reversals worth a penny: 4 and 8 pay them, 9 does not, and 264 pays a part. */
   @ParameterizedTest(name = "{0}")
   @MethodSource("listVectorNames")
-  @ValueSource(strings = {"peak-120-20", "reversals-4", "reversals-8"})
+  @ValueSource(
+      strings = {"peak-120-20", "reversals-4", "reversals-8", "reversals-9", "reversals-264"})
   void computesTheSameBytesAsTheJavaVerifier(String name, @TempDir Path directory)
       throws IOException {
     List<Path> bundles = VectorWriter.writeVector(name, directory);

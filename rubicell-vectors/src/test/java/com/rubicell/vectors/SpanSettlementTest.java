@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.settlement.Money;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
@@ -125,14 +126,15 @@ class SpanSettlementTest {
   @CsvSource({
     "delivered export, 2, 20000000, 20000000, 0",
     "delivered import, 2, -20000000, -20000000, 0",
-    "reversals above the delivered value, 10, 20000000, 20000000, 300",
-    "excess energy, 10, 20000000, 40000000, 300",
-    "waived shortfall, 10, 20000000, 19600000, 302",
-    "half delivered, 2, 20000000, 10000000, 78",
+    "reversals above the limit, 10, 20000000, 20000000, 234",
+    "excess energy, 10, 20000000, 40000000, 234",
+    "waived shortfall, 10, 20000000, 19600000, 237",
+    "half delivered, 2, 20000000, 10000000, 45",
+    "quarter delivered, 2, 20000000, 5000000, 106",
     "nothing delivered, 2, 20000000, 0, 167",
     "opposite direction, 2, 20000000, -20000000, 167"
   })
-  void chargesOnlyReversalsAboveTheDeliveredValue(
+  void chargesOnlyReversalsAboveTwiceTheDeliveredEnergy(
       String name, int reversalSeconds, long steadyWatts, int meteredJoules, long expectedPence)
       throws IOException {
     List<Statement> statements =
@@ -179,6 +181,46 @@ class SpanSettlementTest {
             });
 
     assertEquals(0, statements.getFirst().netPence());
+  }
+
+  /**
+   * The export and the import of 100 MJ are worth 389 pence. The fleet delivers only the second's
+   * net energy, which is that of the small instruction, and is charged nearly all of the three
+   * lines.
+   */
+  @ParameterizedTest(name = "joules={0}, price={1}")
+  @CsvSource({"1000, 100000000000, 417", "-1000, -100000000000, 417", "20000, 100000000000, 943"})
+  void paysNoMoreReversalsForASmallInstructionAtAHighPrice(
+      int joules, long price, int expectedPence) throws IOException {
+    assertEquals(expectedPence, computeReversalChargePence(16_000_000, 2_000_000, joules, price));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void noPriceChangesThePaidShareOfReversals(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    int deliveredJoules = random.nextInt(1, 100_000_000 >> seed);
+    int direction = random.nextBoolean() ? 1 : -1;
+    double expectedShare = Math.min(1, 2 * deliveredJoules / 1e8);
+
+    for (int i = 0; i < 5; i++) {
+      long exportPrice = generatePrice(random);
+      long importPrice = generatePrice(random);
+      long netPrice = generatePrice(random);
+      double meanPrice =
+          (1e8 * (double) (direction > 0 ? exportPrice : importPrice)
+                  + deliveredJoules * (double) netPrice)
+              / (1e8 + deliveredJoules);
+      double spread =
+          direction > 0 ? meanPrice - (double) importPrice : (double) exportPrice - meanPrice;
+
+      assertEquals(
+          (1 - expectedShare) * Math.max(0, spread) * 1e8 / 3.6e12,
+          computeReversalChargePence(
+              exportPrice, importPrice, direction * deliveredJoules, netPrice),
+          1.0,
+          "prices=" + List.of(exportPrice, importPrice, netPrice));
+    }
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -317,6 +359,42 @@ class SpanSettlementTest {
             .regions()
             .getFirst()
             .gbBalancing());
+  }
+
+  private static long generatePrice(SplittableRandom random) {
+    return random.nextLong(-Money.MAX_PRICE, Money.MAX_PRICE) >> random.nextInt(14);
+  }
+
+  /** Books 100 MJ, -100 MJ and {@code netJoules} in one second, and meters {@code netJoules}. */
+  private int computeReversalChargePence(
+      long exportPrice, long importPrice, int netJoules, long netPrice) throws IOException {
+    long[] watts = {400_000_000, -400_000_000, 4L * netJoules};
+    long[] prices = {exportPrice, importPrice, netPrice};
+    List<Statement> statements =
+        settleJournals(
+            Ruleset.createDefault(60),
+            journals -> {
+              var rating = new BatteryRating(50_000_000, 50_000_000, 200_000_000, "");
+              int batteryIndex =
+                  journals.enrolBatteries("north", 0, 2, START_MILLIS / 1000, rating);
+              long instructionIndex = 0;
+              for (int i = 0; i < watts.length; i++) {
+                instructionIndex =
+                    journals.appendInstruction(
+                        "block-" + i,
+                        prices[i],
+                        START_MILLIS + 250L * i,
+                        new int[] {0, 250},
+                        List.of(SyntheticJournals.splitLevels(0, watts[i], watts[i])));
+              }
+              var readings = new ReadingBatchBuilder();
+              readings.addReading(batteryIndex, 0, netJoules / 2, instructionIndex);
+              readings.addReading(batteryIndex + 1, 0, netJoules - netJoules / 2, instructionIndex);
+              journals.advanceTime(START_MILLIS + 1000);
+              journals.appendReadings(0, PERIOD, readings.encode());
+            });
+    return Math.toIntExact(
+        statements.getFirst().regions().getFirst().payAsInstructed().nonDeliveryChargePence());
   }
 
   /** Books 500 ms of 20 MW at 160 GBP/MWh and 500 ms of -20 MW at 20 in each second. */

@@ -1,6 +1,7 @@
 package com.rubicell.settlement.algorithm;
 
 import com.rubicell.settlement.ExactSum;
+import com.rubicell.settlement.Rounding;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
 import com.rubicell.settlement.statement.PayAsInstructedResult.Line;
@@ -112,20 +113,22 @@ public final class PayAsInstructedAlgorithm {
     return totalJoules.getValue().longValueExact();
   }
 
-  /** No reading shows a reversal, so reversals are paid only up to the period's delivered value. */
+  /**
+   * No reading shows a reversal, so each delivered joule of the period has two reversed joules
+   * paid. The paid share must not depend on any price.
+   */
   private BigInteger computeReversalCharge() {
     BigInteger totalValue = BigInteger.ZERO;
-    BigInteger reversalPrice = BigInteger.ZERO;
+    BigInteger reversedJoules = BigInteger.ZERO;
     for (InstructedSecond second : instructedSeconds) {
-      BigInteger value = second.computeReversalValue();
-      if (value.signum() > 0) {
-        totalValue = totalValue.add(value);
-        reversalPrice = reversalPrice.max(second.getMaxAbsolutePrice());
-      }
+      totalValue = totalValue.add(second.computeReversalValue());
+      reversedJoules = reversedJoules.add(second.getReversedJoules());
     }
-    return totalValue
-        .subtract(deliveredInstructedJoules.multiply(reversalPrice))
-        .max(BigInteger.ZERO);
+    BigInteger unpaidJoules =
+        reversedJoules.subtract(deliveredInstructedJoules.multiply(BigInteger.TWO));
+    return unpaidJoules.signum() > 0
+        ? Rounding.divideUnbounded(totalValue.multiply(unpaidJoules), reversedJoules)
+        : BigInteger.ZERO;
   }
 
   /** Assesses the seconds of one window whose instructed total has the sign {@code direction}. */

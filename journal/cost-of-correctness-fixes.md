@@ -23,3 +23,11 @@ On both commits, the highest charge is in the run that lost most CPU time to oth
 | Server cores | 7.9, 7.7, 7.3 | 7.8, 8.4, 8.8 |
 | Non-delivery charge, % | 12.2, 7.7, 5.0 | 4.0, 3.6, 15.4 |
 | Stolen cores | 0.59, 0.37, 0.02 | 0.08, 0.22, 0.95 |
+
+A fourth has the final rule of `pay-as-instructed/3`. No run had a violation or a refusal. Its acknowledgement times were not kept.
+
+| Measure | `da58602` | `744ed82` |
+|---|---|---|
+| Delivery p99, ms | 508, 263, 282 | 383, 462, 305 |
+| Server cores | 8.1, 7.3, 7.7 | 7.9, 8.2, 7.6 |
+| Non-delivery charge, % | 5.8, 4.5, 5.1 | 4.8, 5.0, 5.3 |

@@ -92,6 +92,8 @@ public final class ClusterRestorer {
     try (var locks = new NodeLocks()) {
       locks.acquireLocks(cluster, /* createsFiles= */ false);
       return rebuildJournals(_ -> List.of());
+    } finally {
+      history.closeFiles();
     }
   }
 
@@ -106,6 +108,8 @@ public final class ClusterRestorer {
         stagingArea.installDirectories();
         return report;
       }
+    } finally {
+      history.closeFiles();
     }
   }
 

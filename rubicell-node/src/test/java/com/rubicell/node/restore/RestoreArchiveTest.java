@@ -27,6 +27,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -72,6 +73,40 @@ class RestoreArchiveTest extends RestoreFixture {
     assertFailure(
         "cannot read " + path,
         () -> openRestorer(new FailingArchive(path, Integer.MAX_VALUE), true).checkRestore());
+  }
+
+  @Test
+  void closesADownloadThatItReadOnlyInPart() throws IOException {
+    Path store = cluster.getDataDirectory(NodeId.parse("settler-0"));
+    publishSeals(getArchive().rootDirectory());
+    publishSeals(store);
+    for (String path : listRequiredPaths()) {
+      byte[] content = Files.readAllBytes(store.resolve(path));
+      if (path.endsWith(".payloads")) {
+        content[0] ^= 1;
+        Files.write(store.resolve(path), content);
+      }
+    }
+    var openPaths = new ArrayList<String>();
+    FileSource archive =
+        path ->
+            getArchive()
+                .openFile(path)
+                .map(
+                    input -> {
+                      openPaths.add(path);
+                      return new FilterInputStream(input) {
+                        @Override
+                        public void close() throws IOException {
+                          openPaths.remove(path);
+                          super.close();
+                        }
+                      };
+                    });
+
+    assertEquals(2, openRestorer(archive, true).checkRestore().lastSeal());
+
+    assertEquals(List.of(), openPaths);
   }
 
   @Test

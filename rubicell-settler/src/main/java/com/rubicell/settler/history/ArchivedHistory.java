@@ -40,6 +40,10 @@ public final class ArchivedHistory {
 
   private final List<FileSource> stores;
   private final TrustFile trustFile;
+
+  /** Also keeps open downloads reachable: the S3 client reuses a collected one's connection. */
+  private final List<Runnable> fileClosers = new ArrayList<>();
+
   private final long lastManifestNumber;
   private final long lastStoredSealNumber;
   private final Optional<StoredSeal> lastSignedSeal;
@@ -80,8 +84,9 @@ public final class ArchivedHistory {
   public List<EntrySource> openSources(int journalId) {
     var sources = new ArrayList<EntrySource>();
     for (FileSource store : stores) {
-      sources.add(
-          new EntrySource(store.toString(), true, new SealedRanges(store, journalId)::readEntry));
+      var ranges = new SealedRanges(store, journalId);
+      fileClosers.add(() -> ranges.range.closeFiles());
+      sources.add(new EntrySource(store.toString(), true, ranges::readEntry));
       if (journalId == JournalIds.DISPATCH) {
         Stream.concat(
                 lastSignedSeal
@@ -100,9 +105,16 @@ public final class ArchivedHistory {
               store,
               SpoolPaths.getHeadersPath(journalId),
               period -> SpoolPaths.getPayloadsPath(journalId, period));
+      fileClosers.add(spool::closeFiles);
       sources.add(new EntrySource(store.toString(), true, spool::readEntry));
     }
     return sources;
+  }
+
+  /** Closes the files that the sources have read only in part. */
+  public void closeFiles() {
+    fileClosers.forEach(Runnable::run);
+    fileClosers.clear();
   }
 
   /**

@@ -4,7 +4,7 @@
 
 **Symptom.** `restore --dry-run` logged leaked connections, took journal bytes for an HTTP status line, and exited 1.
 
-**Cause.** A reader that needed only part of a file left its download open. By the log, the HTTP client reused that connection once the reader was garbage collected.
+**Cause.** A reader that needed only part of a file, such as the entry of a receipt, left its download open. By the log, the HTTP client reused that connection once the reader was garbage collected.
 
 **Fix.** `ArchivedHistory` keeps its readers, and the restore closes their files at its end.
 

@@ -3,6 +3,7 @@ package com.rubicell.node.restore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.VerificationKey;
@@ -14,6 +15,7 @@ import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.storage.Replicas;
+import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.FileSource;
@@ -77,16 +79,8 @@ class RestoreArchiveTest extends RestoreFixture {
 
   @Test
   void closesADownloadThatItReadOnlyInPart() throws IOException {
-    Path store = cluster.getDataDirectory(NodeId.parse("settler-0"));
     publishSeals(getArchive().rootDirectory());
-    publishSeals(store);
-    for (String path : listRequiredPaths()) {
-      byte[] content = Files.readAllBytes(store.resolve(path));
-      if (path.endsWith(".payloads")) {
-        content[0] ^= 1;
-        Files.write(store.resolve(path), content);
-      }
-    }
+    var receipt = new Receipt(settings.clusterId(), "first", 1, Digest.ZERO, Digest.ZERO, "");
     var openPaths = new ArrayList<String>();
     FileSource archive =
         path ->
@@ -104,7 +98,11 @@ class RestoreArchiveTest extends RestoreFixture {
                       };
                     });
 
-    assertEquals(2, openRestorer(archive, true).checkRestore().lastSeal());
+    assertEquals(
+        2,
+        new ClusterRestorer(cluster, settings.epoch() + 1, archive, List.of(receipt), true)
+            .checkRestore()
+            .lastSeal());
 
     assertEquals(List.of(), openPaths);
   }

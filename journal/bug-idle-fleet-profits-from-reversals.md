@@ -11,7 +11,7 @@ as far as the period's sum of that [exceeds the value of the energy delivered](b
 Refusing such instructions was rejected: a grid operator must be able to reverse at once.
 
 **Cost.** A fleet that follows such reversals and little else is not paid in full either, because its meter cannot show them. An existing cluster
-keeps `/2` until its administrator publishes `/3`, since auditors pin the ruleset. Earlier verifiers refuse `/3`.
+kept `/2` until its administrator published `/3`; it is [now upgraded](bug-upgraded-cluster-pays-reversals.md). Earlier verifiers refuse `/3`.
 
 **Test.** `SpanSettlementTest.paysAnIdleFleetNothingForReversalsWithinASecond` and `anIdleFleetNeverProfits`; `PythonVerifierTest`
 compares the verifiers.

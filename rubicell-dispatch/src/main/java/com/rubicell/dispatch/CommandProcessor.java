@@ -136,6 +136,12 @@ final class CommandProcessor {
           .findDueInclusion(timeMillis)
           .ifPresent(entry -> appendEntry(entry, timeMillis, _ -> {}));
     }
+    if (!isBusy && log.isOpen()) {
+      long timeMillis = log.getTimeMillis();
+      rulesets
+          .findDueUpgrade(timeMillis)
+          .ifPresent(entry -> pauseUntilApplied(market.appendEntry(entry, timeMillis), () -> {}));
+    }
     if (!isBusy && state.getImports().isFullyStaged() && log.isOpen() && !postponeImportStep()) {
       continueImport();
     }

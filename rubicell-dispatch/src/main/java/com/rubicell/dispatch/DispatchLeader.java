@@ -94,7 +94,8 @@ final class DispatchLeader {
             state,
             settings,
             market,
-            new RulesetPlanner(state, market, instructions::getAppendedSchedule));
+            new RulesetPlanner(
+                state, market, instructions::getAppendedSchedule, firstAlgorithmVersion));
     queries = new QueryProcessor(log, state, delivery, seals, transfers);
     resplits =
         new ResplitPlanner(

@@ -117,7 +117,8 @@ public final class DispatchReplica implements StateMachine {
   }
 
   /**
-   * As above, but a journal that this replica starts is settled by {@code firstAlgorithmVersion}.
+   * As above, but a journal that this replica starts is settled by {@code firstAlgorithmVersion},
+   * and no ruleset is upgraded beyond that version.
    */
   public DispatchReplica(
       Environment environment,

@@ -14,9 +14,11 @@ import com.rubicell.settlement.RulesetTimeline;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides from which period a ruleset can apply, and what must be journaled before it. */
@@ -24,12 +26,20 @@ final class RulesetPlanner {
   /** Reading this many batteries takes the node thread about as long as one step of an import. */
   private static final int BATTERIES_PER_RESTATEMENT = 10_000;
 
+  private static final String UPGRADE_CALLER = "node:dispatch";
+
   private final DispatchState state;
   private final MarketLeader market;
   private final Supplier<Schedule> scheduleSupplier;
+  private final int defaultAlgorithmVersion;
 
   /** {@code scheduleSupplier} includes the instructions that are not yet applied. */
-  RulesetPlanner(DispatchState state, MarketLeader market, Supplier<Schedule> scheduleSupplier) {
+  RulesetPlanner(
+      DispatchState state,
+      MarketLeader market,
+      Supplier<Schedule> scheduleSupplier,
+      int defaultAlgorithmVersion) {
+    this.defaultAlgorithmVersion = defaultAlgorithmVersion;
     this.state = state;
     this.market = market;
     this.scheduleSupplier = scheduleSupplier;
@@ -63,6 +73,68 @@ final class RulesetPlanner {
   }
 
   /**
+   * Returns the {@code pay-as-instructed/3} ruleset that must succeed version 2, which pays an idle
+   * fleet for reversals. It has the same parameters, and starts after every accepted instruction.
+   */
+  Optional<RulesetEntry> findDueUpgrade(long timeMillis) {
+    List<RulesetEntry> entries = state.getMarket().getRulesets();
+    long period = state.getPeriod(timeMillis);
+    return findUpgrade(state.getMarket().getTimeline(), entries, period)
+        .map(
+            ruleset ->
+                resolveEffectivePeriod(
+                    new RulesetEntry(UPGRADE_CALLER, period + 1, ruleset.toCanonicalJson()),
+                    timeMillis));
+  }
+
+  /**
+   * An administrator's choice stands: a pending ruleset postpones the upgrade, and a journal that
+   * has had version 3 gets none. Version 1 gets none because it dispatches bookings differently.
+   */
+  private Optional<Ruleset> findUpgrade(
+      RulesetTimeline timeline, List<RulesetEntry> entries, long period) {
+    if (defaultAlgorithmVersion < 3
+        || !(timeline.findRuleset(period).orElse(null) instanceof Ruleset.PayAsInstructed ruleset)
+        || ruleset.algorithmVersion() != 2
+        || ruleset.toleranceBp() == Ruleset.PayAsInstructed.FULL_TOLERANCE_BP
+        || entries.stream()
+            .anyMatch(entry -> entry.effectivePeriod() > period || isThirdVersion(entry))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Ruleset.PayAsInstructed(
+            3,
+            ruleset.assessmentWindowS(),
+            ruleset.toleranceBp(),
+            ruleset.nonDeliveryPrice(),
+            ruleset.attributionGraceS()));
+  }
+
+  private static boolean isThirdVersion(RulesetEntry entry) {
+    return Ruleset.parseCanonical(entry.canonicalJson()).algorithmVersion() >= 3;
+  }
+
+  /** A withdrawn entry is forgotten, so the leader would journal the upgrade again at once. */
+  private void checkWithdrawal(RulesetWithdrawal withdrawal, long timeMillis) {
+    Map<Boolean, List<RulesetEntry>> entriesByWithdrawal =
+        state.getMarket().getRulesets().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    entry -> entry.effectivePeriod() == withdrawal.effectivePeriod()));
+    if (entriesByWithdrawal.getOrDefault(true, List.of()).stream()
+            .anyMatch(RulesetPlanner::isThirdVersion)
+        && findUpgrade(
+                previewChange(withdrawal),
+                entriesByWithdrawal.getOrDefault(false, List.of()),
+                state.getPeriod(timeMillis))
+            .isPresent()) {
+      throw new IllegalArgumentException(
+          "the ruleset that ends pay-as-instructed/2 can be replaced, but not withdrawn; publish another one from "
+              + Instant.ofEpochMilli(state.getPeriodStartMillis(withdrawal.effectivePeriod())));
+    }
+  }
+
+  /**
    * Throws an {@link IllegalArgumentException} if a ruleset or withdrawal returns to version 1,
    * would settle an accepted instruction with another algorithm or a booking with other parameters,
    * would pay an idle fleet, or would stop the dispatch of a region that has no prices.
@@ -73,6 +145,9 @@ final class RulesetPlanner {
             instanceof Ruleset.PayAsInstructed ruleset) {
       Fields.requireRange(
           "tolerance_bp", ruleset.toleranceBp(), 0, Ruleset.PayAsInstructed.FULL_TOLERANCE_BP - 1);
+    }
+    if (change instanceof RulesetWithdrawal withdrawal) {
+      checkWithdrawal(withdrawal, timeMillis);
     }
     OptionalLong lastFixedPeriod = findLastFixedPeriod(change, timeMillis);
     if (lastFixedPeriod.isPresent()) {

@@ -31,6 +31,7 @@ import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.settlement.Ruleset;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
@@ -72,6 +73,10 @@ public final class DispatchFixture implements BatterySink {
   final Simulation simulation;
   final DispatchClient client;
   int confirmationDelayMillis = 1;
+
+  /** Applies to the replicas that start from now on. */
+  int firstAlgorithmVersion;
+
   private final Map<NodeId, Replica> replicas = new TreeMap<>();
   private SimulatedEnvironment gatewayEnvironment;
   private GatewayDelivery gateway;
@@ -88,11 +93,26 @@ public final class DispatchFixture implements BatterySink {
       BatteryState state, BatterySession session, Cancellable statusTask) {}
 
   DispatchFixture(long seed) {
-    this(new Simulation(seed), (nodeId, disk) -> JournalReplica.format(disk, SETTINGS, nodeId));
+    this(seed, Ruleset.LATEST_ALGORITHM_VERSION);
+  }
+
+  private DispatchFixture(long seed, int firstAlgorithmVersion) {
+    this(
+        new Simulation(seed),
+        (nodeId, disk) -> JournalReplica.format(disk, SETTINGS, nodeId),
+        firstAlgorithmVersion);
   }
 
   DispatchFixture(Simulation simulation, BiConsumer<NodeId, SimulatedDisk> diskInitializer) {
+    this(simulation, diskInitializer, Ruleset.LATEST_ALGORITHM_VERSION);
+  }
+
+  private DispatchFixture(
+      Simulation simulation,
+      BiConsumer<NodeId, SimulatedDisk> diskInitializer,
+      int firstAlgorithmVersion) {
     this.simulation = simulation;
+    this.firstAlgorithmVersion = firstAlgorithmVersion;
     for (NodeId nodeId : SETTINGS.getDispatchReplicas()) {
       var disk = new SimulatedDisk(simulation);
       diskInitializer.accept(nodeId, disk);
@@ -119,7 +139,11 @@ public final class DispatchFixture implements BatterySink {
    * Creates a fixture with the half-charged batteries north-0 to north-9 and south-0 to south-9.
    */
   static DispatchFixture createWithFleet(long seed) {
-    var fixture = new DispatchFixture(seed);
+    return createWithFleet(seed, Ruleset.LATEST_ALGORITHM_VERSION);
+  }
+
+  static DispatchFixture createWithFleet(long seed, int firstAlgorithmVersion) {
+    var fixture = new DispatchFixture(seed, firstAlgorithmVersion);
     List<FleetImportPart.Row> rows =
         Stream.concat(createRows("north", 10).stream(), createRows("south", 10).stream()).toList();
     assertInstanceOf(DispatchReply.Imported.class, fixture.importRows(rows, false));
@@ -148,7 +172,7 @@ public final class DispatchFixture implements BatterySink {
     var journal =
         new JournalReplica(
             environment, SETTINGS, ReplicaOptions.createSmall(SETTINGS, JournalIds.DISPATCH), disk);
-    var stateMachine = new DispatchReplica(environment, SETTINGS, journal);
+    var stateMachine = new DispatchReplica(environment, SETTINGS, journal, firstAlgorithmVersion);
     journal.start(stateMachine);
     replicas.put(nodeId, new Replica(environment, journal, stateMachine, disk));
   }

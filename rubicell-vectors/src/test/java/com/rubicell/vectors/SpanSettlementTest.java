@@ -109,12 +109,12 @@ class SpanSettlementTest {
   void paysAnIdleFleetNothingForReversalsWithinASecond() throws IOException {
     Consumer<SyntheticJournals> writer = journals -> appendReversals(journals, 10);
 
-    long secondVersionPence =
-        settleJournals(Ruleset.createDefault(2, 60), writer).getFirst().netPence();
-    assertEquals(389, secondVersionPence);
+    assertEquals(389, settleJournals(Ruleset.createDefault(2, 60), writer).getFirst().netPence());
+    long firstVersionPence =
+        settleJournals(Ruleset.createDefault(1, 60), writer).getFirst().netPence();
     KnownIssue.expectFailure(
-        "a cluster that stays on pay-as-instructed/2 pays an idle fleet",
-        () -> assertEquals(0, secondVersionPence));
+        "a cluster that stays on pay-as-instructed/1 pays an idle fleet",
+        () -> assertEquals(0, firstVersionPence));
     assertEquals(0, settleJournals(Ruleset.createDefault(60), writer).getFirst().netPence());
   }
 

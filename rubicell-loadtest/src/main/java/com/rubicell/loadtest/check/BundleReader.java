@@ -22,6 +22,7 @@ import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.model.dispatch.TrimmedResplit;
+import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement;
@@ -30,6 +31,8 @@ import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.trust.TrustInputs;
 import com.rubicell.verifier.trust.TrustVerifier;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,15 +50,20 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Verifies bundles and extracts the dispatch journal from them. Bundles must be read in ascending
- * order of period, and no battery may have moved between regions.
+ * Verifies bundles and extracts the journals from them. Bundles must be read in ascending order of
+ * period, and no battery may have moved between regions.
  */
 public final class BundleReader {
   private record ColumnKey(long entryIndex, int regionIndex) {}
 
+  private record PeriodRange(long period, int periodSeconds, JournalRange range) {}
+
   private final List<FleetRow> fleet;
   private final BundleVerifier verifier;
   private final Set<JournalRange> knownRanges = new HashSet<>();
+  private final Map<PeriodRange, Path> bundlesByReadingRange = new HashMap<>();
+  private final Map<String, Integer> rowsByBatteryId = new HashMap<>();
+  private final IntList rowsByBatteryIndex = new IntArrayList();
   private final List<String> regionIds = new ArrayList<>();
   private final Map<Integer, Integer> regionSizes = new HashMap<>();
   private final Map<String, Integer> offsetsByBatteryId = new HashMap<>();
@@ -67,6 +75,7 @@ public final class BundleReader {
 
   public BundleReader(List<FleetRow> fleet, Path trustFile, Path receiptsFile) {
     this.fleet = fleet;
+    fleet.forEach(row -> rowsByBatteryId.put(row.batteryId(), rowsByBatteryId.size()));
     verifier =
         new BundleVerifier(
             new TrustVerifier(
@@ -95,6 +104,12 @@ public final class BundleReader {
         }
       }
       verifier.verifyBundle(bundle);
+      for (JournalRange range : statement.ranges()) {
+        if (range.journal() != JournalIds.DISPATCH) {
+          bundlesByReadingRange.putIfAbsent(
+              new PeriodRange(statement.period(), statement.periodSeconds(), range), bundle);
+        }
+      }
       if (isLast) {
         verifier.finish();
       }
@@ -113,12 +128,22 @@ public final class BundleReader {
   }
 
   public PublishedJournal getJournal() {
+    // A reading may precede the range that enrols its battery, so readings are decoded last.
+    Map<Long, ReadingSeconds> readingSecondsByPeriod = new HashMap<>();
+    bundlesByReadingRange.forEach(
+        (range, bundle) ->
+            readReadings(
+                new SealedFileReader(bundle::resolve),
+                range,
+                readingSecondsByPeriod.computeIfAbsent(
+                    range.period(), _ -> new ReadingSeconds(fleet.size()))));
     return new PublishedJournal(
         decisions,
         List.copyOf(columns.values()),
         fleet.stream()
             .mapToInt(row -> offsetsByBatteryId.getOrDefault(row.batteryId(), Integer.MAX_VALUE))
-            .toArray());
+            .toArray(),
+        readingSecondsByPeriod);
   }
 
   /** Returns the size of all metering entries in the ranges read so far, with their headers. */
@@ -154,12 +179,34 @@ public final class BundleReader {
                             .ifPresent(entry -> addEntry(header, entry))));
   }
 
+  private void readReadings(
+      SealedFileReader reader, PeriodRange periodRange, ReadingSeconds seconds) {
+    JournalRange range = periodRange.range();
+    ReadingBatch batch = new ReadingBatch();
+    for (var chunk :
+        reader.splitPayloads(
+            range, reader.readHeaders(range), periodRange.period(), Long.MAX_VALUE)) {
+      reader.readPayloads(
+          chunk,
+          (header, buffer) -> {
+            batch.decode(buffer, 0, header.payloadLength(), periodRange.periodSeconds());
+            for (int offset = 0; offset < batch.getReadingCount(); offset++) {
+              int row = rowsByBatteryIndex.getInt(batch.getBatteryIndexes()[offset]);
+              if (row >= 0) {
+                seconds.addReading(row, batch.getSecondOffsets()[offset]);
+              }
+            }
+          });
+    }
+  }
+
   private void addEntry(EntryHeader header, DispatchEntry entry) {
     long index = header.index();
     switch (entry) {
       case Enrolment enrolment -> {
         regionIds.addAll(enrolment.newRegionIds());
         for (Enrolment.Battery battery : enrolment.batteries()) {
+          rowsByBatteryIndex.add((int) rowsByBatteryId.getOrDefault(battery.batteryId(), -1));
           slowLinks.addBattery(battery.regionIndex(), battery.rating().maxDischargeWatts());
           offsetsByBatteryId.put(
               battery.batteryId(), regionSizes.merge(battery.regionIndex(), 1, Integer::sum) - 1);

@@ -117,7 +117,7 @@ public final class HistoryChecker {
         .put(
             "acknowledged",
             countAcknowledgedReadings().values().stream().mapToLong(Long::longValue).sum())
-        .put("counted", readingCheck.checkStatements(checkRevisions(statements)));
+        .put("counted", readingCheck.checkStatements(checkRevisions(statements), journal));
     report
         .putObject("statements")
         .put("published", statements.size())

@@ -9,11 +9,13 @@ import java.util.Arrays;
 final class PeriodTotals {
   final int[] acknowledgedCounts;
   final long[] acknowledgedJoules;
+  final ReadingSeconds acknowledgedSeconds;
   final int[] outstandingCounts;
 
   PeriodTotals(int batteryCount) {
     acknowledgedCounts = new int[batteryCount];
     acknowledgedJoules = new long[batteryCount];
+    acknowledgedSeconds = new ReadingSeconds(batteryCount);
     outstandingCounts = new int[batteryCount];
   }
 

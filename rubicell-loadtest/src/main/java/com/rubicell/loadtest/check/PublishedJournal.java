@@ -2,14 +2,19 @@ package com.rubicell.loadtest.check;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /**
- * The dispatch journal as an auditor receives it in bundles.
+ * The journals as an auditor receives them in bundles.
  *
  * @param offsetsByRow each fleet row's offset within the columns of its region
+ * @param readingSecondsByPeriod the readings in the metering journals
  */
 public record PublishedJournal(
-    List<Decision> decisions, List<SetpointColumn> columns, int[] offsetsByRow) {
+    List<Decision> decisions,
+    List<SetpointColumn> columns,
+    int[] offsetsByRow,
+    Map<Long, ReadingSeconds> readingSecondsByPeriod) {
 
   /** An entry that accepts or finally refuses an instruction. */
   public record Decision(String instructionId, long index, String entryHash, boolean isAccepted) {}

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -97,7 +98,7 @@ final class ReadingCheck {
   }
 
   /** Checks the latest revision of every period, and returns the number of readings they count. */
-  long checkStatements(Collection<PublishedStatement> latestRevisions) {
+  long checkStatements(Collection<PublishedStatement> latestRevisions, PublishedJournal journal) {
     Map<Long, Long> unsettledCounts = countAcknowledgedByPeriod();
     latestRevisions.forEach(statement -> unsettledCounts.remove(statement.period()));
     unsettledCounts.forEach(
@@ -105,10 +106,12 @@ final class ReadingCheck {
             violations.add(
                 Kind.P3_READING_LOST,
                 "period " + period + " has " + count + " acknowledged readings and no statement"));
-    return latestRevisions.parallelStream().mapToLong(this::checkStatement).sum();
+    return latestRevisions.parallelStream()
+        .mapToLong(statement -> checkStatement(statement, journal))
+        .sum();
   }
 
-  private long checkStatement(PublishedStatement statement) {
+  private long checkStatement(PublishedStatement statement, PublishedJournal journal) {
     int[] counts = new int[fleet.size()];
     long[] joules = new long[fleet.size()];
     long totalCount = 0;
@@ -126,7 +129,22 @@ final class ReadingCheck {
     }
     PeriodTotals expected =
         totalsByPeriod.getOrDefault(statement.period(), new PeriodTotals(fleet.size()));
+    ReadingSeconds journaled =
+        journal
+            .readingSecondsByPeriod()
+            .getOrDefault(statement.period(), new ReadingSeconds(fleet.size()));
     for (int row = 0; row < counts.length; row++) {
+      BitSet missingOffsets = expected.acknowledgedSeconds.findMissingOffsets(row, journaled);
+      if (!missingOffsets.isEmpty()) {
+        violations.add(
+            Kind.P3_READING_LOST,
+            "the journal of "
+                + statement.getLabel()
+                + " lacks the acknowledged second offsets "
+                + missingOffsets
+                + " of "
+                + fleet.get(row).batteryId());
+      }
       int surplusCount = counts[row] - expected.acknowledgedCounts[row];
       if (surplusCount < 0
           || surplusCount > expected.outstandingCounts[row]
@@ -202,6 +220,7 @@ final class ReadingCheck {
       latestNanos = timeNanos;
       totals.outstandingCounts[row]--;
       totals.acknowledgedCounts[row]++;
+      totals.acknowledgedSeconds.addReading(row, (int) (second % periodSeconds));
       totals.acknowledgedJoules[row] += energyJoules;
       long createdNanos = second * NANOS_PER_SECOND + creationDelayNanos[row];
       if (createdNanos >= Math.max(startNanos, connectedNanos[row])) {

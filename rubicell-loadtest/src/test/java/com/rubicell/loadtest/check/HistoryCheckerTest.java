@@ -273,6 +273,10 @@ final class HistoryCheckerTest {
         new Defect(
             "reading not counted", Kind.P3_READING_LOST, run -> run.latestTotals = "b,1,100"),
         new Defect(
+            "reading replaced by another of equal energy",
+            Kind.P3_READING_LOST,
+            run -> run.journaledSecondOffsets = List.of(0, 2)),
+        new Defect(
             "period without a statement",
             Kind.P3_READING_LOST,
             run -> run.addReading(2_900, 90, 1)),
@@ -389,6 +393,7 @@ final class HistoryCheckerTest {
     private final Map<Long, Span> spansByIndex = new TreeMap<>();
     private int maxDischargeWatts = 500;
     private String latestTotals = "b,2,300";
+    private List<Integer> journaledSecondOffsets = List.of(0, 1);
     private String observedDigest = "digest-0";
     private String previousDigest = "digest-0";
     private String correctionRuleset = "ruleset";
@@ -560,9 +565,11 @@ final class HistoryCheckerTest {
                       "b", "north", 1_000, maxDischargeWatts, 1_000, 500, 10, Optional.empty())),
               records.stream().map(InstructionRecord::instruction).toList(),
               List.of());
+      var journaledSeconds = new ReadingSeconds(1);
+      journaledSecondOffsets.forEach(offset -> journaledSeconds.addReading(0, offset));
       return new HistoryChecker(workload, directory, new CheckOptions(SETTINGS, true, 0))
           .checkRun(
-              new PublishedJournal(decisions, columns, new int[1]),
+              new PublishedJournal(decisions, columns, new int[1], Map.of(2L, journaledSeconds)),
               List.of(
                   new PublishedStatement(
                       2, 0, "digest-0", "", "ruleset", totalsFile, Optional.empty()),

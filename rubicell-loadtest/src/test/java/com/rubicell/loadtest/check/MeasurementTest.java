@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -276,7 +277,7 @@ final class MeasurementTest {
   }
 
   private PublishedJournal createJournal() {
-    return new PublishedJournal(List.of(), columns, new int[1]);
+    return new PublishedJournal(List.of(), columns, new int[1], Map.of());
   }
 
   private Workload createWorkload(int batteryCount) {

@@ -23,11 +23,11 @@ Another model then compared each item with the present documents and known issue
 | Readings outside an enrolment or rating earn nothing, and a second value is ignored | Kept | A later enrolment, rating or resend must not change money. |
 | Readings over 854 days old or 15 hours early are refused; old periods are revised daily; the client's queue is in memory | Kept by choice | They bound storage and work, and lose no acknowledged reading. |
 | Revision 0 may lack readings, and needs two settlers | Kept | A stopped shard must not stop settlement, and a correction counts them. Most clocks being ahead looks like an outage. |
-| The benchmark compares readings by battery and period | **Removable, not removed** | It limits a checker. The simulation checks each reading. |
+| The benchmark compares readings by battery and period | Removed | It also looks up each acknowledged second in the bundles (`HistoryCheckerTest`). |
 | A bundle proves no omission, meter or price | Kept | That needs evidence from outside the journal. |
 | The verifiers disagreed on large partial sums | [Fixed](bug-verifiers-disagree-on-partial-sums.md) | |
 | An old verifier refuses a new algorithm, and a lost archive file fails its exports | Kept | Neither can be recomputed. |
-| SLSA Build Level 1, without a pinned JDK | Kept; the pin is **removable, not removed** | Level 2 needs a hosted builder. The provenance records the JDK's digest. |
+| SLSA Build Level 1, without a pinned JDK | The level is kept, and the JDK is pinned | Level 2 needs a hosted builder. |
 | Links and inverters are simulated, in few runs | Kept | The project has no real fleet. |
 
 ## Contradictions

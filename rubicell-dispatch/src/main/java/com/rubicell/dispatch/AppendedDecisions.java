@@ -19,6 +19,7 @@ final class AppendedDecisions {
   private final Schedule schedule;
   private final Map<String, Long> unappliedIndexById = new TreeMap<>();
   private final Map<Long, Unapplied> unappliedByIndex = new TreeMap<>();
+  private long futureCeaseMillis;
 
   private record Unapplied(String instructionId, int[] regionIndexes) {}
 
@@ -27,16 +28,29 @@ final class AppendedDecisions {
     this.log = log;
     this.state = state;
     schedule = state.getSchedule().copyWithoutAssignments();
+    futureCeaseMillis = log.getTimeMillis();
   }
 
   Schedule getSchedule() {
     return schedule;
   }
 
+  /**
+   * Returns a journal time since which no cease was accepted whose issue time was beyond the limit
+   * of journal time.
+   */
+  long getFutureCeaseMillis() {
+    return futureCeaseMillis;
+  }
+
   /** Appends the entry that decides an id, and returns its index. */
   long appendDecision(String instructionId, DispatchEntry entry, long timeMillis) {
     long index = log.appendEntry(entry, timeMillis);
     schedule.applyEntry(index, timeMillis, entry);
+    if (entry.findInstruction().map(Instruction::issuedAtMillis).orElse(0L)
+        > timeMillis + InstructionProcessor.MAX_CLOCK_LEAD_MILLIS) {
+      futureCeaseMillis = timeMillis;
+    }
     unappliedIndexById.put(instructionId, index);
     unappliedByIndex.put(
         index,

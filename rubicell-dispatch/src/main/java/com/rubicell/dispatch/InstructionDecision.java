@@ -45,6 +45,11 @@ final class InstructionDecision {
   /** Bounds the answer to a fleet-wide cease, which names every span, and the carried state. */
   static final int MAX_SPAN_COUNT = 65_536;
 
+  /**
+   * A clock that stays further ahead would otherwise block a cease's regions for its whole lead.
+   */
+  private static final long MAX_ORDERING_LEAD_MILLIS = 60_000;
+
   private final Context context;
   private final DispatchState state;
   private final Fleet fleet;
@@ -136,7 +141,10 @@ final class InstructionDecision {
         schedule
             .getIssueOrder()
             .findOutOfOrderRegions(
-                submission, regionIndexes, timeMillis, id -> context.appended().findIndex(id) > 0);
+                submission,
+                regionIndexes,
+                this::isOrderedBy,
+                id -> context.appended().findIndex(id) > 0);
     if (lateIndexes.length == 0) {
       return decideSpan(request, regionIndexes, lateIndexes);
     }
@@ -149,6 +157,20 @@ final class InstructionDecision {
             .filter(index -> Arrays.binarySearch(lateIndexes, index) < 0)
             .toArray(),
         lateIndexes);
+  }
+
+  /**
+   * Returns whether an accepted instruction of {@code laterIssueMillis} makes this one out of
+   * order. A cease that a clock ahead of journal time admitted orders what was issued before its
+   * entry. It orders the rest only while such a clock may still be right.
+   */
+  private boolean isOrderedBy(long laterIssueMillis) {
+    long earliestClockMillis = laterIssueMillis - InstructionProcessor.MAX_CLOCK_LEAD_MILLIS;
+    return earliestClockMillis <= timeMillis
+        || submission.instruction().issuedAtMillis() <= context.appended().getFutureCeaseMillis()
+        || (laterIssueMillis <= timeMillis + MAX_ORDERING_LEAD_MILLIS
+            && Arrays.stream(context.log().listAlternativeTimesMillis())
+                .anyMatch(clockMillis -> earliestClockMillis <= clockMillis));
   }
 
   private DispatchEntry decideSpan(

@@ -1,17 +1,16 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's clock agrees with wall clocks that journal time does not follow. */
@@ -65,14 +64,29 @@ class WrongJournalTimeTest {
     fixture.requireAccepted(createCease(55_000, "north"));
     stepAllClocks(0);
 
-    DispatchReply reply = fixture.submitRequest(fixture.createRequest("next", 10_000, "north"));
+    fixture.requireAccepted(fixture.createRequest("next", 10_000, "north"));
+  }
 
-    KnownIssue.expectFailure(
-        "a cease that a fast clock admitted blocks its regions for up to 60 s",
-        () ->
-            assertFalse(
-                reply instanceof DispatchReply.Refused refused
-                    && refused.reason() == RefusalReason.OUT_OF_ORDER));
+  @Test
+  void ceaseThatIsSecondsAheadOrdersInstructionsWhileAClockAgreesWithIt() {
+    stepAllClocks(30_000);
+    fixture.requireAccepted(createCease(30_000, "north"));
+    fixture.runForMillis(10_000);
+    assertRefused(RefusalReason.OUT_OF_ORDER, fixture.createRequest("delayed", 10_000, "north"));
+  }
+
+  @ParameterizedTest(name = "offsetMillis={0}, changesLeader={1}")
+  @CsvSource({"55000,false", "55000,true", "3600000,false", "3600000,true"})
+  void instructionFromBeforeACeaseThatIsAheadDoesNotRunAfterIt(
+      long offsetMillis, boolean changesLeader) {
+    stepAllClocks(offsetMillis);
+    InstructionRequest delayed = fixture.createRequest("delayed", 10_000, "north");
+    fixture.requireAccepted(createCease(offsetMillis, "north"));
+    stepAllClocks(0);
+    if (changesLeader) {
+      fixture.restartReplica(fixture.awaitLeader());
+    }
+    assertRefused(RefusalReason.OUT_OF_ORDER, delayed);
   }
 
   private void stepAllClocks(long offsetMillis) {

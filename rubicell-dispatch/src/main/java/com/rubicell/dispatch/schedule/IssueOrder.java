@@ -17,17 +17,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Decides whether an instruction arrives after one that its operator issued later. */
 public final class IssueOrder {
-  /**
-   * A cease can be accepted by a clock that is ahead of journal time. Beyond this lead it orders no
-   * other instruction, because a wrong clock would otherwise block its regions for the whole lead.
-   */
-  private static final long MAX_ORDERING_LEAD_MILLIS = 60_000;
-
   private final LongArrayList latestIssueMillisByRegion;
 
   /** In journal order. One is dropped once any instruction of its issue time would be expired. */
@@ -72,16 +67,23 @@ public final class IssueOrder {
     return overtakes != null && overtakes.getLast().issuedAtMillis() == issuedAtMillis;
   }
 
-  /** Returns those of {@code regionIndexes} in which the submission is out of order. */
+  /**
+   * Returns those of {@code regionIndexes} in which the submission is out of order.
+   *
+   * @param isOrdering whether a region's later issue time makes the submission out of order
+   */
   public int[] findOutOfOrderRegions(
-      Submit submission, int[] regionIndexes, long timeMillis, Predicate<String> isDecided) {
+      Submit submission,
+      int[] regionIndexes,
+      LongPredicate isOrdering,
+      Predicate<String> isDecided) {
     long issuedAtMillis = submission.instruction().issuedAtMillis();
     BitSet overtakenRegions = findOvertakenRegions(submission, isDecided);
     return Arrays.stream(regionIndexes)
         .filter(
             index ->
                 (issuedAtMillis < getLatestIssueMillis(index)
-                        && getLatestIssueMillis(index) <= timeMillis + MAX_ORDERING_LEAD_MILLIS)
+                        && isOrdering.test(getLatestIssueMillis(index)))
                     || overtakenRegions.get(index))
         .toArray();
   }

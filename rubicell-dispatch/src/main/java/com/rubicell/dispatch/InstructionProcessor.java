@@ -26,7 +26,8 @@ import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -48,6 +49,7 @@ public final class InstructionProcessor {
   private static final int MAX_RESULT_POLL_COUNT = 20;
 
   private static final long RESULT_POLL_NANOS = 100_000_000;
+  private static final long PREDECESSOR_CACHE_NANOS = 1_000_000_000;
 
   /** The work of one decision. */
   record Cost(long setpointCount, long projectedLevelCount) {
@@ -61,9 +63,10 @@ public final class InstructionProcessor {
   private final InstructionDecision.Context context;
 
   /**
-   * Each element of a batch asks for all ids before it, and the event store decodes each answer.
+   * Each element of a batch asks for all ids before it, and the event store hashes each id and
+   * decodes each answer.
    */
-  private final Set<String> recentlyDecidedIds = new LinkedHashSet<>();
+  private final Map<String, Boolean> isDecidedByPredecessorId = new LinkedHashMap<>();
 
   InstructionProcessor(
       LeaderLog log,
@@ -88,7 +91,15 @@ public final class InstructionProcessor {
   }
 
   boolean hasEntry(String instructionId) {
-    return recentlyDecidedIds.contains(instructionId) || appended.findIndex(instructionId) > 0;
+    return appended.findIndex(instructionId) > 0;
+  }
+
+  /** As {@link #hasEntry}, but cached, so it may still be true just after an outcome expires. */
+  boolean isPredecessorDecided(String instructionId) {
+    if (isDecidedByPredecessorId.isEmpty()) {
+      log.schedule(PREDECESSOR_CACHE_NANOS, isDecidedByPredecessorId::clear);
+    }
+    return isDecidedByPredecessorId.computeIfAbsent(instructionId, this::hasEntry);
   }
 
   /**
@@ -117,8 +128,7 @@ public final class InstructionProcessor {
       var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);
       DispatchEntry entry = decision.createEntry();
       index = appendDecision(submission, predecessorIds, entry, timeMillis);
-      recentlyDecidedIds.add(instructionId);
-      log.schedule(MAX_AGE_MILLIS * 1_000_000, () -> recentlyDecidedIds.remove(instructionId));
+      isDecidedByPredecessorId.replace(instructionId, true);
       long setpointCount =
           entry
               .findInstruction()
@@ -191,7 +201,7 @@ public final class InstructionProcessor {
     for (String id : ids.reversed()) {
       boolean hasOvertake =
           appended.getSchedule().getIssueOrder().hasOvertake(id, request.issuedAtMillis());
-      if (hasOvertake || !hasEntry(id)) {
+      if (hasOvertake || !isPredecessorDecided(id)) {
         appended.appendOvertake(
             new Overtake(request.instructionId(), id, request.issuedAtMillis(), regionIndexes),
             timeMillis);

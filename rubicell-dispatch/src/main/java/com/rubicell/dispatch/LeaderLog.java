@@ -137,6 +137,11 @@ public final class LeaderLog {
     }
   }
 
+  /** Runs {@code task} once all but {@code maxLag} of the entries committed by now are applied. */
+  void awaitApplyLag(int maxLag, Runnable task) {
+    awaitApplied(journal.getStatus().commitIndex() - maxLag, task);
+  }
+
   /**
    * Runs {@code task} once the applied state holds every entry that any leader committed before
    * this call.

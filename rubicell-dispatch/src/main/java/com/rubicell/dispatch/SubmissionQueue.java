@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders submissions: first come, first served, except that one waits for its predecessors, and
- * that a cease or cancellation passes a backlog.
+ * Orders submissions: first come, first served, except that one waits for its predecessors, that
+ * identities take turns in a backlog, and that a cease or cancellation passes one.
  */
 final class SubmissionQueue {
   /** After this many setpoints, heartbeats and replication get a turn on the node thread. */
@@ -36,13 +37,19 @@ final class SubmissionQueue {
    */
   private static final long PAUSE_NANOS_PER_LEVEL = 20;
 
+  /** Every answer waits for the committed entries that are not applied, and cannot pass them. */
+  private static final int MAX_APPLY_LAG_ENTRIES = 64;
+
   private static final long RETRY_DELAY_NANOS = 5_000_000;
 
   /** A cease or cancellation waits this long for the ready submissions that it may pass. */
   private static final long MAX_STOP_DELAY_NANOS = 100_000_000;
 
-  /** Each of them reads the whole queue. */
-  private static final int EXPEDITED_STOPS_PER_TURN = 64;
+  /**
+   * The least cost of a submission. With at most 64 in a turn, a backlog forms in this queue, where
+   * others can pass it, and not in a socket.
+   */
+  private static final long MIN_SETPOINTS_PER_SUBMISSION = SETPOINTS_PER_TURN / 64;
 
   private final LeaderLog log;
   private final InstructionProcessor processor;
@@ -58,8 +65,10 @@ final class SubmissionQueue {
   /** The ids that were recently answered without an entry. */
   private final Set<String> unknownOutcomeIds = new TreeSet<>();
 
-  /** A field, so that the warm-up links it although it never needs a second turn. */
+  /** Fields, so that the warm-up links them although it never needs a second turn. */
   private final Runnable nextTurn = this::startNextTurn;
+
+  private final Runnable turnScheduler = this::scheduleNextTurn;
 
   private @Nullable Runnable batchCompletion;
   private boolean isTurnScheduled;
@@ -73,6 +82,8 @@ final class SubmissionQueue {
     private final BooleanSupplier precondition;
     private final Consumer<DispatchReply> responder;
     private boolean isProcessed;
+    private List<String> followedIds = List.of();
+    private int rank;
 
     Item(Submit submission, BooleanSupplier precondition, Consumer<DispatchReply> responder) {
       this.precondition = precondition;
@@ -89,7 +100,7 @@ final class SubmissionQueue {
     this.fleetChanges = fleetChanges;
     this.log = log;
     this.processor = processor;
-    held = new HeldSubmissions(log, processor::hasEntry, this::processItems);
+    held = new HeldSubmissions(log, processor::isPredecessorDecided, this::processItems);
     history = new PredecessorHistory(log);
   }
 
@@ -121,7 +132,7 @@ final class SubmissionQueue {
       Predicate<String> isAbandoned =
           id -> !held.isHeld(id) && history.hasAwaited(instructionId, id);
       Set<String> undecidedIds = history.collectPredecessorIds(submission);
-      undecidedIds.removeIf(isAbandoned.or(processor::hasEntry));
+      undecidedIds.removeIf(isAbandoned.or(processor::isPredecessorDecided));
       history.recordResubmission(instructionId, undecidedIds);
       awaitedIds.removeIf(isAbandoned.or(this::isOrdered));
       if (!awaitedIds.isEmpty()) {
@@ -143,10 +154,13 @@ final class SubmissionQueue {
     return !held.isHeld(instructionId)
         && (readyIds.contains(instructionId)
             || unknownOutcomeIds.contains(instructionId)
-            || processor.hasEntry(instructionId));
+            || processor.isPredecessorDecided(instructionId));
   }
 
   private void addReadyItem(Item item) {
+    Set<String> followedIds = history.collectPredecessorIds(item.submission);
+    item.submission.precedingIds().forEach(followedIds::remove);
+    item.followedIds = List.copyOf(followedIds);
     readyItems.add(item);
     readyIds.add(item.getId());
     if (item.submission.isStop()) {
@@ -176,12 +190,10 @@ final class SubmissionQueue {
     }
     long earlierSetpointCount = turnSetpointCount;
     long earlierLevelCount = turnLevelCount;
-    int stopCount = 0;
     for (Item stop : stops) {
       if (log.canAppend() && mayPassQueue(stop)) {
         expediteStop(stop);
-        if (++stopCount == EXPEDITED_STOPS_PER_TURN
-            || turnSetpointCount - earlierSetpointCount >= SETPOINTS_PER_TURN
+        if (turnSetpointCount - earlierSetpointCount >= SETPOINTS_PER_TURN
             || turnLevelCount - earlierLevelCount >= LEVELS_PER_TURN) {
           break;
         }
@@ -206,7 +218,7 @@ final class SubmissionQueue {
                         == submission.instruction().issuedAtMillis())
         .map(Item::getId)
         .distinct()
-        .filter(id -> !processor.hasEntry(id))
+        .filter(id -> !processor.isPredecessorDecided(id))
         .reduce((_, last) -> last)
         .ifPresent(predecessorIds::add);
     readyItems.remove(stop);
@@ -262,7 +274,7 @@ final class SubmissionQueue {
     }
     InstructionProcessor.Cost cost =
         processor.processSubmission(item.submission, predecessorIds, timeMillis, item.responder);
-    turnSetpointCount += cost.setpointCount();
+    turnSetpointCount += Math.max(MIN_SETPOINTS_PER_SUBMISSION, cost.setpointCount());
     turnLevelCount += cost.projectedLevelCount();
     if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
       log.schedule(
@@ -297,9 +309,7 @@ final class SubmissionQueue {
     }
     if (!readyItems.isEmpty() || isTurnOver()) {
       isTurnScheduled = true;
-      log.schedule(
-          log.canUseReserve() ? 50_000 + turnLevelCount * PAUSE_NANOS_PER_LEVEL : RETRY_DELAY_NANOS,
-          nextTurn);
+      log.awaitApplyLag(MAX_APPLY_LAG_ENTRIES, turnScheduler);
     }
     if (batchCompletion != null && readyItems.isEmpty()) {
       batchCompletion.run();
@@ -307,11 +317,34 @@ final class SubmissionQueue {
     }
   }
 
+  private void scheduleNextTurn() {
+    log.schedule(
+        log.canUseReserve() ? 50_000 + turnLevelCount * PAUSE_NANOS_PER_LEVEL : RETRY_DELAY_NANOS,
+        nextTurn);
+  }
+
   private void startNextTurn() {
     isTurnScheduled = false;
     turnSetpointCount = 0;
     turnLevelCount = 0;
+    if (log.canUseReserve()) {
+      interleaveCallers();
+    }
     processItems();
+  }
+
+  private void interleaveCallers() {
+    if (readyItems.stream()
+        .allMatch(
+            item -> item.submission.caller().equals(readyItems.getFirst().submission.caller()))) {
+      return;
+    }
+    var order = new FairSubmissionOrder();
+    List<Item> items = new ArrayList<>(readyItems);
+    items.forEach(item -> item.rank = order.assignRank(item.submission, item.followedIds));
+    items.sort(Comparator.comparingInt(item -> item.rank));
+    readyItems.clear();
+    readyItems.addAll(items);
   }
 
   private boolean isTurnOver() {

@@ -8,7 +8,6 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.RefusalReason;
-import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -98,11 +97,10 @@ class StopStreamTest {
     cluster.requireAccepted(cluster.createRequest("first", 1_000, "north"));
     long exportIndex =
         assertInstanceOf(DispatchReply.Accepted.class, cluster.awaitResult(export)).index();
+    cluster.runForMillis(100);
     long ceaseIndex = fixture.fetchStatus("cease-999").index();
 
-    KnownIssue.expectFailure(
-        "an instruction waits for the whole backlog of another identity",
-        () -> assertTrue(exportIndex < ceaseIndex));
+    assertTrue(exportIndex < ceaseIndex);
   }
 
   private void submitCeases(String caller, int count, Optional<String> afterId) {

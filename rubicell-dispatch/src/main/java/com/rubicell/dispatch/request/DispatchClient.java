@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * capacity.
  */
 public final class DispatchClient {
-  private static final int MAX_OPEN_CALL_COUNT = 4096;
   private static final long API_PROBE_INTERVAL_NANOS = 50_000_000;
   private static final long SETTLER_PROBE_INTERVAL_NANOS = 200_000_000;
   private static final long RESEND_INTERVAL_NANOS = 100_000_000;
@@ -60,6 +59,7 @@ public final class DispatchClient {
   private final long submitTimeoutNanos;
   private final Map<Long, Call> openCalls = new LinkedHashMap<>();
   private final StopLimits stopLimits = new StopLimits();
+  private final OpenCallLimits callLimits = new OpenCallLimits();
   private BooleanSupplier startCondition = () -> true;
   private long nextRequestId;
 
@@ -228,8 +228,6 @@ public final class DispatchClient {
       failCall(call, /* isOverloaded= */ false);
       return;
     }
-    // Other requests get a quarter of the limit, so that they cannot crowd out instructions.
-    int maxCallCount = MAX_OPEN_CALL_COUNT / (request instanceof DispatchRequest.Submit ? 1 : 4);
     if (request instanceof DispatchRequest.Submit submission && submission.isStop()) {
       Optional<String> exceededLimit =
           stopLimits.addStop(
@@ -240,7 +238,7 @@ public final class DispatchClient {
                 new DispatchReply.Refused(RefusalReason.OVERLOADED, 0, 0, exceededLimit.get())));
         return;
       }
-    } else if (openCalls.size() - stopLimits.getOpenCount() >= maxCallCount) {
+    } else if (!callLimits.addCall(request)) {
       failCall(call, /* isOverloaded= */ true);
       return;
     }
@@ -371,6 +369,8 @@ public final class DispatchClient {
     openCalls.remove(call.requestId);
     if (call.request instanceof DispatchRequest.Submit submission && submission.isStop()) {
       stopLimits.removeStop(StopSource.of(submission));
+    } else {
+      callLimits.removeCall(call.request);
     }
   }
 

@@ -11,7 +11,6 @@ final class StopLimits {
   private static final long FULL_DISK_INTERVAL_NANOS = 1_000_000_000;
 
   private final Map<StopSource, Usage> usageBySource = new LinkedHashMap<>();
-  private int openCount;
 
   private static final class Usage {
     private int openCount;
@@ -36,17 +35,11 @@ final class StopLimits {
       usage.refillNanos = refillNanos;
     }
     usage.openCount++;
-    openCount++;
     return Optional.empty();
   }
 
   void removeStop(StopSource source) {
     Objects.requireNonNull(usageBySource.get(source)).openCount--;
-    openCount--;
-  }
-
-  int getOpenCount() {
-    return openCount;
   }
 
   private static String describeBurst(StopSource source) {

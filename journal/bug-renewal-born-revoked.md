@@ -8,5 +8,5 @@
 - **Fix:** `RenewalServer` checks the new certificate before it records or returns it, and answers 403 if it is revoked. The device keeps its valid certificate.
   `RevocationList` is unchanged, so the later renewals of a revoked certificate stay revoked.
 - **Cost:** that device cannot renew by EST. An administrator must issue it a new certificate before its current one expires. If it renewed again before the
-  revocation, its current certificate is still revoked with the unused one.
+  revocation, its current certificate is still revoked with the unused one. Both now take [17 renewals](bug-revocation-ends-sibling-renewal.md).
 - **Test:** `RenewalServerTest.refusesARenewalThatWouldAlreadyBeRevoked`.

@@ -166,8 +166,8 @@ public final class RenewalServer {
 
   /**
    * Throws instead of returning a revoked certificate, with which the device would replace its
-   * valid one. A revoked serial number also covers the renewals of other certificates of its
-   * generation.
+   * valid one. A revoked serial number also covers renewals that no longer name their predecessor
+   * of its generation.
    */
   static X509Certificate issueRenewal(
       CertificateAuthority authority,

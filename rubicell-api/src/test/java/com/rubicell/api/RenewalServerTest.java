@@ -11,6 +11,7 @@ import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
 import com.rubicell.security.Revocations;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RenewalServerTest {
@@ -26,8 +27,11 @@ class RenewalServerTest {
                 .certificate());
     CertificateSummary revoked = renewCertificate(original);
     CertificateSummary successorOfRevoked = renewCertificate(revoked);
-    CertificateSummary installed = renewCertificate(original);
+    CertificateSummary sibling = renewCertificate(original);
     revocations.revoke(revoked.serialNumber().toString(16));
+    // Each of these still names the sibling among its 16 predecessors.
+    CertificateSummary installed =
+        Stream.iterate(sibling, this::renewCertificate).skip(16).findFirst().orElseThrow();
 
     assertEquals(
         403, assertThrows(ApiException.class, () -> renewCertificate(installed)).getStatus());

@@ -212,10 +212,12 @@ public final class CertificateCommand {
                   + identity
                   + " and use 'certificate issue --request'");
         }
+        var summary = CertificateSummary.fromCertificate(previous);
         if (revocations.isRevoked(
             identity.toString(),
-            previous.getSerialNumber(),
-            CertificateSummary.fromCertificate(previous).issueSecond())) {
+            summary.serialNumber(),
+            summary.issueSecond(),
+            summary.predecessorSuffixes())) {
           System.err.println(
               "the certificate of "
                   + identity

@@ -74,18 +74,40 @@ public final class RevocationList {
     return true;
   }
 
-  /** {@code identity} is the certificate's {@code role:name}. */
+  /** As below, for a certificate that names no predecessors. */
   public boolean isRevoked(String identity, BigInteger serialNumber, long issueSecond) {
-    return serialNumbers.contains(serialNumber)
-        || issueSecond <= getIssuedUntilSecond(identity)
-        || hasRevokedPredecessor(serialNumber);
+    return isRevoked(identity, serialNumber, issueSecond, List.of());
   }
 
-  private boolean hasRevokedPredecessor(BigInteger serialNumber) {
-    BigInteger nearest =
-        serialNumbers.lower(
-            serialNumber.shiftRight(RENEWAL_RANDOM_BIT_COUNT).shiftLeft(RENEWAL_RANDOM_BIT_COUNT));
-    return nearest != null && serialNumber.subtract(nearest).compareTo(RENEWAL_RANGE) < 0;
+  /**
+   * Returns whether a revocation covers a certificate.
+   *
+   * @param identity the certificate's {@code role:name}
+   * @param predecessorSuffixes the low 32 bits of its latest predecessors' serial numbers, newest
+   *     first. Any revoked serial number of an earlier generation counts as a predecessor.
+   */
+  public boolean isRevoked(
+      String identity,
+      BigInteger serialNumber,
+      long issueSecond,
+      List<Integer> predecessorSuffixes) {
+    return serialNumbers.contains(serialNumber)
+        || issueSecond <= getIssuedUntilSecond(identity)
+        || hasRevokedPredecessor(serialNumber, predecessorSuffixes);
+  }
+
+  private boolean hasRevokedPredecessor(BigInteger serialNumber, List<Integer> suffixes) {
+    BigInteger generation = serialNumber.shiftRight(RENEWAL_RANDOM_BIT_COUNT);
+    for (BigInteger revoked = serialNumbers.lower(generation.shiftLeft(RENEWAL_RANDOM_BIT_COUNT));
+        revoked != null && serialNumber.subtract(revoked).compareTo(RENEWAL_RANGE) < 0;
+        revoked = serialNumbers.lower(revoked)) {
+      long distance =
+          generation.subtract(revoked.shiftRight(RENEWAL_RANDOM_BIT_COUNT)).longValueExact();
+      if (distance > suffixes.size() || suffixes.get((int) distance - 1) == revoked.intValue()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long getIssuedUntilSecond(String identity) {

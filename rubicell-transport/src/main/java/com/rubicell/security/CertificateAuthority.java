@@ -300,6 +300,9 @@ public final class CertificateAuthority {
                 new DERTaggedObject(
                     false, 0, new ASN1GeneralizedTime(Date.from(originalIssueTime.orElse(now))))));
       }
+      if (predecessor.isPresent()) {
+        builder.addExtension(PredecessorExtension.createExtension(predecessor.get()));
+      }
       if (isNode) {
         builder.addExtension(Extension.subjectAlternativeName, false, createHostNames(hosts));
       }

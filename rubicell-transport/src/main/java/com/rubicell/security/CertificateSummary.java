@@ -12,10 +12,21 @@ import java.util.List;
  * @param issueSecond the Unix second in which the authority signed the certificate, or the first of
  *     its predecessors if a device renewed it
  * @param expirySecond the first Unix second in which the certificate is refused
+ * @param predecessorSuffixes the low 32 bits of the serial numbers of a renewal's latest
+ *     predecessors, newest first
  */
 public record CertificateSummary(
-    Identity identity, BigInteger serialNumber, long issueSecond, long expirySecond) {
+    Identity identity,
+    BigInteger serialNumber,
+    long issueSecond,
+    long expirySecond,
+    List<Integer> predecessorSuffixes) {
   public static final String CSV_HEADER = "identity,serial_number,issued_at,expires_at";
+
+  public CertificateSummary(
+      Identity identity, BigInteger serialNumber, long issueSecond, long expirySecond) {
+    this(identity, serialNumber, issueSecond, expirySecond, List.of());
+  }
 
   /** Returns the values of {@link #CSV_HEADER}, none of which needs quoting. */
   public List<String> formatFields() {
@@ -31,6 +42,7 @@ public record CertificateSummary(
         Identity.fromCertificate(certificate),
         certificate.getSerialNumber(),
         CertificateAuthority.getIssueTime(certificate).getEpochSecond(),
-        certificate.getNotAfter().toInstant().getEpochSecond());
+        certificate.getNotAfter().toInstant().getEpochSecond(),
+        PredecessorExtension.readSuffixes(certificate));
   }
 }

@@ -29,7 +29,10 @@ public final class Revocations {
   /** Returns why {@code certificate} is refused at Unix time {@code nowMillis}, if it is. */
   public Optional<String> findRefusal(CertificateSummary certificate, long nowMillis) {
     if (list.isRevoked(
-        certificate.identity().toString(), certificate.serialNumber(), certificate.issueSecond())) {
+        certificate.identity().toString(),
+        certificate.serialNumber(),
+        certificate.issueSecond(),
+        certificate.predecessorSuffixes())) {
       return Optional.of("the certificate of " + certificate.identity() + " is revoked");
     }
     if (nowMillis / 1000 >= certificate.expirySecond()) {

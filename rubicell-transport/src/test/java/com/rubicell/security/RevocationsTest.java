@@ -3,7 +3,6 @@ package com.rubicell.security;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.testkit.KnownIssue;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -43,7 +42,7 @@ class RevocationsTest {
   void revokesTheRenewalsOfARevokedSerialNumber(int revokedIndex) {
     var chain = new ArrayList<>(List.of(issueCertificate("battery", "home")));
     CertificateAuthority renewalAuthority = CertificateAuthority.createForRenewal();
-    while (chain.size() < 4) {
+    while (chain.size() < 40) {
       chain.add(
           renewalAuthority.renewCertificate(
               CertificateSummary.fromCertificate(chain.getLast()),
@@ -70,9 +69,14 @@ class RevocationsTest {
     revocations.revoke(renewer.apply(original).getSerialNumber().toString(16));
 
     assertEquals(Optional.empty(), revocations.findRefusal(sibling));
-    KnownIssue.expectFailure(
-        "revoking one renewal ends renewal for its siblings",
-        () -> assertEquals(Optional.empty(), revocations.findRefusal(renewer.apply(sibling))));
+    X509Certificate successor = renewer.apply(sibling);
+    assertEquals(Optional.empty(), revocations.findRefusal(successor));
+    assertEquals(Optional.empty(), revocations.findRefusal(renewer.apply(successor)));
+
+    revocations.revoke(renewer.apply(sibling).getSerialNumber().toString(16));
+    assertEquals(Optional.empty(), revocations.findRefusal(renewer.apply(successor)));
+    revocations.revoke(sibling.getSerialNumber().toString(16));
+    assertTrue(revocations.findRefusal(renewer.apply(successor)).isPresent());
   }
 
   @Test

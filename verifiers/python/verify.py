@@ -169,7 +169,7 @@ def run_audit(arguments: argparse.Namespace) -> int:
         if not arguments.json:
             print_report(report, len(directories), has_checkpoint=bool(arguments.checkpoint))
     except VerificationError as error:
-        report = {"failures": [str(error)]}
+        report = {"failures": [str(error).encode(errors="replace").decode()]}  # A path need not be UTF-8.
     if arguments.json:
         print(encode_json(report).decode())
     sys.stdout.flush()

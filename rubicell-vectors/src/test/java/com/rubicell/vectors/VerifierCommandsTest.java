@@ -11,6 +11,7 @@ import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.BundleReplay;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class VerifierCommandsTest {
   @TempDir private Path directory;
@@ -60,6 +63,18 @@ class VerifierCommandsTest {
 
     Files.delete(nestedBundle.resolve("statement.json"));
     verifyBundles(root).assertResult(1, "statement.json");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Verifier.class)
+  void examinesABundleBelowANameThatIsNotUtf8(Verifier verifier) throws IOException {
+    Path root = correction.getParent();
+    Path directory = Files.createDirectory(Path.of(URI.create(root.toUri() + "f%E9vrier")));
+    Path bundle = Files.move(correction, directory.resolve(correction.getFileName()));
+    verifier.verifyBundles(root, "--trust", trustFile).assertResult(0, "3 statements of 2 periods");
+
+    Files.delete(bundle.resolve("statement.json"));
+    verifier.verifyBundles(root, "--trust", trustFile, "--json").assertResult(1, "\"failures\"");
   }
 
   @Test

@@ -7,10 +7,10 @@ import com.rubicell.protocol.FormatException;
 import com.rubicell.settlement.statement.JournalRange;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.RandomAccessFile;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -173,14 +173,15 @@ public final class SealedFileReader {
     Digest expectedHash = range.lastHash();
     if (range.countEntries() > 0) {
       long expectedBytes = range.countEntries() * EntryHeader.BYTES;
-      try (var file = new RandomAccessFile(resolveSizedFile(path, expectedBytes).toFile(), "r")) {
+      try (SeekableByteChannel file = Files.newByteChannel(resolveSizedFile(path, expectedBytes))) {
+        var input = new DataInputStream(Channels.newInputStream(file));
         byte[] block = new byte[HEADERS_PER_READ * EntryHeader.BYTES];
         MessageDigest hasher = Digest.createHasher();
         for (long position = range.countEntries() - 1; position >= 0; position--) {
           int offset = (int) (position % HEADERS_PER_READ) * EntryHeader.BYTES;
           if (headers.isEmpty() || offset == block.length - EntryHeader.BYTES) {
-            file.seek(position * EntryHeader.BYTES - offset);
-            file.readFully(block, 0, offset + EntryHeader.BYTES);
+            file.position(position * EntryHeader.BYTES - offset);
+            input.readFully(block, 0, offset + EntryHeader.BYTES);
           }
           long index = range.afterIndex() + position + 1;
           hasher.update(block, offset, EntryHeader.BYTES);
@@ -293,7 +294,8 @@ public final class SealedFileReader {
   }
 
   private InputStream openFile(String path, long offset) throws IOException {
-    var input = new FileInputStream(resolveRegularFile(path).toFile());
+    // Path.toFile() would lose the bytes of a name that the locale cannot decode.
+    InputStream input = Files.newInputStream(resolveRegularFile(path));
     input.skipNBytes(offset);
     return input;
   }

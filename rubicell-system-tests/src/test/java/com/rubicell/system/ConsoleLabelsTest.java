@@ -66,6 +66,23 @@ final class ConsoleLabelsTest {
     browser.waitForText("#periods", "provisional");
   }
 
+  @Test
+  void checksLaterStatementsWhileOneCannotBeDownloaded() throws Exception {
+    StatementSummary statement = fixture.waitForSeal(1);
+    editAnswers(
+        """
+        body.rulesets?.forEach(entry => entry.ruleset.algorithm = 'gb-balancing/2');
+        if (body.statements) body.statements.unshift(
+            {...body.statements[0], revision: 99, superseded: false, sha256: 'unavailable'});
+        if (body.net_pence) body.system_price = {price: '0', provisional: body.period === '%d'};
+        """
+            .formatted(statement.period()));
+    browser.openRoute(
+        "settlement?date=" + statement.settlementDate() + "&until=" + statement.period());
+
+    browser.waitForText("#day-metrics", "(?<!possibly )provisional in 1 period");
+  }
+
   /** Runs {@code script} on the {@code body} of each later answer of the API. */
   private static void editAnswers(String script) {
     browser.driver.executeScript(

@@ -162,13 +162,24 @@ public final class DispatchAccess {
             }
             case MarketImport _ ->
                 throw new IllegalStateException("market values need fetchResult");
-            case DispatchReply.Imported imported ->
-                sendWithWarnings(
-                    request,
-                    json.put("row_count", imported.rowCount())
-                        .put("enrolled_count", imported.enrolledCount())
-                        .put("changed_count", imported.changedCount())
-                        .put("moved_count", imported.movedCount()));
+            case DispatchReply.Imported imported -> {
+              int keptCount = imported.rowCount() - imported.enrolledCount();
+              if (keptCount > 0 && request.findParameter("enrolled_from").isPresent()) {
+                json.withArrayProperty("warnings")
+                    .add(
+                        "enrolled_from applies only to new batteries, so "
+                            + keptCount
+                            + " of the "
+                            + imported.rowCount()
+                            + " keep their earlier value");
+              }
+              sendWithWarnings(
+                  request,
+                  json.put("row_count", imported.rowCount())
+                      .put("enrolled_count", imported.enrolledCount())
+                      .put("changed_count", imported.changedCount())
+                      .put("moved_count", imported.movedCount()));
+            }
           }
         };
     fetchResult(request, command, resultHandler);

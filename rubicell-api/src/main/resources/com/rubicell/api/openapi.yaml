@@ -193,7 +193,7 @@ paths:
                     items: {type: string}
                   warnings:
                     type: array
-                    description: Values that are probably in the wrong unit, and regions that now cannot deliver a booking or lack prices.
+                    description: Values that are probably in the wrong unit, batteries to which enrolled_from did not apply, and regions that now cannot deliver a booking or lack prices.
                     items: {type: string}
         default: {$ref: "#/components/responses/Problem"}
   /v1/fleet/exclude:

@@ -61,9 +61,7 @@ public final class FleetCommand {
             + allowsChanges
             + (enrolledFrom == null ? "" : "&enrolled_from=" + enrolledFrom.getEpochSecond());
     try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
-      output.print(
-          client.send("POST", path, "text/csv", content).requireSuccess().parseJson(),
-          JsonOption::printFields);
+      output.print(client.importFile(path, content), JsonOption::printFields);
     }
     return 0;
   }

@@ -30,11 +30,7 @@ public final class MarketCommand {
 
     void sendFile(String inputName) throws IOException {
       try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
-        JsonNode result =
-            client
-                .send("POST", "/v1/market/" + inputName, "text/csv", CsvReader.readBytes(file))
-                .requireSuccess()
-                .parseJson();
+        JsonNode result = client.importFile("/v1/market/" + inputName, CsvReader.readBytes(file));
         if (printsJson) {
           IO.println(result.toPrettyString());
         } else {
@@ -133,6 +129,7 @@ public final class MarketCommand {
         result.path("changed_count"),
         result.path("unchanged_count"),
         result.path("refused_count"));
+    result.path("warnings").forEach(warning -> IO.println("Warning: " + warning.asText()));
     result.path("changed").forEach(range -> IO.println("Changed " + formatRange(range)));
     result
         .path("refused")

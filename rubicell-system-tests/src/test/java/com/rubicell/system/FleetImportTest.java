@@ -47,6 +47,21 @@ final class FleetImportTest {
     }
   }
 
+  @Test
+  void reportsTheBatteriesThatKeepTheirEnrolmentTime(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = TestCluster.startCluster(directory, _ -> {});
+        var client = new RetryingApiClient(cluster, AccessRole.ADMINISTRATOR)) {
+      importAndGetHub(client, false, "\nb,north,500,500,900\n");
+      Path file =
+          Files.writeString(directory.resolve("fleet.csv"), HEADER + "\nb,north,500,500,900\n");
+      String output =
+          TestCluster.runCommand(
+                  cluster, "fleet", "import", "--enrolled-from=2020-01-01T00:00:00Z", file)
+              .requireSuccess();
+      assertTrue(output.contains("enrolled_from applies only to new batteries, so 1 of"), output);
+    }
+  }
+
   private static String importAndGetHub(ApiClient client, boolean allowChanges, String text)
       throws IOException {
     client

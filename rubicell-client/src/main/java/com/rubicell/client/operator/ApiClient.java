@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -87,12 +89,46 @@ public class ApiClient implements AutoCloseable {
   }
 
   /**
+   * Returns the answer to the import of a fleet or market file. If an earlier attempt may have
+   * journaled values, whose changes no answer lists, its {@code warnings} say so.
+   */
+  public JsonNode importFile(String path, byte[] content) throws IOException {
+    List<URI> interruptedEndpoints = new ArrayList<>();
+    JsonNode result =
+        sendToAnyNode("POST", path, "text/csv", content, interruptedEndpoints::add)
+            .requireSuccess()
+            .parseJson();
+    if (!interruptedEndpoints.isEmpty()) {
+      result
+          .withArrayProperty("warnings")
+          .add(
+              "the import was interrupted at "
+                  + interruptedEndpoints.getFirst()
+                  + " and repeated; what the first attempt added or changed is counted as unchanged");
+    }
+    return result;
+  }
+
+  /**
    * Sends an idempotent request to each api node in turn, until one is reachable and does not
    * answer 503.
    *
    * @throws HttpTimeoutException if a node began an answer, but none was complete in time
    */
   public ApiResponse send(String method, String path, String contentType, byte[] body)
+      throws IOException {
+    return sendToAnyNode(method, path, contentType, body, _ -> {});
+  }
+
+  /**
+   * {@code interruptionListener} receives each node whose failed attempt may have had an effect.
+   */
+  private ApiResponse sendToAnyNode(
+      String method,
+      String path,
+      String contentType,
+      byte[] body,
+      Consumer<URI> interruptionListener)
       throws IOException {
     List<String> failures = new ArrayList<>();
     ApiResponse response = null;
@@ -113,7 +149,12 @@ public class ApiClient implements AutoCloseable {
           preferredIndex = index;
           break;
         }
+        interruptionListener.accept(endpoints.get(index));
       } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof ConnectException
+            || e.getCause() instanceof HttpConnectTimeoutException)) {
+          interruptionListener.accept(endpoints.get(index));
+        }
         hasBodyTimeout |= e.getCause() instanceof TimeoutException;
         failures.add(
             endpoints.get(index)

@@ -3,6 +3,8 @@ package com.rubicell.settler;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.consensus.JournalSubscriber;
 import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.KeyAnnouncement;
@@ -48,6 +50,7 @@ public final class Settler {
 
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CORRECTION_POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration QUERY_RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_LISTED_PATH_COUNT = 10;
 
   private final NodeContext context;
@@ -163,6 +166,7 @@ public final class Settler {
         new Settler(
             context, subscriber, dispatchClient, reachesDispatchMajority, hasLoadedRevocations);
     QueryServer.startServer(context.getEnvironment(), settler.store, Thread::startVirtualThread);
+    settler.fetchCommitIndex(dispatchClient);
     context.setStatusSource(settler::getStatus);
     settler.registerGauge("complete.seal", settler.catalog::getLastCompleteSeal);
     settler.registerGauge("archived.seal", settler.archiver::getLastArchivedSeal);
@@ -174,6 +178,19 @@ public final class Settler {
     var keyLoop = new RetryLoop("keys", RETRY_INTERVAL, settler::reloadKeys);
     settler.startLoop("keys", keyLoop, () -> keyLoop.findFailure().or(settler::findMissingKey));
     settler.startLoop("report", settler::reportProgress);
+  }
+
+  /** Repeats the query until a leader answers. */
+  private void fetchCommitIndex(DispatchClient dispatchClient) {
+    dispatchClient.sendQuery(
+        new DispatchRequest.ListEvents(Optional.of(Long.MAX_VALUE), /* limit= */ 1),
+        DispatchReply.Events.class,
+        reply ->
+            reply.ifPresentOrElse(
+                events -> store.setCommitIndexAtStart(events.lastIndex()),
+                () ->
+                    environment.schedule(
+                        QUERY_RETRY_DELAY.toNanos(), () -> fetchCommitIndex(dispatchClient))));
   }
 
   private void startCorrections() {
@@ -273,6 +290,7 @@ public final class Settler {
             && catalog.getLastCompleteSeal() == lastSealAtReplayFailure;
     return new NodeStatus(
         storage.prefetcher().hasEssentialFiles()
+            && !store.mayLackDigests()
             && canSign
             && linkFailure.isEmpty()
             && !isInMinority

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** Resolves a settler's files for the replay and for queries. Thread-safe. */
@@ -48,6 +49,8 @@ final class StatementStore implements PublishedContent {
   private final ReproducedFiles reproducedFiles;
   private final Set<StatementDigest> missingStatements = ConcurrentHashMap.newKeySet();
   private volatile boolean isCaughtUp;
+  private final AtomicLong lastReceivedIndex = new AtomicLong();
+  private volatile long commitIndexAtStart = Long.MAX_VALUE;
 
   StatementStore(Path directory, Catalog catalog, FileCache cache, int replayThreadCount) {
     this.directory = directory;
@@ -92,10 +95,25 @@ final class StatementStore implements PublishedContent {
 
   /** Records a committed entry of any journal, which the replay may not have reached. */
   void recordEntry(Entry entry) {
-    if (entry.header().journalId() == JournalIds.DISPATCH
-        && entry.header().type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
-      missingStatements.add(RecordCodec.of(StatementDigest.class).decode(entry.payload()));
+    if (entry.header().journalId() == JournalIds.DISPATCH) {
+      if (entry.header().type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
+        missingStatements.add(RecordCodec.of(StatementDigest.class).decode(entry.payload()));
+      }
+      // Each replay session starts again at the last complete seal.
+      lastReceivedIndex.accumulateAndGet(entry.header().index(), Math::max);
     }
+  }
+
+  /**
+   * {@code index} must have been the dispatch journal's commit index after this process started.
+   */
+  void setCommitIndexAtStart(long index) {
+    commitIndexAtStart = index;
+  }
+
+  @Override
+  public boolean mayLackDigests() {
+    return lastReceivedIndex.get() < commitIndexAtStart;
   }
 
   /** Peers' probes call this too, which keeps the set small. */
@@ -111,23 +129,29 @@ final class StatementStore implements PublishedContent {
   @Override
   public Optional<BundleListing> findBundle(long period, int revision, boolean includesJournals)
       throws IOException {
+    // In this order, a statement that is published meanwhile is not taken for an absent one.
+    boolean mayBePublished =
+        mayLackDigests()
+            || listMissingStatements(period, period).stream()
+                .anyMatch(digest -> digest.revision() == revision);
     for (StatementSummary statement : catalog.listStatements(period, period).statements()) {
       if (statement.revision() == revision) {
         return Optional.of(listBundle(statement, includesJournals));
       }
     }
-    requireCaughtUp();
-    return Optional.empty();
+    return confirmAbsence(mayBePublished);
   }
 
   @Override
   public Optional<String> findConsistencyProof(long oldSize, long newSize) throws IOException {
     requireCaughtUp();
+    boolean mayBePublished =
+        mayLackDigests() || !listMissingStatements(0, Long.MAX_VALUE).isEmpty();
     var hashes = new ArrayList<Digest>();
     for (ConsistencyProof.TreeNode node : ConsistencyProof.listNodes(oldSize, newSize)) {
       Optional<SealManifest> seal = catalog.findSealOfDispatchEntry(node.end());
       if (seal.isEmpty()) {
-        return Optional.empty();
+        return confirmAbsence(mayBePublished);
       }
       hashes.add(computeNodeHash(node, seal.get()));
     }
@@ -269,6 +293,14 @@ final class StatementStore implements PublishedContent {
       }
       throw e;
     }
+  }
+
+  private <T> Optional<T> confirmAbsence(boolean mayBePublished) throws IOException {
+    requireCaughtUp();
+    if (mayBePublished) {
+      throw new IOException("still catching up with the statements in the dispatch journal");
+    }
+    return Optional.empty();
   }
 
   private void requireCaughtUp() throws IOException {

@@ -98,6 +98,31 @@ class SettlerReadinessTest {
   }
 
   @Test
+  void doesNotOmitStatementsOnTwoNewHostsWithEmptyArchives(@TempDir Path newArchive)
+      throws Exception {
+    long period = fixture.statements.listStatements().getFirst().period();
+    for (NodeId replica : cluster.getSettings().getDispatchReplicas()) {
+      fixture.waitForStatus(replica, "first_index", index -> index.asLong() > 1);
+    }
+    cluster.getSettings().getSettlers().forEach(cluster::killNode);
+    Files.createDirectory(newArchive.resolve("manifests"));
+    mountArchive(newArchive);
+    List<NodeId> emptySettlers = List.of(NodeId.parse("settler-1"), SETTLER);
+    for (NodeId settler : emptySettlers) {
+      cluster.wipeDisk(settler);
+      cluster.startNode(settler);
+    }
+    for (NodeId settler : emptySettlers) {
+      fixture.waitForStatus(settler, "replay_failure", JsonNode::isTextual);
+      // This detail is removed once the empty archive has confirmed that no seal exists.
+      fixture.waitForStatus(settler, "catch_up_failure", JsonNode::isMissingNode);
+    }
+
+    assertEquals(503, fixture.singleAttemptClient.get("/v1/statements").status());
+    assertEquals(503, fixture.singleAttemptClient.get("/v1/statements/" + period + "/0").status());
+  }
+
+  @Test
   void doesNotArchiveToTheEmptyMountPointOfAReplacedHost(@TempDir Path mountPoint)
       throws Exception {
     cluster.getSettings().getSettlers().forEach(cluster::killNode);

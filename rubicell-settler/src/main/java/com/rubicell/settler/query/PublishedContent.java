@@ -14,6 +14,9 @@ public interface PublishedContent {
   /** Returns the journaled statements of those periods that this settler has not yet published. */
   List<StatementDigest> listMissingStatements(long fromPeriod, long toPeriod);
 
+  /** Returns true until it has read the dispatch entries that were committed before its start. */
+  boolean mayLackDigests();
+
   Optional<BundleListing> findBundle(long period, int revision, boolean includesJournals)
       throws IOException;
 

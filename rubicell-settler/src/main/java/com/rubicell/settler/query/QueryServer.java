@@ -69,10 +69,13 @@ public final class QueryServer {
           switch (query) {
             case SettlerQuery.ListStatements(long fromPeriod, long toPeriod) -> {
               // In this order, a statement that is published meanwhile is in one of the lists.
+              boolean mayLackDigests = content.mayLackDigests();
               var missingStatements = content.listMissingStatements(fromPeriod, toPeriod);
               yield Optional.of(
                   new SettlerAnswer.Page(
-                      content.listStatements(fromPeriod, toPeriod), missingStatements));
+                      content.listStatements(fromPeriod, toPeriod),
+                      missingStatements,
+                      mayLackDigests));
             }
             case SettlerQuery.GetBundle(long period, int revision, boolean includesJournals) ->
                 content

@@ -20,8 +20,13 @@ public record SettlerAnswer(long requestId, Body body) implements Message {
    * Answers {@link SettlerQuery.ListStatements}.
    *
    * @param missingStatements those that the dispatch journal records, and this settler lacks
+   * @param mayLackDigests whether it has yet to read the dispatch entries from before its start, so
+   *     that {@code missingStatements} may be incomplete
    */
-  public record Page(StatementPage page, @Since(3) List<StatementDigest> missingStatements)
+  public record Page(
+      StatementPage page,
+      @Since(3) List<StatementDigest> missingStatements,
+      @Since(4) boolean mayLackDigests)
       implements Body {}
 
   /** Answers {@link SettlerQuery.GetBundle}. */

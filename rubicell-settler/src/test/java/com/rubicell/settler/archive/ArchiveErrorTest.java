@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.protocol.Digest;
-import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -182,18 +181,6 @@ class ArchiveErrorTest {
 
     assertEquals(0, replacement.catalog.getLastCompleteSeal());
     assertFalse(isConfirmed);
-  }
-
-  @Test
-  void doesNotConfirmAnEmptyHistoryFromTheArchiveOfANewHost() throws IOException {
-    TestStore replacement = createEmptyStore(Path.of("host-archive"), PARTLY_UNREACHABLE_PEERS);
-
-    boolean isConfirmed = replacement.storage.fetcher().fetchAllManifests();
-
-    assertEquals(0, replacement.catalog.getLastCompleteSeal());
-    KnownIssue.expectFailure(
-        "the empty archive of a new host confirms an empty history",
-        () -> assertFalse(isConfirmed));
   }
 
   @Test

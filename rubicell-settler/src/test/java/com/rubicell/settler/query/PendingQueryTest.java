@@ -46,7 +46,8 @@ class PendingQueryTest {
 
   @Test
   void listsFromAMajorityWhenOneSettlerIsDown() {
-    var page = new SettlerAnswer.Page(new StatementPage(List.of(), false, List.of()), List.of());
+    var page =
+        new SettlerAnswer.Page(new StatementPage(List.of(), false, List.of()), List.of(), false);
     PendingQuery query = sendQuery(new SettlerQuery.ListStatements(0, 9));
     query.handleAnswer(SETTLERS.get(1), page);
     query.handleAnswer(SETTLERS.get(2), page);

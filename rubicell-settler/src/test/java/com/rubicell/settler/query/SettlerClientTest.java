@@ -16,7 +16,19 @@ class SettlerClientTest {
   private static final SettlerAnswer.Page LAGGING_PAGE =
       new SettlerAnswer.Page(
           new StatementPage(List.of(), false, List.of()),
-          List.of(new StatementDigest(5, 0, 1, Digest.ZERO)));
+          List.of(new StatementDigest(5, 0, 1, Digest.ZERO)),
+          false);
+
+  @Test
+  void countsASettlerThatMayLackDigestsOnlyIfAllAnswer() throws IOException {
+    var current = new SettlerAnswer.Page(LAGGING_PAGE.page(), List.of(), false);
+    var restarted = new SettlerAnswer.Page(LAGGING_PAGE.page(), List.of(), true);
+
+    assertThrows(
+        IOException.class, () -> SettlerClient.mergePages(List.of(current, restarted), 9, 3));
+    assertEquals(current.page(), SettlerClient.mergePages(List.of(current, current), 9, 3));
+    assertEquals(current.page(), SettlerClient.mergePages(Collections.nCopies(3, restarted), 9, 3));
+  }
 
   @Test
   void refusesAListingFromAMajorityThatLacksAJournaledStatement() {
@@ -38,7 +50,7 @@ class SettlerClientTest {
     assertEquals(
         expected,
         SettlerClient.mergePages(
-            List.of(LAGGING_PAGE, new SettlerAnswer.Page(expected, List.of())), 9, 3));
+            List.of(LAGGING_PAGE, new SettlerAnswer.Page(expected, List.of(), false)), 9, 3));
   }
 
   @Test

@@ -19,6 +19,10 @@ The first fix required `manifests` only once a settler or its peer had archived 
 mounted, and left a local cluster without an archive after a restore that had lost it. Comparing file systems was rejected by
 argument: a bind mount of an empty mount point looks mounted.
 
+A local cluster still took an unmounted directory for a new archive, so the commands now skip one below a mount point of `/etc/fstab` that is not mounted.
+Refusing every empty directory was built and withdrawn: two system tests needed a new step, as would any script that creates the
+directory and then runs `cluster init`, as every release's guide allows. A mount point that `/etc/fstab` lacks cannot be told from such a directory.
+
 ## Cost
 
 An administrator must create `manifests` in a new or replacement archive. Until then, a new cluster publishes only once all its
@@ -28,3 +32,5 @@ settlers have started.
 
 `ArchiveErrorTest.doesNotArchiveToAMountPointThatWasNeverMounted` and `doesNotConfirmAnEmptyHistoryFromAnEmptyMountPoint`,
 `RestoreArchiveTest.createsALostLocalArchiveAgain` and `SettlerReadinessTest.doesNotArchiveToTheEmptyMountPointOfAReplacedHost`.
+`ClusterInitializerTest.createsAnArchiveOnAConfiguredMountOnlyWhileThatIsActive` covers local clusters, and
+`doesNotCreateAnArchiveInAnEmptyMountPoint` is the expected failure.

@@ -11,10 +11,20 @@ import java.util.Optional;
 public final class ArchiveSetup {
   private ArchiveSetup() {}
 
-  /** Prepares the archive directory of a cluster whose hosts are all loopback addresses. */
+  /**
+   * Prepares the archive directory of a cluster whose hosts are all loopback addresses, unless its
+   * file system is not mounted.
+   */
   public static void createLocalArchive(ClusterConfiguration configuration) throws IOException {
+    createLocalArchive(configuration, MountTable.SYSTEM);
+  }
+
+  static void createLocalArchive(ClusterConfiguration configuration, MountTable mounts)
+      throws IOException {
     Optional<Path> marker = getArchiveTable(configuration).findMountMarker();
-    if (marker.isPresent() && configuration.getTopology().isLoopbackOnly()) {
+    if (marker.isPresent()
+        && configuration.getTopology().isLoopbackOnly()
+        && !mounts.isUnmounted(marker.get())) {
       Files.createDirectories(marker.get());
     }
   }
@@ -23,7 +33,7 @@ public final class ArchiveSetup {
   public static Optional<String> findRequiredStep(ClusterConfiguration configuration) {
     return getArchiveTable(configuration)
         .findMountMarker()
-        .filter(_ -> !configuration.getTopology().isLoopbackOnly())
+        .filter(marker -> !configuration.getTopology().isLoopbackOnly() || Files.notExists(marker))
         .map(
             marker ->
                 "Settlers archive nothing until "

@@ -219,8 +219,40 @@ class ClusterInitializerTest {
                 document -> document.putObject("archive").put("directory", mountPoint.toString())));
 
     KnownIssue.expectFailure(
-        "a loopback cluster takes an empty mount point for a new archive",
+        "a loopback cluster takes an empty mount point that fstab lacks for a new archive",
         () -> assertTrue(Files.notExists(mountPoint.resolve("manifests"))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mount point", "mount point/production", "link/production"})
+  void createsAnArchiveOnAConfiguredMountOnlyWhileThatIsActive(String path, @TempDir Path root)
+      throws IOException {
+    Path mountPoint = Files.createDirectory(root.resolve("mount point")).toRealPath();
+    Files.createSymbolicLink(root.resolve("link"), mountPoint);
+    String line = "server:/export " + mountPoint.toString().replace(" ", "\\040");
+    var mounts =
+        new MountTable(
+            Files.write(
+                root.resolve("fstab"),
+                List.of(
+                    "# " + root,
+                    "",
+                    "disk none swap",
+                    "disk " + root + "/mount xfs",
+                    line + "/ nfs")),
+            Files.writeString(root.resolve("mounts"), "disk / ext4\n"));
+    ClusterConfiguration configuration =
+        cluster
+            .configuration()
+            .edit(document -> document.putObject("archive").put("directory", root + "/" + path));
+
+    ArchiveSetup.createLocalArchive(configuration, mounts);
+    assertEquals(List.of(), List.of(mountPoint.toFile().list()));
+    assertTrue(ArchiveSetup.findRequiredStep(configuration).isPresent());
+
+    Files.writeString(mounts.activeFile(), line + " nfs4 rw 0 0\n");
+    ArchiveSetup.createLocalArchive(configuration, mounts);
+    assertTrue(ArchiveSetup.findRequiredStep(configuration).isEmpty());
   }
 
   private NodeId[] listAddedReplicas() {

@@ -15,10 +15,14 @@ The report lists the instructions after a gap, and the guide says which values a
 Two remedies were rejected by argument. Discarding those instructions pays nothing for them, even if the gap held no price. Accepting
 a later price changes a released algorithm.
 
+No restore can pay correctly. Two journals that differ only in the lost price leave the same surviving payloads, because neither an instruction nor
+its receipt repeats the bid and offer prices. Only hashes differ, and an entry cannot be rebuilt from those.
+
 ## Cost
 
 One more key in the report.
 
 ## Test
 
-`ClusterRestorerTest.endsInstructionsAtAGapAndKeepsTheLaterOnes`.
+`ClusterRestorerTest.endsInstructionsAtAGapAndKeepsTheLaterOnes`. The expected failure is
+`keepsThePricesAtWhichAnInstructionAfterAGapWasAccepted`.

@@ -19,6 +19,11 @@ until it restarts. Only answers from configured addresses count, so a restored c
 The result is not stored, so a node of the old epoch works from each start until its first such answer. It never gets one if every
 replica has moved.
 
+No rule on the old machines can close that gap. A majority that reaches no restored node sees exactly what it would see if the other replicas had failed
+and nobody had restored, and it must then accept instructions. Waiting for every replica at a start would only stop that case too. A marker in the archive was
+rejected by argument: dispatch must continue while the archive is down, and a trial restore would stop the original cluster.
+
 ## Test
 
-`NodeContextTest.closesEveryLinkOnceAReplicaAnswersWithALaterEpoch`.
+`NodeContextTest.closesEveryLinkOnceAReplicaAnswersWithALaterEpoch`. The expected failure is
+`refusesLinksOfAnEndedEpochBeforeItReachesARestoredReplica`.

@@ -3,7 +3,8 @@
 ## Found
 
 A model that tested the operator's tools suspected it from the code. In a unit test, the restored state named seal 2 as archived
-although the archive ended at seal 1.
+although the archive ended at seal 1. Another model suspected the first fix: restored replicas that started without their snapshot
+told a shard to delete up to index 7, where the archive was empty.
 
 ## Cause
 
@@ -11,13 +12,17 @@ The progress that settlers had journaled only ever rises, and the restore copied
 
 ## Fix
 
-The restore lowers the progress in the snapshot that it writes to the archive's last seal. It also removes the record by which the
-leader ignores a repeated report. The entries keep their hashes.
+A replica deletes nothing until the journal has the configured epoch, and that entry discards all earlier progress. Settlers report theirs
+at each start, after they have checked the archive.
+
+The first fix lowered the progress in the snapshot that the restore writes. A replica that replays the log, because its disk is empty or
+its snapshot damaged, regained the higher value.
 
 ## Cost
 
-None.
+After a restore, deletion waits for the reports of a majority of the settlers.
 
 ## Test
 
-`RestoreArchiveTest.lowersTheArchiveProgressToTheLastSealOfAnOldArchive`.
+`RestoreOutcomeTest.deletesOnlyWhatSettlersReportAsArchivedAfterTheRestore`, which runs the restored replicas with and without their snapshots.
+It replaces a test that read only the snapshot.

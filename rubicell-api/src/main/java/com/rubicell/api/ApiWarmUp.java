@@ -1,5 +1,6 @@
 package com.rubicell.api;
 
+import com.rubicell.api.route.FeedPositions;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.OutcomeFormatter;
 import com.rubicell.attestation.SigningKey;
@@ -136,7 +137,7 @@ public final class ApiWarmUp {
             new OutcomeFormatter(NAME, SigningKey.generate(new SecureRandom())),
             (_, _, _) -> {},
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-            /* epoch= */ 1)
+            FeedPositions.INITIAL)
         .registerSubmission(router);
     return vertx
         .createHttpServer(HttpListeners.createOptions(credentials, ClientAuth.REQUIRED))

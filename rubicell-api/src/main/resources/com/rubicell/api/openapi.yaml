@@ -93,13 +93,13 @@ paths:
                 type: object
                 required: [next_after, events]
                 properties:
-                  epoch: {type: integer, description: "A restore increases it, and reuses lost indexes. If it changes, earlier values of next_after are invalid."}
-                  next_after: {type: integer, format: int64}
+                  epoch: {type: integer, description: "A restore increases it."}
+                  next_after: {type: integer, format: int64, description: "The position after this page. Once a restore may have lost events, it is no longer an index."}
                   events:
                     type: array
                     items:
                       oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}, {$ref: "#/components/schemas/UnsentEvent"}, {$ref: "#/components/schemas/SealIncompleteEvent"}]
-        "410": {$ref: "#/components/responses/Problem", description: Some events after that index are no longer retained.}
+        "410": {$ref: "#/components/responses/Problem", description: "Some events after that position are no longer retained, or a restore may have lost events."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/regions:
     get:

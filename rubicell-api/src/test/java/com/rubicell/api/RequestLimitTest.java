@@ -2,6 +2,7 @@ package com.rubicell.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.api.route.FeedPositions;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.OutcomeFormatter;
 import com.rubicell.attestation.SigningKey;
@@ -61,7 +62,7 @@ class RequestLimitTest {
             new OutcomeFormatter("test", SigningKey.generate(new SecureRandom())),
             (_, _, _) -> {},
             new SimpleMeterRegistry(),
-            1)
+            FeedPositions.INITIAL)
         .register(router);
     port =
         HttpListeners.createServer(

@@ -264,8 +264,8 @@ public final class DispatchCommand {
 
     @Option(
         names = "--after",
-        paramLabel = "INDEX",
-        description = "Start after this index (default: the latest 100 events).")
+        paramLabel = "POSITION",
+        description = "Start after this position of the feed (default: the latest 100 events).")
     private @Nullable Long afterIndex;
 
     @Option(names = "--follow", description = "Keep printing new events.")

@@ -208,7 +208,7 @@ public final class DispatchReplica implements StateMachine {
     return state.getMarket().getTimeline().copy();
   }
 
-  /** Returns the applied administrative state, which only a restore may modify. */
+  /** Returns the applied administrative state, which the caller must not modify. */
   public Registry getRegistry() {
     return state.getRegistry();
   }

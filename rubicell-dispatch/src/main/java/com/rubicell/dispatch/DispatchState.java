@@ -34,6 +34,7 @@ import java.util.stream.LongStream;
 public final class DispatchState implements DeliveryHost, SealContext {
   private final long periodMillis;
   private final int settlerQuorumSize;
+  private final int configuredEpoch;
   private Fleet fleet = new Fleet(Fleet.Snapshot.EMPTY);
   private Schedule schedule = new Schedule(Schedule.Snapshot.EMPTY);
   private EventStore events = new EventStore(EventStore.Snapshot.EMPTY);
@@ -61,6 +62,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
     market =
         new MarketLedger(periodMillis, List.of(), MarketLedger.Snapshot.createEmpty(List.of()));
     settlerQuorumSize = settings.settlerCount() / 2 + 1;
+    configuredEpoch = settings.epoch();
   }
 
   public Snapshot captureSnapshot() {
@@ -252,6 +254,9 @@ public final class DispatchState implements DeliveryHost, SealContext {
 
   @Override
   public long getArchivedIndex(int journalId) {
-    return registry.getArchivedIndex(journalId, settlerQuorumSize);
+    // Progress from before a restore may refer to another copy of the archive.
+    return registry.getEpoch() < configuredEpoch
+        ? 0
+        : registry.getArchivedIndex(journalId, settlerQuorumSize);
   }
 }

@@ -66,6 +66,13 @@ public final class RevocationList {
     return retirementSealByPublicKey.getOrDefault(publicKey, Long.MAX_VALUE);
   }
 
+  /** Returns the hexadecimal keys that must not sign {@code sealNumber}. */
+  public List<String> listRetiredKeys(long sealNumber) {
+    return retirementSealByPublicKey.keySet().stream()
+        .filter(publicKey -> getRetirementSeal(publicKey) <= sealNumber)
+        .toList();
+  }
+
   private boolean addRetirement(String publicKey, long firstSeal) {
     if (firstSeal >= getRetirementSeal(publicKey)) {
       return false;

@@ -60,6 +60,7 @@ class RestoreTest {
       excludeBatteryAfterLastArchivedSeal(cluster);
       cluster.killNode(cluster.getSettings().getSettlers().getFirst());
       Receipt lostReceipt = fixture.dispatchInstruction();
+      JsonNode lostPosition = fixture.apiClient.getJson("/v1/events").get("next_after");
       killNodesExceptSettlers(cluster);
       for (NodeId node : cluster.getNodes()) {
         Directories.deleteRecursively(cluster.getDirectory().getDataDirectory(node));
@@ -83,7 +84,10 @@ class RestoreTest {
 
       startAndAssertIdle(fixture, report, archivedReceipt);
       assertTrue(fixture.apiClient.getJson("/v1/batteries/second").get("excluded").asBoolean());
+      JsonNode position = fixture.apiClient.getJson("/v1/events").get("next_after");
       fixture.dispatchAndWaitForDelivery();
+      assertEquals(410, fixture.apiClient.get("/v1/events?after=" + lostPosition).status());
+      assertTrue(fixture.apiClient.getJson("/v1/events?after=" + position).get("events").has(0));
       Path bundles = fixture.exportBundles("--all");
       fixture
           .verifyBundles(bundles, oldBundle, "--checkpoint", oldBundle.resolve("checkpoint.txt"))

@@ -37,6 +37,7 @@ public final class ClusterConfiguration {
   private final ClusterSettings settings;
   private final List<String> serviceNames;
   private final int plannedConnectionCount;
+  private final int feedEpoch;
   private final boolean isPlaintext;
   private final boolean allowsFaultInjection;
 
@@ -61,6 +62,7 @@ public final class ClusterConfiguration {
     settings = parseSettings(cluster, topology);
     serviceNames = cluster.getTexts("service_names", Topology.HOST);
     plannedConnectionCount = cluster.getInt("planned_connections", 0, 1, Integer.MAX_VALUE);
+    feedEpoch = cluster.getInt("feed_epoch", 1, 1, settings.epoch());
     isPlaintext = parseLoopbackFlag(cluster, "plaintext", topology);
     allowsFaultInjection = parseLoopbackFlag(cluster, "fault_injection", topology);
     cluster.refuseUnknownKeys();
@@ -103,6 +105,11 @@ public final class ClusterConfiguration {
   /** Returns the connections that the gateways must serve without any one site, or 0 if unset. */
   public int getPlannedConnectionCount() {
     return plannedConnectionCount;
+  }
+
+  /** Returns the epoch of the last restore that may have reused an event's index, or 1. */
+  public int getFeedEpoch() {
+    return feedEpoch;
   }
 
   public boolean isPlaintext() {

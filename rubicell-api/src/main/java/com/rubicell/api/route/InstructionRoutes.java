@@ -74,7 +74,7 @@ public final class InstructionRoutes {
   private final OutcomeFormatter formatter;
   private final RefusalListener refusalListener;
   private final MeterRegistry meterRegistry;
-  private final int epoch;
+  private final FeedPositions positions;
   private final Timer acknowledgementTimer;
   private final Map<Identity, Integer> feedRequestCounts = new HashMap<>();
 
@@ -97,7 +97,7 @@ public final class InstructionRoutes {
                 Files.readString(node.getNodeDirectory().resolve(SigningKey.FILE_NAME)))),
         new RefusalRecorder(node.getEnvironment(), client)::recordRefusal,
         node.getMeterRegistry(),
-        node.getSettings().epoch());
+        new FeedPositions(node.getSettings().epoch(), node.getConfiguration().getFeedEpoch()));
   }
 
   public InstructionRoutes(
@@ -107,8 +107,8 @@ public final class InstructionRoutes {
       OutcomeFormatter formatter,
       RefusalListener refusalListener,
       MeterRegistry meterRegistry,
-      int epoch) {
-    this.epoch = epoch;
+      FeedPositions positions) {
+    this.positions = positions;
     this.environment = environment;
     this.submitter = submitter;
     this.access = access;
@@ -328,7 +328,7 @@ public final class InstructionRoutes {
     Optional<Long> afterIndex =
         request
             .findParameter("after")
-            .map(_ -> request.getLongParameter("after", 0, 0, Long.MAX_VALUE));
+            .map(_ -> positions.toIndex(request.getLongParameter("after", 0, 0, Long.MAX_VALUE)));
     var query =
         new DispatchRequest.ListEvents(
             afterIndex,
@@ -353,16 +353,16 @@ public final class InstructionRoutes {
                 410,
                 "events_expired",
                 "events up to index "
-                    + reply.expiredIndex()
+                    + positions.toPosition(reply.expiredIndex())
                     + " are no longer retained, but after was "
-                    + afterIndex);
+                    + positions.toPosition(afterIndex));
           }
           if (afterIndex > reply.lastIndex()) {
             throw ApiException.createInvalid(
                 "after must be at most the journal's last index, "
-                    + reply.lastIndex()
+                    + positions.toPosition(reply.lastIndex())
                     + ", but was "
-                    + afterIndex);
+                    + positions.toPosition(afterIndex));
           }
           if (reply.events().isEmpty()
               && System.nanoTime() - deadlineNanos < 0
@@ -384,10 +384,11 @@ public final class InstructionRoutes {
     ObjectNode body =
         JsonNodeFactory.instance
             .objectNode()
-            .put("epoch", epoch)
+            .put("epoch", positions.epoch())
             .put(
                 "next_after",
-                reply.events().isEmpty() ? afterIndex : reply.events().getLast().index());
+                positions.toPosition(
+                    reply.events().isEmpty() ? afterIndex : reply.events().getLast().index()));
     ArrayNode events = body.putArray("events");
     for (DispatchReply.EventStatus status : reply.events()) {
       events.add(OutcomeFormatter.formatEvent(status, reply));

@@ -98,7 +98,10 @@ public final class Registry {
   public void applyEntry(EntryHeader header, DispatchEntry entry) {
     switch (entry) {
       case Genesis genesis -> shardSizes.size(genesis.shardCount());
-      case EpochChange change -> epoch = change.epoch();
+      case EpochChange change -> {
+        epoch = change.epoch();
+        discardArchiveProgress();
+      }
       case ShardAddition _ -> shardSizes.add(0);
       case Enrolment enrolment ->
           enrolment.batteries().forEach(battery -> shardSizes.elements()[battery.shard()]++);
@@ -173,18 +176,13 @@ public final class Registry {
   }
 
   /**
-   * Lowers each progress after {@code maxSealNumber} to {@code sealNumber} and its cuts. Only a
-   * restore, whose archive may be an old copy, does this.
+   * The archive of a restore may be an old copy, so each settler must report its progress again.
    */
-  public void lowerArchiveProgress(long maxSealNumber, long sealNumber, long[] cutIndexes) {
-    for (ArchiveProgress progress : List.copyOf(progressBySettler.values())) {
-      if (progress.sealNumber() > maxSealNumber) {
-        factBySubject.remove(findSubject(progress).orElseThrow());
-        progressBySettler.put(
-            progress.settlerIndex(),
-            new ArchiveProgress(progress.settlerIndex(), sealNumber, cutIndexes));
-      }
-    }
+  private void discardArchiveProgress() {
+    progressBySettler
+        .values()
+        .forEach(progress -> factBySubject.remove(findSubject(progress).orElseThrow()));
+    progressBySettler.clear();
   }
 
   public List<String> getRevocationKeys() {

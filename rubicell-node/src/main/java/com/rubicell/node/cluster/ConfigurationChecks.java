@@ -95,6 +95,7 @@ public final class ConfigurationChecks {
         Map.of(
             "cluster.id", settings.clusterId(),
             "cluster.epoch", settings.epoch(),
+            "cluster.feed_epoch", configuration.getFeedEpoch(),
             "cluster.initial_shard_count", settings.meteringShardCount(),
             "cluster.period_s", settings.periodSeconds(),
             "cluster.close_grace_s", settings.closeGraceSeconds(),

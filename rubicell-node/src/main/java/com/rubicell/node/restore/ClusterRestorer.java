@@ -7,7 +7,6 @@ import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.node.cluster.ArchiveSetup;
@@ -105,12 +104,23 @@ public final class ClusterRestorer {
         if (hasEmptyArchive()) {
           ArchiveSetup.createLocalArchive(cluster.configuration());
         }
-        stagingArea.installDirectories();
+        stagingArea.installDirectories(createConfiguration(report.journals().getFirst()));
         return report;
       }
     } finally {
       history.closeFiles();
     }
+  }
+
+  /** The index of a lost entry is reused, which invalidates the positions of the event feed. */
+  private ClusterConfiguration createConfiguration(RestoreReport.Journal dispatch) {
+    return dispatch.complete() && dispatch.gaps().isEmpty()
+        ? cluster.configuration()
+        : cluster
+            .configuration()
+            .edit(
+                document ->
+                    document.withObjectProperty("cluster").put("feed_epoch", settings.epoch()));
   }
 
   private RestoreReport rebuildJournals(IntFunction<List<ReplicaSeeder>> seedersOfJournal)
@@ -146,12 +156,10 @@ public final class ClusterRestorer {
             lastUnchangedIndex,
             entry -> gapEditor.editEntry(DispatchTail.annulLaterSeal(entry, lastSealNumber)));
     requireMatchingConfiguration(state);
-    sources.requireCurrentTrustFile(state.getRegistry(), signedSealNumber);
     if (!acceptsGaps) {
       sources.requireArchive(state.getRegistry());
     }
     sources.requireSigningKeys(signedSealNumber + 1);
-    lowerArchiveProgress(state);
     LostRestrictions restrictions = readLostRestrictions(state, signedSealNumber);
     boolean isComplete =
         intersectsEveryMajority(dispatch)
@@ -174,7 +182,7 @@ public final class ClusterRestorer {
             .toList()) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }
-    sources.requireNoTrustInRetiredKeys(state.getRegistry());
+    sources.requireCurrentTrustFile(state.getRegistry(), signedSealNumber);
     rebuilder.finishReplicas(idleMillis);
 
     var reports =
@@ -210,17 +218,6 @@ public final class ClusterRestorer {
         missingSeals,
         gapEditor.getDiscardedEntries(),
         ignoredDisks);
-  }
-
-  /** The new replicas must keep the entries that the archive lacks, whatever settlers reported. */
-  private void lowerArchiveProgress(DispatchReplica state) {
-    Optional<Seal> seal = lastArchivedSeal.map(StoredSeal::seal);
-    state
-        .getRegistry()
-        .lowerArchiveProgress(
-            sources.getLastArchivedSeal(),
-            seal.map(Seal::number).orElse(0L),
-            seal.map(Seal::cuts).orElse(List.of()).stream().mapToLong(Cut::index).toArray());
   }
 
   private void scanTails() throws IOException {

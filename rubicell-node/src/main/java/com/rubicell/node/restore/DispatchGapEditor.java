@@ -2,6 +2,7 @@ package com.rubicell.node.restore;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DeliveryEntry;
@@ -11,6 +12,8 @@ import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.PowerLimitEntry;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.SealDelay;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
@@ -36,6 +40,7 @@ final class DispatchGapEditor {
   private final List<RestoreReport.DiscardedEntry> discardedEntries = new ArrayList<>();
   private final Set<String> discardedInstructionIds = new LinkedHashSet<>();
   private final Map<Integer, Long> lastCeaseIndexByRegion = new HashMap<>();
+  private int[] regionSizesBeforeGap = {};
   private boolean isImportIncomplete;
   private boolean needsCease = true;
 
@@ -51,6 +56,9 @@ final class DispatchGapEditor {
   Entry editEntry(Entry entry) {
     EntryHeader header = entry.header();
     if (journal.isLostEntry(header.index())) {
+      if (replacedIndexes.isEmpty()) {
+        regionSizesBeforeGap = dependencies.state().listRegionSizes();
+      }
       return replaceEntry(entry, _ -> true);
     }
     Optional<DispatchEntry> decoded =
@@ -58,12 +66,13 @@ final class DispatchGapEditor {
     if (decoded.isEmpty()) {
       return entry;
     }
-    DispatchEntry payload = dependencies.removeUnenrolledBatteries(decoded.get());
+    DispatchEntry payload =
+        removeUncertainOffsets(dependencies.removeUnenrolledBatteries(decoded.get()));
     boolean refersToLostEntry = refersToLostEntry(payload);
     if (!refersToLostEntry && dependencies.canApplyEntry(payload, header.timeMillis())) {
       needsCease |= payload.findInstruction().isPresent();
       return switch (payload) {
-        case BatteryExclusion _, ExclusionExpiry _ ->
+        case BatteryExclusion _, ExclusionExpiry _, AvailabilityEntry _, PowerLimitEntry _ ->
             JournalRebuilder.replacePayload(
                 entry, header.type(), header.period(), payload.encode());
         // The first leader then repeats the import's lost steps, and skips the others.
@@ -89,6 +98,35 @@ final class DispatchGapEditor {
         entry,
         region ->
             instructionId.isPresent() && !refersToLostEntry && mayCoverRegion(payload, region));
+  }
+
+  /**
+   * A lost move shifts every offset that is assigned after it, so those may name other batteries.
+   * Gateways report their states again.
+   */
+  private DispatchEntry removeUncertainOffsets(DispatchEntry payload) {
+    return switch (payload) {
+      case AvailabilityEntry(var regions) -> new AvailabilityEntry(selectCertainOffsets(regions));
+      case PowerLimitEntry(var regions) -> new PowerLimitEntry(selectCertainOffsets(regions));
+      default -> payload;
+    };
+  }
+
+  private List<RegionAvailability> selectCertainOffsets(List<RegionAvailability> regions) {
+    var selected = new ArrayList<RegionAvailability>();
+    for (RegionAvailability region : regions) {
+      if (region.regionIndex() < regionSizesBeforeGap.length) {
+        var stateByOffset = new TreeMap<Integer, Byte>();
+        for (int i = 0; i < region.offsets().length; i++) {
+          stateByOffset.put(region.offsets()[i], region.states()[i]);
+        }
+        selected.add(
+            RegionAvailability.createFromMap(
+                region.regionIndex(),
+                stateByOffset.headMap(regionSizesBeforeGap[region.regionIndex()])));
+      }
+    }
+    return selected;
   }
 
   /** A cancellation does not list the regions in which its target has yet to start. */

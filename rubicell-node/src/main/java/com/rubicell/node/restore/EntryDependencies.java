@@ -1,7 +1,6 @@
 package com.rubicell.node.restore;
 
 import com.rubicell.dispatch.DispatchReplica;
-import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
@@ -13,10 +12,8 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.Instruction;
-import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
-import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.dispatch.Resplit;
@@ -88,8 +85,6 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           hasSpanRule(timeMillis) && hasSplitOffsets(span.instruction().regions());
       case Cancellation cancellation ->
           hasSpanRule(timeMillis) && hasSplitOffsets(cancellation.stops());
-      case AvailabilityEntry availability -> hasChangedOffsets(availability.regions());
-      case PowerLimitEntry limits -> hasChangedOffsets(limits.regions());
       default -> hasSplitOffsets(entry.findResplit().map(Resplit::split).stream().toList());
     };
   }
@@ -109,16 +104,6 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
             split ->
                 split.regionIndex() < sizes.length
                     && split.decodeSetpoints(0).length <= sizes[split.regionIndex()]);
-  }
-
-  private boolean hasChangedOffsets(List<RegionAvailability> regions) {
-    int[] sizes = state.listRegionSizes();
-    return regions.stream()
-        .allMatch(
-            region ->
-                region.regionIndex() < sizes.length
-                    && Arrays.stream(region.offsets())
-                        .allMatch(offset -> offset < sizes[region.regionIndex()]));
   }
 
   private boolean hasSpanRule(long timeMillis) {

@@ -8,8 +8,11 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.journal.disk.Disk;
+import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settler.history.ArchivedHistory;
@@ -31,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -231,23 +235,43 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   /** Returns the receipts that name no entry of this journal, in their given order. */
   List<Receipt> listUnmatchedReceipts(List<Receipt> receipts) {
     JournalMerger merger = openMerger();
-    var hashes = new HashSet<Digest>();
-    receipts.stream()
-        .mapToLong(Receipt::index)
-        .filter(index -> index < signedEnd.index())
-        .sorted()
-        .distinct()
-        .forEach(
-            index ->
-                merger
-                    .readEntry(index)
-                    .ifPresent(entry -> hashes.add(entry.header().computeHash())));
-    return receipts.stream()
-        .filter(
-            receipt ->
-                !hashes.contains(receipt.entryHash())
-                    && !hasTailEntry(receipt.index(), receipt.entryHash()))
-        .toList();
+    NavigableMap<Long, List<Receipt>> receiptsByIndex =
+        receipts.stream()
+            .filter(receipt -> !hasTailEntry(receipt.index(), receipt.entryHash()))
+            .collect(Collectors.groupingBy(Receipt::index, TreeMap::new, Collectors.toList()));
+    var unmatched = new HashSet<Receipt>();
+    receiptsByIndex.forEach(
+        (index, candidates) -> {
+          Optional<Entry> entry =
+              index > getLastIndex()
+                  ? Optional.empty()
+                  : merger
+                      .readEntry(index)
+                      .filter(
+                          copy ->
+                              index < signedEnd.index()
+                                  || hasTailEntry(index, copy.header().computeHash()));
+          candidates.stream()
+              .filter(receipt -> entry.filter(copy -> matchesReceipt(copy, receipt)).isEmpty())
+              .forEach(unmatched::add);
+        });
+    return receipts.stream().filter(unmatched::contains).toList();
+  }
+
+  /** An earlier restore may have changed the entry's hash. */
+  private static boolean matchesReceipt(Entry entry, Receipt receipt) {
+    return entry.header().computeHash().equals(receipt.entryHash())
+        || DispatchEntry.decode(entry)
+            .filter(
+                payload ->
+                    DispatchTail.findInstructionId(payload)
+                        .equals(Optional.of(receipt.instructionId())))
+            .flatMap(
+                payload ->
+                    payload instanceof Cancellation cancellation
+                        ? Optional.of(cancellation.requestDigest())
+                        : payload.findInstruction().map(Instruction::requestDigest))
+            .equals(Optional.of(receipt.requestDigest()));
   }
 
   /** Returns whether the tail has every entry up to {@code cut}. */

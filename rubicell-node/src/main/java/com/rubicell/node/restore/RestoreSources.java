@@ -101,16 +101,19 @@ final class RestoreSources {
 
   /** The last manifest need not show a rotation, because a majority of the settlers signs it. */
   void requireCurrentTrustFile(Registry registry, long signedSealNumber) throws IOException {
+    var revocations = new RevocationList();
+    registry.getRevocationKeys().forEach(revocations::addKey);
     for (NodeId settler : cluster.getTopology().getNodes(NodeRole.SETTLER)) {
       Registry.Fact announcement = registry.findLastAnnouncement(settler.toString()).orElse(null);
       // A key that has not started may have replaced the announced one, and not reached its host.
       if (announcement != null
+          && !isRetiredBeforeUse(announcement, settler, revocations)
           && trustFile.keys().stream()
               .filter(key -> key.signer().equals(settler))
               .noneMatch(
                   key ->
                       key.firstSeal() > signedSealNumber + 1
-                          || isAnnouncementOf(announcement, key))) {
+                          || isAnnouncementOf(announcement, settler, key.key().toBytes()))) {
         throw new IOException(
             "the trust file "
                 + cluster.getTrustFile()
@@ -121,12 +124,11 @@ final class RestoreSources {
                 + " announces. Use a cluster directory from after that rotate-key. If none exists, copy the auditors' trust file there and to each settler's directory, and rotate that key again after the restore");
       }
     }
+    requireNoTrustInRetiredKeys(revocations);
   }
 
   /** Settlers do not sign with a retired key, so the trust file must have its successor. */
-  void requireNoTrustInRetiredKeys(Registry registry) throws IOException {
-    var revocations = new RevocationList();
-    registry.getRevocationKeys().forEach(revocations::addKey);
+  private void requireNoTrustInRetiredKeys(RevocationList revocations) throws IOException {
     for (TrustedKey key : trustFile.keys()) {
       long retirementSeal =
           revocations.getRetirementSeal(HexFormat.of().formatHex(key.key().toBytes()));
@@ -180,16 +182,25 @@ final class RestoreSources {
                 key -> key.signer().equals(keyRing.settler()) && key.firstSeal() > sealNumber);
   }
 
-  /** The trust file may start {@code key} earlier than it was announced to. */
-  private static boolean isAnnouncementOf(Registry.Fact announcement, TrustedKey key) {
+  /**
+   * A rotation removes such a key from the trust file, and a stopped settler announces no other.
+   */
+  private static boolean isRetiredBeforeUse(
+      Registry.Fact announcement, NodeId settler, RevocationList revocations) {
+    return revocations.listRetiredKeys(parseFirstSeal(announcement)).stream()
+        .anyMatch(key -> isAnnouncementOf(announcement, settler, HexFormat.of().parseHex(key)));
+  }
+
+  /** The trust file may start {@code publicKey} earlier than it was announced to. */
+  private static boolean isAnnouncementOf(
+      Registry.Fact announcement, NodeId settler, byte[] publicKey) {
+    var expected = new KeyAnnouncement(settler.toString(), publicKey, parseFirstSeal(announcement));
+    return announcement.payloadHash().equals(Digest.compute(expected.encode()));
+  }
+
+  private static long parseFirstSeal(Registry.Fact announcement) {
     String subject = announcement.subject();
-    long firstSeal = Long.parseLong(subject.substring(subject.lastIndexOf('/') + 1));
-    return announcement
-        .payloadHash()
-        .equals(
-            Digest.compute(
-                new KeyAnnouncement(key.signer().toString(), key.key().toBytes(), firstSeal)
-                    .encode()));
+    return Long.parseLong(subject.substring(subject.lastIndexOf('/') + 1));
   }
 
   private IOException createArchiveError(String finding) {

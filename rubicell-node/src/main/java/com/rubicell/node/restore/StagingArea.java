@@ -75,7 +75,7 @@ final class StagingArea implements AutoCloseable {
   }
 
   /** Renames the replicas' old directories. Settlers keep theirs, with what they have published. */
-  void installDirectories() throws IOException {
+  void installDirectories(ClusterConfiguration configuration) throws IOException {
     long timeMillis = Instant.now().toEpochMilli();
     var pendingNames = new ArrayList<>(listPendingNames(cluster));
     pendingNames.add(RENAMED_PREFIX + timeMillis);
@@ -95,7 +95,7 @@ final class StagingArea implements AutoCloseable {
         Stream.concat(
                 nodes.stream().map(cluster::getHostDirectory).distinct(), Stream.of(cluster.root()))
             .toList()) {
-      writeFile(directory, ClusterConfiguration.FILE_NAME, cluster.configuration().format());
+      writeFile(directory, ClusterConfiguration.FILE_NAME, configuration.format());
     }
     Files.delete(cluster.root().resolve(PENDING_FILE));
   }

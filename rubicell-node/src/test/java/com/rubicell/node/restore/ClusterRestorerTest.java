@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.attestation.Receipt;
 import com.rubicell.consensus.storage.SegmentFormat;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
@@ -12,16 +13,22 @@ import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
+import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.PowerLimitEntry;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +37,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +77,8 @@ class ClusterRestorerTest extends RestoreFixture {
 
     var cease = (Instruction) DispatchEntry.decode(readLog("dispatch-4").get(2)).orElseThrow();
     assertEquals(isComplete, report.journals().getFirst().complete());
+    assertEquals(
+        isComplete ? 1 : 2, ClusterDirectory.open(cluster.root()).configuration().getFeedEpoch());
     assertArrayEquals(new long[2], cease.totalWatts());
     assertEquals(
         (isComplete ? shardLog : dispatchLog).getLast().header().timeMillis(), cease.startMillis());
@@ -201,6 +211,100 @@ class ClusterRestorerTest extends RestoreFixture {
     assertEquals(List.of(0), cease.regions().stream().map(RegionSplit::regionIndex).toList());
     assertEquals(
         cease.reconstructRequest(List.of("north", "south")).computeDigest(), cease.requestDigest());
+  }
+
+  @Test
+  void removesTheChangesOfOffsetsThatALostMoveMayHaveShifted() throws IOException {
+    var battery = new Enrolment.Battery("battery-1", 1, 0, new BatteryRating(5000, 5000, 9000, ""));
+    appendEntry(
+        dispatchLog,
+        1,
+        new Enrolment(
+            "test", settings.settlementStartSecond(), List.of("south"), 1, List.of(battery)));
+    long movePeriod = settings.settlementStartSecond() / settings.periodSeconds() + 1;
+    appendEntry(
+        dispatchLog,
+        1,
+        new BatteryMove("test", movePeriod, List.of(), new int[] {1}, new int[] {0}));
+    timeMillis += 1000L * settings.periodSeconds();
+    // The moved battery has offset 1, which this one takes once the move is lost.
+    enrolBattery(2, List.of());
+    var changes = List.of(new RegionAvailability(0, new int[] {0, 1}, new byte[] {40, 41}));
+    appendEntry(dispatchLog, 1, new AvailabilityEntry(changes));
+    appendEntry(dispatchLog, 1, new PowerLimitEntry(changes));
+    writeReplica("dispatch-0", dispatchLog, 7);
+    damagePayload("dispatch-0", dispatchLog, 4);
+
+    createRestorer(true).restoreCluster();
+
+    var expected = List.of(new RegionAvailability(0, new int[] {0}, new byte[] {40}));
+    List<Entry> restoredLog = readLog("dispatch-1");
+    assertArrayEquals(new AvailabilityEntry(expected).encode(), restoredLog.get(5).payload());
+    assertArrayEquals(new PowerLimitEntry(expected).encode(), restoredLog.get(6).payload());
+  }
+
+  @Test
+  void keepsThePricesAtWhichAnInstructionAfterAGapWasAccepted() throws IOException {
+    long period = settings.settlementStartSecond() / settings.periodSeconds();
+    for (long offerPrice : List.of(11L, 100L)) {
+      appendEntry(
+          dispatchLog,
+          1,
+          new BidOfferPrices(
+              "test", period, List.of(new BidOfferPrices.RegionPrices(0, offerPrice, 0))));
+    }
+    appendInstruction("after", 1000);
+    writeReplica("dispatch-0", dispatchLog, 5);
+    damagePayload("dispatch-0", dispatchLog, 4);
+
+    assertEquals(List.of("after"), createRestorer(true).restoreCluster().instructionIdsAfterGap());
+
+    List<Long> offerPrices =
+        readLog("dispatch-1").stream()
+            .flatMap(entry -> DispatchEntry.decode(entry).stream())
+            .filter(BidOfferPrices.class::isInstance)
+            .map(prices -> ((BidOfferPrices) prices).regions().getFirst().offerPrice())
+            .toList();
+    KnownIssue.expectFailure(
+        "an instruction whose prices were in a gap is paid at the earlier ones",
+        () -> assertEquals(100, offerPrices.getLast()));
+  }
+
+  @Test
+  void keepsEveryEntryAndTheIdleTimeIfItIsRepeatedBeforeAStart() throws IOException {
+    appendInstruction("running", 1000);
+    appendReadings(0);
+    writeReplica("metering-0-0", shardLog, 1);
+    for (int i = 0; i < 3; i++) {
+      writeReplica("dispatch-" + i, dispatchLog, 3);
+    }
+    String expectedIdleTime = openRestorer().restoreCluster().idleFrom();
+    List<Entry> expectedLog = readLog("dispatch-4");
+
+    assertEquals(expectedIdleTime, openRestorer().restoreCluster().idleFrom());
+
+    assertLogStartsWith(expectedLog, "dispatch-4");
+    assertLogStartsWith(shardLog, "metering-0-2");
+  }
+
+  @Test
+  void matchesAReceiptWhoseEntryAnEarlierRestoreRehashed() throws IOException {
+    appendReadings(0);
+    appendSeal(1);
+    appendInstruction("kept", 1000);
+    writeReplica("dispatch-0", dispatchLog, 4);
+    Digest entryHash = createCut(dispatchLog).hash();
+    assertEquals(List.of("kept"), openRestorer().restoreCluster().rehashedInstructionIds());
+    List<Receipt> receipts =
+        Stream.of("kept", "lost")
+            .map(id -> new Receipt(settings.clusterId(), id, 4, entryHash, Digest.ZERO, ""))
+            .toList();
+
+    RestoreReport report =
+        new ClusterRestorer(ClusterDirectory.open(cluster.root()), 3, getArchive(), receipts, false)
+            .checkRestore();
+
+    assertEquals(List.of("lost"), report.lostInstructionIds());
   }
 
   private void appendInstruction(String instructionId, int... setpointWatts) {

@@ -8,13 +8,10 @@ import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.VerificationKey;
 import com.rubicell.configuration.ClusterConfiguration;
-import com.rubicell.consensus.storage.SnapshotFiles;
-import com.rubicell.dispatch.fleet.Registry;
-import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.model.dispatch.SigningKeyRetirement;
 import com.rubicell.node.cluster.ClusterDirectory;
-import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
@@ -31,6 +28,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -158,6 +156,37 @@ class RestoreArchiveTest extends RestoreFixture {
   }
 
   @Test
+  void acceptsAKeyThatReplacedTheAnnouncedOneWhileItsSettlerWasDown() throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    TrustFile original = TrustInputs.readTrustFile(cluster.getTrustFile());
+    NodeId settler = NodeId.parse("settler-0");
+    VerificationKey replacedKey = SigningKey.generate(new SecureRandom()).getVerificationKey();
+    original.keys().stream()
+        .filter(key -> key.signer().equals(settler))
+        .forEach(key -> appendRetirement(key.key(), 2));
+    appendEntry(dispatchLog, 1, new KeyAnnouncement(settler.toString(), replacedKey.toBytes(), 2));
+    appendRetirement(replacedKey, 2);
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+    TrustFile outdated = original.rotateKey(settler, replacedKey, 2);
+
+    for (TrustFile trustFile : List.of(original, outdated)) {
+      cluster.writeTrustFile(trustFile);
+      assertRefused("Use a cluster directory from after that rotate-key");
+    }
+
+    cluster.writeTrustFile(
+        new KeyDirectory(settler, cluster.getNodeDirectory(settler)).addKey(outdated, 2));
+    assertEquals(2, openRestorer().checkRestore().lastSeal());
+  }
+
+  private void appendRetirement(VerificationKey key, long firstSeal) {
+    appendEntry(
+        dispatchLog,
+        1,
+        new SigningKeyRetirement("test", HexFormat.of().formatHex(key.toBytes()), firstSeal));
+  }
+
+  @Test
   void refusesWithoutTheHostArchiveThatHoldsAnEvictedSeal() throws IOException {
     NodeId settler = NodeId.parse("settler-0");
     Files.writeString(
@@ -206,28 +235,6 @@ class RestoreArchiveTest extends RestoreFixture {
     assertEquals(
         List.of(cluster.getDataDirectory(NodeId.parse("settler-0")).toString()),
         createRestorer(true).checkRestore().journals().getFirst().sources());
-  }
-
-  @Test
-  void lowersTheArchiveProgressToTheLastSealOfAnOldArchive() throws IOException {
-    publishSeals(getArchive().rootDirectory());
-    Files.delete(getArchive().rootDirectory().resolve("manifests/0000000002.json"));
-    var progress = new ArchiveProgress(0, 2, new long[] {3, 2});
-    appendEntry(dispatchLog, 1, progress);
-    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
-    writeReplica("metering-0-0", shardLog, shardLog.size());
-
-    openRestorer().restoreCluster();
-
-    var builder = new SnapshotBuilder(settings, JournalIds.DISPATCH);
-    builder.restoreSnapshot(
-        SnapshotFiles.readSnapshot(
-                Replicas.openDisk(cluster.getDataDirectory(NodeId.parse("dispatch-4"))))
-            .orElseThrow());
-    Registry registry = builder.getDispatchReplica().getRegistry();
-    assertEquals(2, registry.getArchivedIndex(JournalIds.DISPATCH, 1));
-    assertEquals(1, registry.getArchivedIndex(SHARD, 1));
-    assertEquals(Optional.empty(), registry.findFact(progress));
   }
 
   @Test

@@ -8,8 +8,10 @@
   the HTTP request is still open. The leader runs no command after one that has a later ticket and the same subject: a battery, fleet imports, rulesets or market values.
   It issues a new ticket instead, so concurrent callers see no error.
 - **Not chosen:** a deadline in the command. The api node would set it only after its pause, and it does not cover a node that is killed while its message is delayed.
-- **Limit:** the api node must see the caller's close or stream reset before the ticket arrives. A proxy that delivers an abandoned request late, and keeps its connection
+- **Second fix:** a proxy could deliver the request late, and the stream reset or close later still. Over HTTP/2 the api node now sends a PING once it has the ticket, and
+  uses the ticket only after the answer, which follows any earlier reset. It costs a round trip to the client, and a distant client can lose more tickets to conflicting changes.
+- **Limit:** HTTP/1.1 has no PING, so there the api node must see the caller's close or stream reset before the ticket arrives. A proxy that delivers an abandoned request late, and keeps its connection
   open, makes it a new request. No server can tell the two apart: an administrative request has no time or version, so
   the bytes and their arrival are those of a caller who has just repeated the change, which must apply.
 - **Cost:** one more round trip to the leader for each administrative request, whose first command is sent twice. Instructions need no ticket.
-- **Tests:** `CallPreconditionsTest`, `OperatorApiTest.ignoresAChangeThatItsCallerAbandonedWhileTheNodeWasPaused`.
+- **Tests:** `CallPreconditionsTest`, `OperatorApiTest.ignoresAChangeThatItsCallerAbandonedWhileTheNodeWasPaused` and `ignoresAChangeWhoseStreamResetAProxyDeliversLate`.

@@ -11,8 +11,10 @@ import com.rubicell.dispatch.request.CallerCertificate;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -142,6 +144,23 @@ public final class ApiRequest {
     } else {
       context.runOnContext(_ -> resume(continuation));
     }
+  }
+
+  /**
+   * Runs {@code continuation} unless the caller has abandoned this request. Over HTTP/2 that holds
+   * however late the caller's bytes arrive, because its answer to a PING follows its stream reset.
+   */
+  void confirmCallerWaits(Runnable continuation) {
+    Future<?> confirmation =
+        routing.request().version() == HttpVersion.HTTP_2
+            ? routing.request().connection().ping(Buffer.buffer(new byte[Long.BYTES]))
+            : Future.succeededFuture();
+    confirmation.onSuccess(
+        _ -> {
+          if (!routing.response().closed()) {
+            resume(continuation);
+          }
+        });
   }
 
   /** Sends JSON, as a problem document if {@code status} is an error. */

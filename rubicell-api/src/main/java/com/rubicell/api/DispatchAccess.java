@@ -246,10 +246,9 @@ public final class DispatchAccess {
                         + ticketCount
                         + " times; repeat the request");
             case DispatchReply.Ticket newTicket -> {
-              if (!request.getRouting().response().closed()) {
-                request.getRouting().put(TICKET_KEY, newTicket);
-                forwardCommand(request, command, ticketCount + 1, resultHandler);
-              }
+              request.getRouting().put(TICKET_KEY, newTicket);
+              request.confirmCallerWaits(
+                  () -> forwardCommand(request, command, ticketCount + 1, resultHandler));
             }
             default -> resultHandler.accept((DispatchReply.CommandResult) reply);
           }

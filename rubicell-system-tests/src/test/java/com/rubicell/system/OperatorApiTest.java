@@ -575,6 +575,20 @@ class OperatorApiTest {
     assertFirstBatteryStaysIncluded();
   }
 
+  @Test
+  void ignoresAChangeWhoseStreamResetAProxyDeliversLate() throws Exception {
+    try (SSLSocket socket = openSocket(issueCredentials(AccessRole.ADMINISTRATOR))) {
+      var connection = new RawHttp2Connection(socket);
+      connection.sendPost("/v1/fleet/exclude", "{\"battery_ids\":[\"e1\"]}");
+      Optional<byte[]> pingPayload = connection.awaitPingOrResponse();
+      connection.resetStream();
+      if (pingPayload.isPresent()) {
+        connection.acknowledgePing(pingPayload.get());
+      }
+      assertFirstBatteryStaysIncluded();
+    }
+  }
+
   /** Commits other changes first, by which time one that was in flight would have committed. */
   private static void assertFirstBatteryStaysIncluded() throws Exception {
     for (int i = 0; i < 3; i++) {

@@ -68,6 +68,14 @@ final class HeldSubmissions {
     scheduleTimeout(Submit.MAX_AFTER_TIMEOUT_MILLIS, () -> releaseWithBatch(item));
   }
 
+  /** Ends every wait for {@code awaitedId}. */
+  void stopAwaiting(String awaitedId) {
+    for (Item item : List.copyOf(itemsByAwaitedId.getOrDefault(awaitedId, Set.of()))) {
+      stopWaiting(item, awaitedId::equals);
+    }
+    timeoutListener.run();
+  }
+
   private void scheduleTimeout(int timeoutMillis, Runnable task) {
     log.schedule(
         timeoutMillis * 1_000_000L,

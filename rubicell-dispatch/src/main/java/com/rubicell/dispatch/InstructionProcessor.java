@@ -192,6 +192,15 @@ public final class InstructionProcessor {
     return index;
   }
 
+  /**
+   * Journals the overtakes of a decided submission that turns out to follow {@code undecidedIds}.
+   */
+  void journalLateOvertakes(Submit submission, Set<String> undecidedIds) {
+    long index = appended.findIndex(submission.instruction().instructionId());
+    journalOvertakes(
+        submission, undecidedIds, appended.listRegionIndexes(index), log.getTimeMillis());
+  }
+
   /** Journals each predecessor that has no entry yet, or was itself decided ahead of one. */
   private void journalOvertakes(
       Submit submission, Set<String> predecessorIds, int[] regionIndexes, long timeMillis) {

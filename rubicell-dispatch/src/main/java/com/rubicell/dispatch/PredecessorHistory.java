@@ -13,7 +13,7 @@ import java.util.TreeSet;
  */
 final class PredecessorHistory {
   /** A predecessor that arrives later than this is expired. */
-  private static final long RETENTION_NANOS =
+  static final long RETENTION_NANOS =
       (InstructionProcessor.MAX_AGE_MILLIS + InstructionProcessor.MAX_CLOCK_LEAD_MILLIS)
           * 1_000_000;
 

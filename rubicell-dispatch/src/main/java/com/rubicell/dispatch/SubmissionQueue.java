@@ -58,6 +58,8 @@ final class SubmissionQueue {
   private final Set<String> readyIds = new LinkedHashSet<>();
   private final HeldSubmissions held;
   private final PredecessorHistory history;
+  private final SuccessorHistory successors;
+  private final ResubmissionWindows windows;
 
   /** The stops that may pass the backlog. Each source in it has one scheduled turn. */
   private final Map<StopSource, List<Item>> overdueStopsBySource = new LinkedHashMap<>();
@@ -102,6 +104,8 @@ final class SubmissionQueue {
     this.processor = processor;
     held = new HeldSubmissions(log, processor::isPredecessorDecided, this::processItems);
     history = new PredecessorHistory(log);
+    successors = new SuccessorHistory(log);
+    windows = new ResubmissionWindows(log, held::stopAwaiting);
   }
 
   /**
@@ -134,6 +138,12 @@ final class SubmissionQueue {
       Set<String> undecidedIds = history.collectPredecessorIds(submission);
       undecidedIds.removeIf(isAbandoned.or(processor::isPredecessorDecided));
       history.recordResubmission(instructionId, undecidedIds);
+      if (!undecidedIds.isEmpty() && log.canAppend()) {
+        successors
+            .removeSuccessors(instructionId)
+            .forEach(successor -> processor.journalLateOvertakes(successor, undecidedIds));
+      }
+      successors.recordSubmission(submission, /* isResubmission= */ true);
       awaitedIds.removeIf(isAbandoned.or(this::isOrdered));
       if (!awaitedIds.isEmpty()) {
         held.addSubmission(submission, awaitedIds, () -> {});
@@ -142,6 +152,9 @@ final class SubmissionQueue {
     }
     awaitedIds.removeIf(id -> readyIds.contains(instructionId) || isOrdered(id));
     history.recordWait(instructionId, awaitedIds);
+    if (!readyIds.contains(instructionId)) {
+      windows.addSubmission(submission, namesDecidedId(submission)).ifPresent(awaitedIds::add);
+    }
     held.addSubmission(
         submission, awaitedIds, () -> addReadyItem(new Item(submission, precondition, responder)));
     processItems();
@@ -155,6 +168,14 @@ final class SubmissionQueue {
         && (readyIds.contains(instructionId)
             || unknownOutcomeIds.contains(instructionId)
             || processor.isPredecessorDecided(instructionId));
+  }
+
+  private boolean namesDecidedId(Submit submission) {
+    return submission
+        .afterId()
+        .filter(id -> !submission.precedingIds().contains(id))
+        .filter(processor::isPredecessorDecided)
+        .isPresent();
   }
 
   private void addReadyItem(Item item) {
@@ -276,7 +297,9 @@ final class SubmissionQueue {
         processor.processSubmission(item.submission, predecessorIds, timeMillis, item.responder);
     turnSetpointCount += Math.max(MIN_SETPOINTS_PER_SUBMISSION, cost.setpointCount());
     turnLevelCount += cost.projectedLevelCount();
-    if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
+    if (processor.hasEntry(item.getId())) {
+      successors.recordSubmission(item.submission, /* isResubmission= */ false);
+    } else if (unknownOutcomeIds.add(item.getId())) {
       log.schedule(
           Submit.MAX_AFTER_TIMEOUT_MILLIS * 1_000_000L,
           () -> unknownOutcomeIds.remove(item.getId()));

@@ -188,9 +188,73 @@ class SubmissionOrderTest {
         cluster.awaitResult(first) instanceof DispatchReply.Accepted accepted
             && accepted.index() > awaitIndex(last);
 
+    assertFalse(isReordered);
+  }
+
+  @Test
+  void refusesThePredecessorOfAResubmissionThatArrivesAfterItsSuccessors() {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    awaitIndex(startSubmission(createInstruction("next", "south"), "decided", 100));
+    awaitIndex(startSubmission(createInstruction("last", "north"), "next", 100));
+    cluster.runForMillis(500);
+    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 100));
+    cluster.awaitLeader().environment().crash();
+
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("first", "north"));
+  }
+
+  @Test
+  void keepsAChainInOrderThatArrivesInReverseAcrossTwoResubmissions() {
+    cluster.requireAccepted(createInstruction("b1", "south"));
+    cluster.requireAccepted(createInstruction("b2", "south"));
+    awaitIndex(startSubmission(createInstruction("last", "north"), "b2", 100));
+    awaitIndex(startSubmission(createInstruction("b2", "south"), "b1", 100));
+    awaitIndex(startSubmission(createInstruction("b1", "south"), "first", 100));
+
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createCease("first"));
+  }
+
+  @Test
+  void keepsAChainInOrderWhoseResubmissionArrivesLastAndLate() {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    long lastIndex =
+        awaitIndex(startSubmission(createInstruction("last", "north"), "decided", 3_000));
+    var first = startSubmission(createInstruction("first", "north"), "", 100);
+    cluster.runForMillis(200);
+    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 3_000));
+    boolean isReordered =
+        cluster.awaitResult(first) instanceof DispatchReply.Accepted accepted
+            && accepted.index() > lastIndex;
+
     KnownIssue.expectFailure(
-        "a request that arrives before a resubmission overtakes that one's predecessor",
+        "a request that arrives over 100 ms before a resubmission overtakes that one's predecessor",
         () -> assertFalse(isReordered));
+  }
+
+  @Test
+  void acceptsAnUnrelatedRequestOnceNoResubmissionHasArrived() {
+    cluster.requireAccepted(createInstruction("decided", "north"));
+    long startMillis = fixture.getNowMillis();
+    var _ = startSubmission(createInstruction("next", "north"), "decided", 3_000);
+    var unrelated = startSubmission(createInstruction("unrelated", "north"), "", 3_000);
+    var successor = startSubmission(createInstruction("successor", "north"), "unrelated", 0);
+
+    assertTrue(awaitIndex(unrelated) < awaitIndex(successor));
+    assertTrue(fixture.getNowMillis() - startMillis < 150);
+  }
+
+  @Test
+  void doesNotHoldAChainOrOtherRegionsForAResubmission() {
+    cluster.requireAccepted(createInstruction("i0", "north"));
+    long startMillis = fixture.getNowMillis();
+    for (int i = 1; i <= 3; i++) {
+      var _ = startSubmission(createInstruction("i" + i, "north"), "i" + (i - 1), 100);
+      awaitIndex(startSubmission(createInstruction("i" + i, "north"), "i" + (i - 1), 100));
+    }
+    cluster.requireAccepted(createInstruction("elsewhere", "south"));
+    cluster.requireAccepted(cluster.createRequest("later", 1_000, "north"));
+
+    assertTrue(fixture.getNowMillis() - startMillis < 100);
   }
 
   @Test

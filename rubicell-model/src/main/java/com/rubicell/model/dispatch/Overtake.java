@@ -1,7 +1,7 @@
 package com.rubicell.model.dispatch;
 
 /**
- * Precedes the entry of an instruction that is decided before one that it follows through {@code
+ * Accompanies the entry of an instruction that is decided before one that it follows through {@code
  * after} or its batch, directly or not. Issue times cannot order the two if they are equal, so
  * while that one is undecided, an instruction for one of {@code regionIndexes} that was issued at
  * {@code issuedAtMillis} is out of order unless it follows {@code instructionId}. A cease is out of

@@ -137,6 +137,14 @@ final class InstructionDecision {
         request.regionIds().isEmpty()
             ? IntStream.range(0, fleet.getRegionCount()).toArray()
             : request.regionIds().stream().mapToInt(fleet::findRegionIndex).sorted().toArray();
+    if (!request.isCease()
+        && schedule
+            .getIssueOrder()
+            .isPassedInBatch(request.instructionId(), request.issuedAtMillis())) {
+      return createRefusal(
+          RefusalReason.OUT_OF_ORDER,
+          "a cease or cancellation that follows this instruction in its batch was decided without it");
+    }
     int[] lateIndexes =
         schedule
             .getIssueOrder()

@@ -181,6 +181,9 @@ public final class InstructionProcessor {
     int[] regionIndexes = instruction == null ? new int[0] : instruction.getRegionIndexes();
     context.market().prepareDecision(entry, timeMillis);
     journalOvertakes(submission, predecessorIds, regionIndexes, timeMillis);
+    if (submission.isStop()) {
+      journalPassedElements(submission, timeMillis);
+    }
     long index =
         appended.appendDecision(submission.instruction().instructionId(), entry, timeMillis);
     if (instruction != null) {
@@ -199,6 +202,17 @@ public final class InstructionProcessor {
     long index = appended.findIndex(submission.instruction().instructionId());
     journalOvertakes(
         submission, undecidedIds, appended.listRegionIndexes(index), log.getTimeMillis());
+  }
+
+  /** A stop does not wait for the missing elements of its batch, which must then never run. */
+  private void journalPassedElements(Submit stop, long timeMillis) {
+    for (String id : stop.precedingIds()) {
+      if (!isPredecessorDecided(id)
+          && !appended.getSchedule().getIssueOrder().isPassedInBatch(id, timeMillis)) {
+        appended.appendOvertake(
+            Overtake.createForPassedElement(id, timeMillis + MAX_CLOCK_LEAD_MILLIS), timeMillis);
+      }
+    }
   }
 
   /** Journals each predecessor that has no entry yet, or was itself decided ahead of one. */

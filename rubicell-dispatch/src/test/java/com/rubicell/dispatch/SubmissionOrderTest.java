@@ -96,6 +96,26 @@ class SubmissionOrderTest {
     assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(held));
   }
 
+  @ParameterizedTest(name = "isCease={0}")
+  @ValueSource(booleans = {false, true})
+  void refusesAnElementThatAStopOfItsBatchHasPassed(boolean isCease) {
+    OperatorRequest stop =
+        isCease ? createCease("stop") : new CancellationRequest("stop", issuedAtMillis, "passed");
+    var _ = cluster.awaitResult(startSubmission(stop, "", 100, "passed", "other-stop"));
+    cluster.awaitLeader().environment().crash();
+
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("passed", "south"));
+    cluster.requireAccepted(fixture.createCease("other-stop", issuedAtMillis, "south"));
+    cluster.requireAccepted(createInstruction("unrelated", "south"));
+  }
+
+  @Test
+  void acceptsANewRequestWithTheIdOfAnElementThatAStopHasPassed() {
+    awaitIndex(startSubmission(createCease("stop"), "", 100, "passed"));
+    cluster.runForMillis(1_100);
+    cluster.requireAccepted(cluster.createRequest("passed", 1_000, "south"));
+  }
+
   @Test
   void acceptsACeaseThatNothingStoppedWaitingFor() {
     awaitIndex(startSubmission(createInstruction("b", "north"), "lost", 100));

@@ -67,6 +67,15 @@ public final class IssueOrder {
     return overtakes != null && overtakes.getLast().issuedAtMillis() == issuedAtMillis;
   }
 
+  /** Returns whether a stop of its batch was decided before a request of that id and issue time. */
+  public boolean isPassedInBatch(String instructionId, long issuedAtMillis) {
+    return overtakesById.getOrDefault(instructionId, List.of()).stream()
+        .anyMatch(
+            overtake ->
+                overtake.afterId().equals(instructionId)
+                    && issuedAtMillis <= overtake.issuedAtMillis());
+  }
+
   /**
    * Returns those of {@code regionIndexes} in which the submission is out of order.
    *

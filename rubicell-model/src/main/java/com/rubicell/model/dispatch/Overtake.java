@@ -9,4 +9,12 @@ package com.rubicell.model.dispatch;
  */
 public record Overtake(
     String instructionId, String afterId, long issuedAtMillis, int[] regionIndexes)
-    implements DispatchEntry {}
+    implements DispatchEntry {
+  /**
+   * Records that a stop is decided before {@code elementId}, which precedes it in its batch. An
+   * instruction of that id that was issued up to {@code maxIssuedAtMillis} is out of order.
+   */
+  public static Overtake createForPassedElement(String elementId, long maxIssuedAtMillis) {
+    return new Overtake(elementId, elementId, maxIssuedAtMillis, new int[0]);
+  }
+}

@@ -21,8 +21,8 @@ limit of held readings, and an early reading's PUBACK is prompt again.
 **Failed attempt.** At first backlog replaced an early value too. In 5 of 300 simulated runs, an altered copy of an acknowledged early
 reading then counted.
 
-**Still open.** A true value that arrives only as backlog has the same bytes as such a copy, so the early value stands. Before this fix it
-won if the early one had been held on a connection that closed.
+A true value that arrives only as backlog has the same bytes as such a copy, so the early value stood until
+[a later fix](bug-early-reading-displaced-backlog.md).
 
 **Cost.** An entry type, and a component in the upload, the cut request and the metering snapshot, all in format 3. An early reading is
 journaled three times. A replica keeps up to 524,288, an estimated 40 MB, and beyond that an early value still stands. A cut
@@ -30,5 +30,4 @@ that must move readings waits about 100 ms for each 16,384. At first, early read
 [hid a shared certificate](bug-early-clock-hides-shared-certificate.md).
 
 **Tests.** `EarlyReadingTest.journalsTheOnTimeValueOfASecond`, `MeteringTest.cutIncludesTheEarlyReadingsOfItsPeriodsAfterEveryReplicaRestarts`
-and `ClusterRestorerTest.discardsTheEarlyReadingsOfBatteriesWhoseEnrolmentIsLost`. `EarlyReadingTest.journalsATrueValueThatArrivesAsBacklog` is
-expected to fail.
+and `ClusterRestorerTest.discardsTheEarlyReadingsOfBatteriesWhoseEnrolmentIsLost`.

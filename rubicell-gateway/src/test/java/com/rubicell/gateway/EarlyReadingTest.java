@@ -24,36 +24,48 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A reading from a clock that is ahead must neither displace the true one nor be lost. */
 class EarlyReadingTest {
-  private final GatewayFixture fixture = new GatewayFixture();
+  private static final int PERIOD_SECONDS = 300;
+
+  private final GatewayFixture fixture = new GatewayFixture(/* shardCount= */ 1, PERIOD_SECONDS);
   private final long second = fixture.getSecond() + 12;
 
   @ParameterizedTest
   @CsvSource({"report, 12", "backlog, 0", "report, 42"})
   void journalsTheOnTimeValueOfASecond(String earlyTopic, int leadSeconds) {
-    reportSecondTwice(earlyTopic, leadSeconds, "report");
+    reportSecondTwice(earlyTopic, leadSeconds, "report", 0);
 
     assertEquals(0, fixture.gateway.getUploader().getStatistics().duplicateCount());
     assertEquals(List.of(3000), listJournaledEnergies());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "200"})
+  void journalsATrueValueThatArrivesAsBacklog(int delaySeconds) {
+    reportSecondTwice("report", 12, "backlog", delaySeconds);
+
+    assertEquals(List.of(3000), listJournaledEnergies());
+  }
+
   @Test
-  void journalsATrueValueThatArrivesAsBacklog() {
-    reportSecondTwice("report", 12, "backlog");
+  void journalsATrueValueThatArrivesAfterTheSeal() {
+    reportSecondTwice("report", 12, "backlog", 2 * PERIOD_SECONDS);
 
     List<Integer> energies = listJournaledEnergies();
     assertEquals(1, energies.size());
     KnownIssue.expectFailure(
-        "an early reading displaces a true value that arrives only as backlog",
+        "an early reading displaces a true value that arrives after the seal of its period",
         () -> assertEquals(List.of(3000), energies));
   }
 
-  private void reportSecondTwice(String earlyTopic, int leadSeconds, String onTimeTopic) {
+  private void reportSecondTwice(
+      String earlyTopic, int leadSeconds, String onTimeTopic, int delaySeconds) {
     long earlySecond = fixture.getSecond() + 3 + leadSeconds;
     JsonClient beforeReboot = JsonClient.connectSubscriber(fixture, "battery:b1");
     beforeReboot.runSeconds(3);
     beforeReboot.sendBytes(
         beforeReboot.encodePublish("v1/json/" + earlyTopic, formatReading(0, earlySecond, 0)));
     beforeReboot.runSeconds(leadSeconds + 1);
+    reportFromHub(delaySeconds);
     JsonClient afterReboot = JsonClient.connectPublisher(fixture, "battery:b1");
 
     afterReboot.sendBytes(
@@ -132,7 +144,9 @@ class EarlyReadingTest {
     assertEquals(1, fixture.gateway.getUploader().getStatistics().committedCount());
   }
 
-  /** Lets battery b2 report for 80 s, and returns the values of b1 in the reading batches. */
+  /**
+   * Waits for the seal of the present period, and returns the values of b1 in the reading batches.
+   */
   private List<Integer> listJournaledEnergies() {
     List<Integer> energies = new ArrayList<>();
     var listener =
@@ -155,12 +169,16 @@ class EarlyReadingTest {
         };
     new JournalSubscriber(fixture.simulation.startNode(NodeId.parse("settler-0")), fixture.settings)
         .subscribe(JournalIds.forShard(0), 1, Set.of(ReadingBatch.ENTRY_TYPE), listener);
+    reportFromHub(PERIOD_SECONDS + 80);
+    return energies;
+  }
+
+  private void reportFromHub(int secondCount) {
     JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
     hub.sendAttachments("b2");
-    for (int count = 0; count < 80; count++) {
+    for (int count = 0; count < secondCount; count++) {
       hub.runSeconds(1);
       hub.sendReport(formatReading(0, fixture.getSecond() - 1, 1));
     }
-    return energies;
   }
 }

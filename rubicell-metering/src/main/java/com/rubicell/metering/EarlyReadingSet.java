@@ -11,6 +11,9 @@ final class EarlyReadingSet {
   /** About 40 MB of heap, and 13 MB of a snapshot. */
   static final int MAX_READING_COUNT = 1 << 19;
 
+  /** Further capacity for short leads, since ten clocks on local time can use all the rest. */
+  static final int RESERVED_READING_COUNT = 1 << 18;
+
   private final NavigableSet<EarlyReading> readings =
       new TreeSet<>(
           Comparator.comparingLong(EarlyReading::second)

@@ -38,8 +38,7 @@ import org.jspecify.annotations.Nullable;
  * original.
  *
  * <p>An {@link EarlyReading} is committed to the {@link EarlyReadingSet} instead. The leader later
- * uploads it to itself, and so drops it as a duplicate if a live value has arrived. Backlog may be
- * an altered copy, so it never replaces one.
+ * uploads it to itself, and so drops it as a duplicate if a value that is not early has arrived.
  */
 final class ShardLeader {
   /** A longer delay gives denser battery indexes, and so fewer bytes for each reading. */
@@ -60,8 +59,14 @@ final class ShardLeader {
   /** Backlog is rejected beyond this many uncommitted readings, which bounds a live one's wait. */
   static final int MAX_UNCOMMITTED_FOR_BACKLOG = 1 << 20;
 
-  /** An early reading waits this long after its second, unless its period closes first. */
+  /** An early reading waits for the cut of its period, unless more than this many wait. */
+  private static final int MAX_EARLY_COUNT_UNTIL_CUT = EarlyReadingSet.MAX_READING_COUNT / 2;
+
+  /** Beyond {@link #MAX_EARLY_COUNT_UNTIL_CUT}, it waits this long after its second. */
   private static final int EARLY_READING_DELAY_SECONDS = 60;
+
+  /** A reading with at most this lead may use {@link EarlyReadingSet#RESERVED_READING_COUNT}. */
+  private static final int SHORT_LEAD_SECONDS = 300;
 
   private record Response(NodeId gateway, UploadCommitted message) {}
 
@@ -135,7 +140,9 @@ final class ShardLeader {
       return;
     }
     acceptUpload(gateway, upload);
-    releaseEarlyReadings(journal.getNextEntryTimeMillis() / 1000 - EARLY_READING_DELAY_SECONDS);
+    if (earlyReadings.getReadingCount() > MAX_EARLY_COUNT_UNTIL_CUT) {
+      releaseEarlyReadings(journal.getNextEntryTimeMillis() / 1000 - EARLY_READING_DELAY_SECONDS);
+    }
   }
 
   /** Moves one upload of early readings before {@code endSecond}, unless a move is uncommitted. */
@@ -165,9 +172,7 @@ final class ShardLeader {
       if (earlyRows.get(row) && isWaiting) {
         continue;
       }
-      if (earlyRows.get(row)
-          && earlyReadings.getReadingCount() + uncommittedEarlyCount
-              < EarlyReadingSet.MAX_READING_COUNT) {
+      if (earlyRows.get(row) && hasEarlyCapacity(upload.seconds()[row])) {
         openEarlyReadings.add(upload.createEarlyReading(row));
         uncommittedEarlyCount++;
       } else if (!acceptedReadings.isResident(
@@ -188,6 +193,13 @@ final class ShardLeader {
       searchStore(new Search(gateway, upload, duplicateRows, pagedRows.toIntArray(), keys), 0);
     }
     appendWhenDue(upload);
+  }
+
+  private boolean hasEarlyCapacity(long second) {
+    boolean hasShortLead = second <= journal.getNextEntryTimeMillis() / 1000 + SHORT_LEAD_SECONDS;
+    return earlyReadings.getReadingCount() + uncommittedEarlyCount
+        < EarlyReadingSet.MAX_READING_COUNT
+            + (hasShortLead ? EarlyReadingSet.RESERVED_READING_COUNT : 0);
   }
 
   /**
@@ -314,16 +326,14 @@ final class ShardLeader {
     if (!acceptedReadings.addReading(upload.batteryIndexes()[row], second)) {
       return false;
     }
-    EarlyReading early =
-        upload.backlog() ? earlyReadings.findReading(upload.batteryIndexes()[row], second) : null;
     long period = second / periodSeconds;
     builderByPeriod
         .computeIfAbsent(period, (long _) -> new ReadingBatchBuilder())
         .addReading(
             upload.batteryIndexes()[row],
             (int) (second - period * periodSeconds),
-            early == null ? upload.energyJoules()[row] : early.energyJoules(),
-            early == null ? upload.instructionIndexes()[row] : early.instructionIndex());
+            upload.energyJoules()[row],
+            upload.instructionIndexes()[row]);
     openKeys.add(upload.getKey(row));
     uncommittedReadingCount++;
     return true;

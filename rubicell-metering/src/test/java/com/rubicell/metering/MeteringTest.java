@@ -14,6 +14,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.NetworkConditions;
 import com.rubicell.testkit.SimulatedNetwork;
 import com.rubicell.testkit.SimulatedNetwork.MessageFilter;
@@ -209,23 +210,78 @@ class MeteringTest {
   }
 
   @Test
-  void appendsEarlyReadingsBeyondTheLimitToABatchAtOnce() {
+  void firstBacklogValueReplacesAnEarlyOne() {
+    var trueValue = new Reading(0, START_SECOND + 10, 3000);
     fixture.lastDueSecond = START_SECOND;
-    for (int battery = 0; battery < 16; battery++) {
-      fixture.commitReadings(
-          createReadings(2 * battery, START_SECOND + 100, EarlyReadingSet.MAX_READING_COUNT / 16));
-    }
-    List<Reading> excess = createReadings(32, START_SECOND + 100, 1);
+    fixture.commitReadings(List.of(new Reading(0, trueValue.second(), 0)));
+    fixture.lastDueSecond = trueValue.second();
+
+    fixture.waitForCommit(
+        fixture.submitReadings(true, List.of(trueValue, new Reading(0, trueValue.second(), 1))));
+
+    requestCut(trueValue.second() + 1);
+    assertEquals(List.of(trueValue), fixture.readJournal(0));
+  }
+
+  @Test
+  void longLeadsLeaveRoomForAShortOne() {
+    fillEarlyReadingSet();
+
+    assertEquals(List.of(3000), reportSecondTwice(START_SECOND + 100));
+    List<Integer> energies = reportSecondTwice(START_SECOND + 3600);
+    KnownIssue.expectFailure(
+        "an early reading displaces the true value once its shard holds too many early ones",
+        () -> assertEquals(List.of(3000), energies));
+  }
+
+  @Test
+  void releasesEarlyReadingsBeforeTheirCutOnlyIfManyWait() {
+    List<Reading> early = createReadings(32, START_SECOND + 10, 1);
+    fixture.lastDueSecond = START_SECOND;
+    fixture.commitReadings(early);
+    fixture.simulation.runFor(Duration.ofSeconds(100));
+    fixture.commitReadings(createReadings(34, START_SECOND + 3600, 1));
+    assertEquals(List.of(), fixture.readJournal(0));
+
+    fillEarlyReadingSet();
+
+    assertTrue(fixture.readJournal(0).containsAll(early));
+  }
+
+  @Test
+  void appendsEarlyReadingsBeyondTheLimitToABatchAtOnce() {
+    fillEarlyReadingSet();
+    List<Reading> excess = createReadings(32, START_SECOND + 3600, 1);
 
     fixture.commitReadings(excess);
 
     assertEquals(excess, fixture.readJournal(0));
 
-    Reading waiting = createReadings(0, START_SECOND + 100, 1).getFirst();
+    Reading waiting = createReadings(0, START_SECOND + 3600, 1).getFirst();
     fixture.commitReadings(List.of(new Reading(0, waiting.second(), 4999)));
     assertEquals(excess, fixture.readJournal(0));
     requestCut(waiting.second() + 1);
     assertTrue(fixture.readJournal(0).contains(waiting));
+  }
+
+  private void fillEarlyReadingSet() {
+    fixture.lastDueSecond = START_SECOND;
+    for (int battery = 0; battery < 16; battery++) {
+      fixture.commitReadings(
+          createReadings(2 * battery, START_SECOND + 3600, EarlyReadingSet.MAX_READING_COUNT / 16));
+    }
+  }
+
+  /** Reports 0 J early and 3,000 J on time, and returns the values in the reading batches. */
+  private List<Integer> reportSecondTwice(long second) {
+    fixture.lastDueSecond = START_SECOND;
+    fixture.commitReadings(List.of(new Reading(32, second, 0)));
+    fixture.lastDueSecond = second;
+    fixture.commitReadings(List.of(new Reading(32, second, 3000)));
+    return fixture.readJournal(0).stream()
+        .filter(reading -> reading.second() == second)
+        .map(Reading::energyJoules)
+        .toList();
   }
 
   private CutResponse requestCut(long endSecond) {

@@ -25,6 +25,7 @@ final class ReadingChecker {
   private final FleetModel fleet;
   private final ReadingBatch batch = new ReadingBatch();
   private final Set<Reading> validReadings = new HashSet<>();
+  private final Set<Reading> replacementReadings = new HashSet<>();
   private final Map<Integer, Long> cutIndexByJournal = new HashMap<>();
 
   /** The index of the reading batch that holds each committed reading. */
@@ -54,6 +55,14 @@ final class ReadingChecker {
 
   void recordValidReading(Reading reading) {
     validReadings.add(reading);
+  }
+
+  /** Records a second value of an acknowledged reading. It may replace only an early one. */
+  void recordAlteredCopy(Reading copy) {
+    var key = new ReadingKey(copy.batteryId(), copy.second());
+    if (earlyHeaderByKey.containsKey(key) && !batchIndexByKey.containsKey(key)) {
+      replacementReadings.add(copy);
+    }
   }
 
   boolean isAwaitingCommit(Reading reading) {
@@ -148,7 +157,7 @@ final class ReadingChecker {
 
   private void checkValueAndShard(Reading reading, int journalId) {
     Check.P3_READING.require(
-        validReadings.contains(reading),
+        validReadings.contains(reading) || replacementReadings.contains(reading),
         () -> reading + " is committed, but is not a valid metered value");
     Check.P3_READING.require(
         journalId == JournalIds.forShard(fleet.getShard(reading.batteryId())),

@@ -131,7 +131,9 @@ final class SimulatedBattery implements BatteryDevice {
     List<Reading> readings = new ArrayList<>(bufferedReadings.values());
     for (Reading reading : acknowledgedReadings) {
       if (context.drawBoolean(0.3)) {
-        readings.add(new Reading(batteryId, reading.second(), reading.energyJoules() + 1, 0));
+        var copy = new Reading(batteryId, reading.second(), reading.energyJoules() + 1, 0);
+        cluster.readingChecker.recordAlteredCopy(copy);
+        readings.add(copy);
       }
     }
     Collections.shuffle(readings, context.getRandom());

@@ -17,9 +17,8 @@ readings are refused as `after_hub_change`. The alternative was to block all its
 **Cost.** That hub deletes those readings, which it was not enrolled to report. Enrolments and the dispatch snapshot have one more component
 in format 3. A change of hub that only a snapshot of an earlier format holds is not known.
 
-**Still open.** If the hub never sends `attach` for the slot again, the gateway cannot tell whose the readings are. Its remembered slots
-[may be stale](bug-resumed-slots-credited-another-battery.md).
+If the hub never sends `attach` for the slot again, the gateway cannot tell whose the readings are. Its remembered slots
+[may be stale](bug-resumed-slots-credited-another-battery.md). They [no longer block it](bug-withheld-messages-block-paho-hub.md).
 
 **Tests.** `HubResendTest.commitsTheResendsOfABatteryFromBeforeItLeftTheHub`, `answersAFullQueueOfResendsForABatteryThatHasMoved`, and
 `BatteryClientTest.sendsTheBacklogOfARefusedSlotUntilItIsRejected`.
-`HubResendTest.keepsAHubWhoseLibraryIsBlockedByResendsForASlotThatItNeverAttaches` is expected to fail.

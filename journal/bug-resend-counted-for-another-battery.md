@@ -18,8 +18,6 @@ version shared a table only after a connection's first reading. The original cas
 MiB of them. The load was not measured. A hub that renumbers, and loses its link before any reading arrives, has those resends treated as
 ambiguous.
 
-**Still open.** After a restart of every gateway, a hub that hides reason codes and renumbers against the protocol is not detected. Refusing
-all its resends would strand the readings of every correct hub. Without a client id, only a battery that changes its slot is detected.
+A restart of every gateway lost the tables until [a later fix](bug-renumbering-after-gateway-restart.md). Without a client id, only a battery that changes its slot is detected.
 
-**Tests.** `HubResendTest.countsNoResendForTheBatteryThatTookItsSlot` and its neighbours. `detectsARenumberingAfterEveryGatewayHasRestarted`
-is expected to fail.
+**Tests.** `HubResendTest.countsNoResendForTheBatteryThatTookItsSlot` and its neighbours.

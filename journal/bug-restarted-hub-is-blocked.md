@@ -14,8 +14,14 @@ also took a wrap from 65,535 for a restart, so a last id above 64,511 now keeps 
 **Cost.** One more component in a message of format 3. A hub that stores messages itself, restarts, and renumbers their slots against the protocol
 is not detected. A restart of a library that starts at a random id is not recognized.
 
-**Still open.** If the restarted hub's first connection fails, its messages get the DUP flag and stay blocked. That case and the stored
-messages are expected failures in `HubResendTest`. Stored messages have the same bytes as a correct hub's, so one of the two hubs must lose.
+A restarted hub whose first connection fails needed [another fix](bug-restarted-hub-first-connection-fails.md).
+
+**Still open: stored payloads.** No fix is possible. Take two hubs with one identity, which have the slots (a, b) and lose their link. Hub 1 meters
+5 J for battery a, stores the payload "slot 0, 5 J" and restarts. Hub 2 meters 5 J for battery b in the same second, stores that fact and
+restarts. Each connects, subscribes, attaches (b, a), and publishes "slot 0, 5 J" as a new message. Hub 2 has never used a slot for that reading
+before, and is correct. The gateways have received the same bytes at the same times from both, so whatever they store, they must answer alike.
+Taking the reading credits the wrong battery of hub 1. Not taking it refuses the backlog of every correct hub that numbers its slots anew at a
+start. `HubResendTest.detectsARenumberingByAHubThatStoresItsPayloadsAcrossARestart` is expected to fail.
 
 **Test.** `HubResendTest.takesTheQueuedMessagesOfAHubThatRestartedWithOtherSlots`. The hub of
 `detectsARenumberingIfAllQueuedMessagesFollowTheAttachments` now continues its packet ids, as Paho does.

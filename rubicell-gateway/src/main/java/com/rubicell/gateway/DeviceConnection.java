@@ -15,6 +15,7 @@ import com.rubicell.security.CertificateSummary;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.SubAck;
@@ -85,6 +86,7 @@ final class DeviceConnection extends MqttConnection {
   private Set<String> topicFilters = Set.of();
   private int subscribedTopics;
   private int maxCommandBytes;
+  private int openProbeCount;
   private boolean hasOutput;
   private boolean hasFailed;
   private boolean isTimeScheduled;
@@ -140,8 +142,23 @@ final class DeviceConnection extends MqttConnection {
         && isUnsubscribedHub()
         && request != null
         && !request.clientId().isEmpty()) {
-      probe = LibraryProbe.SENT;
-      sendPacket(LibraryProbe.createPublish(inputFormat));
+      sendProbes(LibraryProbe.SENT, 1);
+    }
+  }
+
+  /**
+   * Lets a subscribed Paho hub send up to {@code messageCount} more messages, by repeating the
+   * {@link LibraryProbe}.
+   */
+  void extendWindow(int messageCount) {
+    if (!getDevice().isHub || subscribedTopics == 0 || request == null || openProbeCount > 0) {
+      return;
+    }
+    if (probe == LibraryProbe.NOT_SENT) {
+      sendProbes(LibraryProbe.SENT, 1);
+    } else if (probe != LibraryProbe.REASON_CODE_WRITTEN) {
+      int maxCount = Math.min(request.receiveMaximum(), ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT);
+      sendProbes(LibraryProbe.REPEATED, Math.min(messageCount, maxCount));
     }
   }
 
@@ -381,7 +398,7 @@ final class DeviceConnection extends MqttConnection {
       case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message, connected);
       case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
       case PINGREQ -> sendPacket(MqttMessage.PINGRESP);
-      case PUBREC, PUBCOMP -> probe = probe.applyResponse(message, this::sendPacket);
+      case PUBREC, PUBCOMP -> handleProbeResponse(message);
       case DISCONNECT -> closeConnection();
       default ->
           throw new MqttProtocolException(
@@ -399,6 +416,7 @@ final class DeviceConnection extends MqttConnection {
     if (device != null) {
       if (device.slotHistory != null) {
         device.slotHistory.schedulePublication();
+        responder.storeSkippedResends(device.slotHistory);
       }
       gateway.devices.removeConnection(this);
     }
@@ -416,6 +434,25 @@ final class DeviceConnection extends MqttConnection {
       gateway.stopNode(cause);
     }
     closeConnection();
+  }
+
+  private void sendProbes(LibraryProbe nextState, int probeCount) {
+    probe = nextState;
+    openProbeCount = probeCount;
+    for (int packetId = 1; packetId <= probeCount; packetId++) {
+      // The PUBREC and the PUBCOMP.
+      InputLimiter.allowConfirmation(getDevice());
+      InputLimiter.allowConfirmation(getDevice());
+      sendPacket(LibraryProbe.createPublish(inputFormat, packetId));
+    }
+  }
+
+  private void handleProbeResponse(MqttMessage message) {
+    probe = probe.applyResponse(message, this::sendPacket);
+    if (openProbeCount > 0 && message.fixedHeader().messageType() == MqttMessageType.PUBCOMP) {
+      openProbeCount--;
+      responder.handleWindowExtended();
+    }
   }
 
   private void handleConnect(MqttConnectMessage message) {
@@ -461,6 +498,7 @@ final class DeviceConnection extends MqttConnection {
               gateway,
               this,
               new HubSlotTables.HubClient(parsed.identity().name(), parsed.clientId()));
+      responder.loadSkippedResends(device.slotHistory);
     }
     maxCommandBytes = parsed.maxPacketBytes() - ProtocolLimits.MAX_RECORD_BYTES;
     limitWriteSize(parsed.maxPacketBytes());
@@ -551,7 +589,11 @@ final class DeviceConnection extends MqttConnection {
   }
 
   private boolean admitMessage(int packetId) {
-    var _ = getDevice();
+    SlotHistory history = getDevice().slotHistory;
+    if (history != null && isResend() && responder.skipResend(packetId, history)) {
+      limiter.refundPacket();
+      return false;
+    }
     boolean isAdmitted = responder.admitMessage(packetId, isResend());
     if (!isAdmitted && responder.isDraining()) {
       limiter.refundPacket();

@@ -3,6 +3,7 @@ package com.rubicell.gateway;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.delivery.gateway.GatewayDelivery;
 import com.rubicell.dispatch.request.RevocationFollower;
+import com.rubicell.journal.disk.Disk;
 import com.rubicell.metering.ReadingUploader;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.mqtt.RecoveryGate;
@@ -49,6 +50,7 @@ public final class Gateway {
 
   final DeviceRegistry devices;
   final HubSlotTables slotTables;
+  final WithheldResends withheldResends;
   final WriteScheduler writes;
   final CreditScheduler credits;
   final ReportProcessor reports;
@@ -84,6 +86,7 @@ public final class Gateway {
     originNanos = environment.getMonotonicNanos();
     devices = new DeviceRegistry();
     slotTables = new HubSlotTables(environment, gatewaySource);
+    withheldResends = new WithheldResends(environment);
     writes = new WriteScheduler(environment, devices);
     credits = new CreditScheduler();
     reports = new ReportProcessor(this);
@@ -98,6 +101,11 @@ public final class Gateway {
         TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);
     environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
     revocations.addListener(() -> environment.execute(() -> hasNewRevocation = true));
+  }
+
+  /** Keeps the hubs' slots on {@code disk}. Call it before the first connection. */
+  public void persistSlotTables(Disk disk) {
+    SlotTableFile.startPersisting(environment, slotTables, disk);
   }
 
   /** Counts a connection from before its handshake, and returns the number of connections. */

@@ -8,8 +8,10 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -39,9 +41,20 @@ public final class HubSlotTables {
   public record SlotAssignment(int slot, String batteryId, long reassignmentSecond) {}
 
   /**
+   * No reading in a message of the library up to {@code packetId} has a second after {@code
+   * lastSecond}.
+   *
+   * @param isInherited whether it is an earlier connection's, because this one sent no reading
+   */
+  public record MessageCheckpoint(int packetId, long lastSecond, boolean isInherited) {}
+
+  /**
    * The slots of the connection that began at the journal time {@code connectMillis}, and last had
    * input at {@code inputMillis}. {@code lastPacketId} is that of its latest message, or else of
    * its subscription.
+   *
+   * @param isProvisional whether the slots have yet to be compared with the earlier ones. Such a
+   *     table replaces none of those, and serves only as a successor.
    */
   @Since(3)
   @MessageId(262)
@@ -50,10 +63,23 @@ public final class HubSlotTables {
       long connectMillis,
       long inputMillis,
       int lastPacketId,
-      List<SlotAssignment> assignments)
+      List<SlotAssignment> assignments,
+      @Since(4) Optional<MessageCheckpoint> checkpoint,
+      @Since(4) boolean isProvisional)
       implements Message {
     boolean containsBattery(String batteryId) {
       return streamBatteryIds().anyMatch(batteryId::equals);
+    }
+
+    private boolean sharesBattery(SlotTable other) {
+      Set<String> batteryIds = streamBatteryIds().collect(Collectors.toSet());
+      return other.streamBatteryIds().anyMatch(batteryIds::contains);
+    }
+
+    private boolean supersedesTable(SlotTable other) {
+      return (connectMillis > other.connectMillis
+              || (connectMillis == other.connectMillis && !isProvisional && other.isProvisional))
+          && sharesBattery(other);
     }
 
     private Stream<String> streamBatteryIds() {
@@ -72,7 +98,11 @@ public final class HubSlotTables {
   /** Ordered from the least to the most recently stored. */
   private final SequencedMap<HubClient, List<SlotTable>> tablesByClient = new LinkedHashMap<>();
 
+  /** The clients whose tables are all from the {@link SlotTableFile}. */
+  private final Set<HubClient> restoredClients = new HashSet<>();
+
   private long totalBytes;
+  private long changeCount;
 
   HubSlotTables(Environment environment, Supplier<List<NodeId>> gatewaySource) {
     this.environment = environment;
@@ -89,25 +119,50 @@ public final class HubSlotTables {
   /** Returns the table of {@code client} that has {@code batteryId}, or else its newest one. */
   @Nullable SlotTable findTable(HubClient client, String batteryId) {
     return listTables(client).stream()
+        .filter(table -> !table.isProvisional())
         .max(
             Comparator.comparing((SlotTable table) -> table.containsBattery(batteryId))
                 .thenComparingLong(SlotTable::connectMillis))
         .orElse(null);
   }
 
+  /** Returns whether a table has {@code batteryId}, and no peer is likely to have a newer one. */
+  boolean hasCurrentTable(HubClient client, String batteryId) {
+    SlotTable table = findTable(client, batteryId);
+    return table != null && table.containsBattery(batteryId) && !restoredClients.contains(client);
+  }
+
   /**
    * Returns the newest table of a connection that began after the last input of {@code previous},
-   * and has had none since {@code endMillis}. A connection with later input is a concurrent one.
+   * unless it is concurrent with the connection that began at {@code connectMillis} and last had
+   * input at {@code inputMillis}.
    */
-  @Nullable SlotTable findSuccessor(SlotTable previous, long endMillis) {
-    return listTables(previous.client()).stream()
+  @Nullable SlotTable findSuccessor(SlotTable previous, long connectMillis, long inputMillis) {
+    List<SlotTable> tables = listTables(previous.client());
+    return tables.stream()
         .filter(
             table ->
                 table.connectMillis() > previous.connectMillis()
                     && table.connectMillis() >= previous.inputMillis()
-                    && table.inputMillis() <= endMillis)
+                    && (table.inputMillis() <= connectMillis || table.connectMillis() > inputMillis)
+                    && !table.sharesBattery(previous)
+                    && tables.stream().noneMatch(other -> other.supersedesTable(table)))
         .max(Comparator.comparingLong(SlotTable::connectMillis))
         .orElse(null);
+  }
+
+  /** Returns how often a stored table has had other slots than the one that it replaced. */
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  List<SlotTable> listAllTables() {
+    return tablesByClient.values().stream().flatMap(List::stream).toList();
+  }
+
+  void restoreTable(SlotTable table) {
+    storeTable(table);
+    restoredClients.add(table.client());
   }
 
   void requestTable(HubClient client) {
@@ -132,20 +187,24 @@ public final class HubSlotTables {
   }
 
   /**
-   * Replaces the tables that share a battery with {@code table}, and returns it. If one of them is
-   * newer, returns that and changes nothing.
+   * Replaces the tables of the same kind that share a battery with {@code table}, and returns it.
+   * If one of them is newer, returns that and changes nothing.
    */
   private SlotTable storeTable(SlotTable table) {
-    Set<String> batteryIds = table.streamBatteryIds().collect(Collectors.toSet());
     List<SlotTable> previousTables = listTables(table.client());
     List<SlotTable> tables = new ArrayList<>();
+    boolean hasChanged = true;
     for (SlotTable previous : previousTables) {
-      if (previous.streamBatteryIds().noneMatch(batteryIds::contains)) {
+      if (previous.isProvisional() != table.isProvisional() || !previous.sharesBattery(table)) {
         tables.add(previous);
       } else if (previous.connectMillis() > table.connectMillis()) {
         return previous;
+      } else {
+        hasChanged = !previous.assignments().equals(table.assignments());
       }
     }
+    changeCount += hasChanged ? 1 : 0;
+    restoredClients.remove(table.client());
     if (tables.size() == MAX_TABLES_PER_CLIENT) {
       tables.removeFirst();
     }

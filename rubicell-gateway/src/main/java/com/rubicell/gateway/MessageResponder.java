@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class MessageResponder {
   /** A client with a withheld PUBACK that sends no QoS 1 message for this long is blocked by it. */
   private static final int BLOCKED_TIMEOUT_MILLIS = 30_000;
 
+  /** After this much of that time, the gateway tries to extend the client's window. */
+  private static final int WINDOW_EXTENSION_DELAY_MILLIS = 5000;
+
   /** The longest wait for the PUBACKs of a connection that has exceeded a limit. */
   private static final int DRAIN_TIMEOUT_MILLIS = 10_000;
 
@@ -36,6 +40,9 @@ final class MessageResponder {
   /** The most held resends of a hub that do not count against Receive Maximum. */
   private static final int MAX_EXEMPT_RESEND_COUNT = 4096;
 
+  /** After this time a connection that skips resends ends, so that they are tried again. */
+  private static final int SKIP_TIMEOUT_MILLIS = 600_000;
+
   private final Gateway gateway;
   private final DeviceConnection connection;
   private final IntSet unansweredPacketIds = new IntArraySet();
@@ -47,10 +54,52 @@ final class MessageResponder {
   private @Nullable MqttProtocolException exceededLimit;
   private long lastMessageMillis;
   private boolean hasWithheldWindow;
+  private int windowExtensionCount;
+  private boolean hasExceededLimit;
+
+  /** The resends that this connection ignores; see {@link WithheldResends}. */
+  private @Nullable BitSet skippedPacketIds;
+
+  private int skippedCount;
 
   MessageResponder(Gateway gateway, DeviceConnection connection) {
     this.gateway = gateway;
     this.connection = connection;
+  }
+
+  /** Takes over the resends that made the client's previous connection exceed a limit. */
+  void loadSkippedResends(SlotHistory history) {
+    skippedPacketIds = gateway.withheldResends.takePacketIds(history.getClient());
+  }
+
+  /** Passes the withheld resends to the client's next connection, if they exclude later ones. */
+  void storeSkippedResends(SlotHistory history) {
+    if (hasExceededLimit
+        && history.isLoaded()
+        && skippedCount + withheldRejections.size() >= MAX_UNACKNOWLEDGED_COUNT) {
+      BitSet packetIds = skippedPacketIds == null ? new BitSet() : skippedPacketIds;
+      withheldRejections.keySet().forEach(packetIds::set);
+      gateway.withheldResends.storePacketIds(history.getClient(), packetIds);
+    }
+  }
+
+  /** Returns whether a resent message is ignored on this connection, and counts it if so. */
+  boolean skipResend(int packetId, SlotHistory history) {
+    // MQTT.js resends one message at a time, and needs an answer to each.
+    if (skippedPacketIds == null
+        || !skippedPacketIds.get(packetId)
+        || unansweredPacketIds.isEmpty()) {
+      return false;
+    }
+    history.pendingResendCount++;
+    if (skippedCount++ == 0) {
+      var rejection =
+          new Rejection(
+              PubAck.NOT_AUTHORIZED,
+              skippedPacketIds.cardinality() + " withheld messages must be sent again");
+      gateway.scheduleTask(SKIP_TIMEOUT_MILLIS, () -> disconnect(rejection));
+    }
+    return true;
   }
 
   /** Counts a received message, or returns false if it must be ignored. */
@@ -88,6 +137,7 @@ final class MessageResponder {
    * resends the others advances with each connection. A second violation ends it at once.
    */
   void enforceLimit(MqttProtocolException violation) {
+    hasExceededLimit = true;
     if (isDraining() || !hasPendingMessages()) {
       throw violation;
     }
@@ -179,8 +229,25 @@ final class MessageResponder {
         || (rejection.code() == PubAck.NOT_AUTHORIZED && connection.isBlockedOnResend());
   }
 
-  /** A new connection lets Paho send the messages that wait behind a window of withheld ones. */
+  /** Records a completed {@link LibraryProbe}, and starts the next ones if more are needed. */
+  void handleWindowExtended() {
+    windowExtensionCount++;
+    if (countMissingExtensions() > 0) {
+      lastMessageMillis = gateway.getTickMillis();
+      connection.extendWindow(countMissingExtensions());
+    }
+  }
+
+  /**
+   * A larger window, or else a new connection, lets a library send the messages that wait behind
+   * withheld ones.
+   */
   void checkBlocked(long nowMillis) {
+    if (countMissingExtensions() > 0
+        && (windowExtensionCount > 0
+            || nowMillis - lastMessageMillis >= WINDOW_EXTENSION_DELAY_MILLIS)) {
+      connection.extendWindow(countMissingExtensions());
+    }
     if (withheldRejections.isEmpty() || nowMillis - lastMessageMillis < BLOCKED_TIMEOUT_MILLIS) {
       return;
     }
@@ -189,6 +256,10 @@ final class MessageResponder {
         new Rejection(
             rejection.code(),
             rejection.reason() + "; set Request Problem Information to get this in a PUBACK"));
+  }
+
+  private int countMissingExtensions() {
+    return withheldRejections.size() + skippedCount - windowExtensionCount;
   }
 
   /** Paho resends its whole queue in order, so resends that stay held would exclude all others. */

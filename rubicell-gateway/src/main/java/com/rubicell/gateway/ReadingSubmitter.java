@@ -344,7 +344,7 @@ final class ReadingSubmitter implements UploadListener {
     }
     Device.FormerBattery former = device.findFormerBattery(slot);
     if (former == null) {
-      isResend |= !isRetry && !attachedSlots.get(slot);
+      isResend |= !isRetry && !attachedSlots.get(slot) && !isUnusedSlot(slot);
     } else {
       device.refreshFormerBattery(slot, former);
     }
@@ -357,6 +357,19 @@ final class ReadingSubmitter implements UploadListener {
     if (message.bindSlot(slot, batteryId)) {
       message.readings.addReading(slot, second, energyJoules, instructionIndex);
     }
+  }
+
+  /**
+   * Returns whether the hub has attached its slots without {@code slot}, which is then no sign of a
+   * resend. Without reason codes it stays one, because only resends are exempt from Receive
+   * Maximum.
+   */
+  private boolean isUnusedSlot(int slot) {
+    Device device = getSource().getDevice();
+    return getSource().checksReasonCodes()
+        && !device.isAttaching(slot)
+        && device.slotHistory != null
+        && device.slotHistory.followsAttachments(packetId);
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.rubicell.gateway;
 
+import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
+
 import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.PayloadDecoder;
@@ -22,6 +24,7 @@ final class ReportProcessor implements ReportHandler {
 
   // The state of the message that is being decoded.
   private @Nullable DeviceConnection source;
+  private int messagePacketId;
   private int messageReadingCount;
 
   /**
@@ -46,6 +49,7 @@ final class ReportProcessor implements ReportHandler {
       int length) {
     boolean isBacklog = topic.kind() == Topic.Kind.BACKLOG;
     source = connection;
+    messagePacketId = packetId;
     messageReadingCount = 0;
     deferredSlotChanges.clear();
     changingSlots.clear();
@@ -97,6 +101,10 @@ final class ReportProcessor implements ReportHandler {
   @Override
   public void handleReading(int slot, long second, int energyJoules, long instructionIndex) {
     messageReadingCount++;
+    SlotHistory history = getSource().getDevice().slotHistory;
+    if (history != null && messagePacketId != NO_PACKET_ID) {
+      history.recordReading(messagePacketId, second);
+    }
     if (changingSlots.containsKey(slot)) {
       gateway.submitter.holdUnattachedReading(
           slot, changingSlots.get(slot), second, energyJoules, instructionIndex);

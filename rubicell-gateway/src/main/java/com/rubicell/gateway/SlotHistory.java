@@ -3,6 +3,7 @@ package com.rubicell.gateway;
 import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
 
 import com.rubicell.gateway.HubSlotTables.HubClient;
+import com.rubicell.gateway.HubSlotTables.MessageCheckpoint;
 import com.rubicell.gateway.HubSlotTables.SlotAssignment;
 import com.rubicell.gateway.HubSlotTables.SlotTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ final class SlotHistory {
   private final BitSet reassignedSlots = new BitSet(0);
 
   private boolean isLoading;
+  private boolean isWaitingForSuccessor;
   private boolean isLoaded;
   private boolean isPublishScheduled;
   private long publishMillis;
@@ -64,6 +67,16 @@ final class SlotHistory {
 
   /** The packet id of the first message, unless that had the DUP flag. */
   private int initialPacketId = NO_PACKET_ID;
+
+  // The first message with readings, and its newest second that is not early.
+  private int firstReportPacketId = NO_PACKET_ID;
+  private long firstReportSecond;
+
+  // This connection's checkpoint.
+  private int lastReportPacketId = NO_PACKET_ID;
+  private long lastReportSecond;
+
+  private @Nullable MessageCheckpoint previousCheckpoint;
 
   /** The resent messages of this connection with a reading that has not been taken. */
   int pendingResendCount;
@@ -90,6 +103,10 @@ final class SlotHistory {
     if (!assignment.equals(currentBySlot.put(slot, assignment))) {
       schedulePublication();
     }
+  }
+
+  HubClient getClient() {
+    return client;
   }
 
   /** Returns whether the previous connection's slots are loaded, or known to be obsolete. */
@@ -125,11 +142,34 @@ final class SlotHistory {
   void recordMessage(int packetId, boolean hasDupFlag) {
     if (lastPacketId == NO_PACKET_ID && !hasDupFlag) {
       initialPacketId = packetId;
-      if (hasLibraryRestarted()) {
+      if (hasLibraryRestarted(initialPacketId, previousLastPacketId)) {
         discardPreviousSlots();
       }
     }
     lastPacketId = packetId;
+  }
+
+  /** Records a reading of a QoS 1 message, before it is checked. */
+  void recordReading(int packetId, long second) {
+    if (packetId != lastReportPacketId) {
+      firstReportPacketId = lastReportPacketId == NO_PACKET_ID ? packetId : firstReportPacketId;
+      lastReportPacketId = packetId;
+      lastReportSecond = Math.max(lastReportSecond, gateway.delivery.getJournalTimeMillis() / 1000);
+    }
+    lastReportSecond = Math.max(lastReportSecond, second);
+    if (packetId == firstReportPacketId
+        && second > firstReportSecond
+        && second <= gateway.delivery.getJournalTimeMillis() / 1000) {
+      firstReportSecond = second;
+      applyPreviousCheckpoint();
+    }
+  }
+
+  /** Returns whether the hub has attached a slot, and composed the message on this connection. */
+  boolean followsAttachments(int packetId) {
+    return !currentBySlot.isEmpty()
+        && subscriptionPacketId != NO_PACKET_ID
+        && (hasNewMessage || !precedesSubscription(packetId));
   }
 
   /**
@@ -147,9 +187,7 @@ final class SlotHistory {
     }
     return !hasNewMessage
         && (hasPreviousSlots() || !connection.checksReasonCodes())
-        && packetId != NO_PACKET_ID
-        && subscriptionPacketId != NO_PACKET_ID
-        && (short) (packetId - subscriptionPacketId) < 0
+        && precedesSubscription(packetId)
         && (second <= connectSecond || second >= gateway.delivery.getJournalTimeMillis() / 1000);
   }
 
@@ -165,15 +203,61 @@ final class SlotHistory {
     }
   }
 
+  private boolean precedesSubscription(int packetId) {
+    return packetId != NO_PACKET_ID
+        && subscriptionPacketId != NO_PACKET_ID
+        && (short) (packetId - subscriptionPacketId) < 0;
+  }
+
   /**
    * A library whose packet ids start again holds no message of the previous connection. A hub that
    * reads reason codes needs no such inference, because a rejection does not block it.
    */
-  private boolean hasLibraryRestarted() {
-    return initialPacketId != NO_PACKET_ID
-        && initialPacketId <= Math.min(previousLastPacketId, MAX_INITIAL_PACKET_ID)
-        && previousLastPacketId <= MAX_UNWRAPPED_PACKET_ID
+  private boolean hasLibraryRestarted(int firstPacketId, int previousPacketId) {
+    return firstPacketId != NO_PACKET_ID
+        && firstPacketId <= Math.min(previousPacketId, MAX_INITIAL_PACKET_ID)
+        && previousPacketId <= MAX_UNWRAPPED_PACKET_ID
         && !connection.checksReasonCodes();
+  }
+
+  /**
+   * Detects a restart despite the DUP flag: a message whose packet id the checkpoint covers, but
+   * whose second it does not, is another library's.
+   */
+  private void applyPreviousCheckpoint() {
+    MessageCheckpoint checkpoint = previousCheckpoint;
+    if (checkpoint == null
+        || firstReportSecond <= checkpoint.lastSecond()
+        || !hasLibraryRestarted(firstReportPacketId, checkpoint.packetId())) {
+      return;
+    }
+    if (!checkpoint.isInherited()) {
+      discardPreviousSlots();
+      return;
+    }
+    // The previous connection may be the new library's, so only its own marks are obsolete.
+    previousBySlot.replaceAll((_, assignment) -> removeMark(assignment));
+    currentBySlot.replaceAll(
+        (slot, assignment) -> reassignedSlots.get(slot) ? assignment : removeMark(assignment));
+    schedulePublication();
+  }
+
+  private Optional<MessageCheckpoint> createCheckpoint() {
+    if (lastReportPacketId != NO_PACKET_ID) {
+      return Optional.of(
+          new MessageCheckpoint(lastReportPacketId, lastReportSecond, /* isInherited= */ false));
+    }
+    // Marks between two connections without readings may be those of one library.
+    return Optional.ofNullable(previousCheckpoint)
+        .filter(previous -> !previous.isInherited() || reassignedSlots.isEmpty())
+        .map(
+            previous ->
+                new MessageCheckpoint(
+                    previous.packetId(), previous.lastSecond(), /* isInherited= */ true));
+  }
+
+  private static SlotAssignment removeMark(SlotAssignment assignment) {
+    return new SlotAssignment(assignment.slot(), assignment.batteryId(), NOT_REASSIGNED);
   }
 
   private void discardPreviousSlots() {
@@ -181,8 +265,8 @@ final class SlotHistory {
     reassignedSlots.clear();
     previousBySlot.clear();
     previousBatteryIds.clear();
-    currentBySlot.replaceAll(
-        (slot, assignment) -> new SlotAssignment(slot, assignment.batteryId(), NOT_REASSIGNED));
+    previousCheckpoint = null;
+    currentBySlot.replaceAll((_, assignment) -> removeMark(assignment));
     schedulePublication();
   }
 
@@ -202,8 +286,7 @@ final class SlotHistory {
       return;
     }
     isLoading = true;
-    SlotTable table = gateway.slotTables.findTable(client, firstBatteryId);
-    if (table != null && table.containsBattery(firstBatteryId)) {
+    if (gateway.slotTables.hasCurrentTable(client, firstBatteryId)) {
       finishLoading(firstBatteryId, SUCCESSOR_TIMEOUT_MILLIS);
     } else {
       gateway.slotTables.requestTable(client);
@@ -222,15 +305,22 @@ final class SlotHistory {
     }
     SlotTable previous = gateway.slotTables.findTable(client, firstBatteryId);
     previousLastPacketId = previous == null ? NO_PACKET_ID : previous.lastPacketId();
-    if (hasLibraryRestarted()) {
+    if (hasLibraryRestarted(initialPacketId, previousLastPacketId)) {
       discardPreviousSlots();
       return;
     }
     SlotTable successor =
         previous == null || client.clientId().isEmpty()
             ? null
-            : gateway.slotTables.findSuccessor(previous, connectMillis);
+            : gateway.slotTables.findSuccessor(
+                previous,
+                connectMillis,
+                isWaitingForSuccessor ? computeInputMillis() : Long.MAX_VALUE);
     if (successor != null && timeoutMillis > 0) {
+      if (!isWaitingForSuccessor) {
+        isWaitingForSuccessor = true;
+        schedulePublication();
+      }
       gateway.scheduleTask(
           LOAD_DELAY_MILLIS,
           () -> finishLoading(firstBatteryId, timeoutMillis - LOAD_DELAY_MILLIS));
@@ -244,6 +334,10 @@ final class SlotHistory {
         currentBySlot.remove(assignment.slot());
         recordAttachment(assignment.slot(), assignment.batteryId());
       }
+    }
+    if (previous != null && successor == null) {
+      previousCheckpoint = previous.checkpoint().orElse(null);
+      applyPreviousCheckpoint();
     }
     if (!currentBySlot.isEmpty()) {
       // The hub's next connection may already be loading.
@@ -260,9 +354,10 @@ final class SlotHistory {
     }
   }
 
-  /** Until the previous table is loaded or obsolete, it must not be replaced. */
+  /** Until the previous table is loaded or obsolete, only a provisional one is published. */
   void schedulePublication() {
-    if (isLoaded && !isPublishScheduled && !currentBySlot.isEmpty()) {
+    // The first attachment starts the load before it enters currentBySlot.
+    if ((isWaitingForSuccessor || (isLoaded && !currentBySlot.isEmpty())) && !isPublishScheduled) {
       isPublishScheduled = true;
       gateway.scheduleTask(PUBLISH_DELAY_MILLIS, this::publishTable);
     }
@@ -273,16 +368,20 @@ final class SlotHistory {
     publishMillis = gateway.getTickMillis();
     var assignmentBySlot = new Int2ObjectOpenHashMap<>(previousBySlot);
     assignmentBySlot.putAll(currentBySlot);
-    long inputMillis =
-        gateway.delivery.getJournalTimeMillis()
-            - (publishMillis - connection.getInputMillis())
-            - TIME_TOLERANCE_MILLIS;
     gateway.slotTables.publishTable(
         new SlotTable(
             client,
             connectMillis,
-            inputMillis,
+            computeInputMillis(),
             lastPacketId == NO_PACKET_ID ? subscriptionPacketId : lastPacketId,
-            List.copyOf(assignmentBySlot.values())));
+            List.copyOf(assignmentBySlot.values()),
+            createCheckpoint(),
+            /* isProvisional= */ !isLoaded));
+  }
+
+  private long computeInputMillis() {
+    return gateway.delivery.getJournalTimeMillis()
+        - (gateway.getTickMillis() - connection.getInputMillis())
+        - TIME_TOLERANCE_MILLIS;
   }
 }

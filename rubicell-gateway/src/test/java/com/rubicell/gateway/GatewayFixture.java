@@ -91,11 +91,19 @@ final class GatewayFixture {
 
   private Gateway startGateway(NodeId nodeId) {
     environments.put(nodeId, simulation.startNode(nodeId));
-    return new Gateway(
-        getEnvironment(nodeId),
-        settings,
-        new Revocations(),
-        () -> List.of(GATEWAY, SECOND_GATEWAY));
+    var started =
+        new Gateway(
+            getEnvironment(nodeId),
+            settings,
+            new Revocations(),
+            () -> List.of(GATEWAY, SECOND_GATEWAY));
+    getDisk(nodeId).attach(getEnvironment(nodeId));
+    started.persistSlotTables(getDisk(nodeId));
+    return started;
+  }
+
+  SimulatedDisk getDisk(NodeId nodeId) {
+    return disks.computeIfAbsent(nodeId, _ -> new SimulatedDisk(simulation));
   }
 
   long getSecond() {

@@ -2,6 +2,7 @@ package com.rubicell.gateway;
 
 import static com.rubicell.gateway.JsonClient.formatReading;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.testkit.KnownIssue;
@@ -149,17 +150,75 @@ class HubResendTest {
         () -> assertEquals(List.of(), reasonCodes));
   }
 
-  @Test
-  void takesTheResendsOfARestartedHubWhoseFirstConnectionFailed() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void takesTheResendsOfARestartedHubWhoseFirstConnectionFailed(boolean hasAttached) {
     runConnection("b2", "b3");
-    connectHub().closeStream();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    report = formatReading(0, fixture.getSecond() - 1, 1);
+    JsonClient failed = connectHub();
+    if (hasAttached) {
+      failed.setLastPacketId(1);
+      attachBatteries(failed, "b3", "b2");
+    }
+    failed.closeStream();
+    failed.runSeconds(1);
+
     JsonClient hub = reconnectHub("b3", "b2");
 
     hub.runSeconds(8);
+    assertEquals(List.of(0), hub.takeReasonCodes());
+  }
 
-    KnownIssue.expectFailure(
-        "a hub that restarts with other slots is blocked if its first connection fails",
-        () -> assertEquals(List.of(0), hub.takeReasonCodes()));
+  @Test
+  void detectsARenumberingByARestartedHubWhoseReadingsWereAllLost() {
+    runConnection("b2", "b3");
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    report = formatReading(0, fixture.getSecond() - 1, 1);
+    JsonClient failed = connectHub();
+    attachBatteries(failed, "b3", "b2");
+    failed.closeStream();
+    failed.runSeconds(1);
+
+    assertResendIsWithheld("b2", "b3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void takesNoResendOfASurvivingLibraryForARestart(boolean hasArrivedBefore) {
+    JsonClient previous = connectHub();
+    attachBatteries(previous, "b2", "b3");
+    previous.sendReport(formatReading(1, fixture.getSecond() - 1, 1));
+    report = formatReading(0, fixture.getSecond() + 8, 1);
+    if (hasArrivedBefore) {
+      previous.sendReport(report);
+      previous.reusePacketId();
+    }
+    previous.closeStream();
+    fixture.simulation.runFor(Duration.ofSeconds(12));
+    JsonClient hub = connectHub();
+    hub.continuePacketIds(previous);
+
+    hub.resendMessage("report", report);
+    attachBatteries(hub, "b3", "b2");
+
+    hub.runSeconds(8);
+    assertEquals(List.of(), hub.takeReasonCodes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void commitsTheReadingsBehindOneOfABatteryThatWasNeverEnrolled(boolean sendsAttach) {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
+    hub.sendAttachments(sendsAttach ? new String[] {"b2", "unknown"} : new String[] {"b2"});
+    hub.runSeconds(3);
+    long second = fixture.getSecond() - 1;
+
+    hub.sendReport(List.of(formatReading(1, second, 1), formatReading(0, second, 1)).toString());
+
+    hub.runSeconds(7);
+    assertEquals(List.of(0x87), hub.takeReasonCodes());
+    assertEquals(1, countCommittedReadings());
   }
 
   @Test
@@ -198,12 +257,42 @@ class HubResendTest {
     assertEquals(List.of(0), reportBehindHeldResends(300, "b4"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"4400, 1", "9000, 2"})
+  void takesAMessageBehindAnyNumberOfHeldResends(int resendCount, int failedConnectionCount) {
+    for (int count = 0; count < failedConnectionCount; count++) {
+      assertFalse(resendQueue(resendCount, "b4").isOpen());
+    }
+
+    JsonClient hub = resendQueue(resendCount, "b4");
+
+    assertEquals(List.of(0), hub.takeReasonCodes());
+    assertEquals(
+        resendCount,
+        hub.answerProbes(/* writesReasonCode= */ false).stream().mapToInt(Integer::intValue).sum());
+  }
+
   @Test
-  void takesAMessageBehindAnyNumberOfHeldResends() {
-    List<Integer> reasonCodes = reportBehindHeldResends(4400, "b4");
-    KnownIssue.expectFailure(
-        "4,352 resends for a slot that is never attached exclude all later messages of a Paho hub",
-        () -> assertEquals(List.of(0), reasonCodes));
+  void skipsNoResendOfALibraryThatWaitsForEachAnswer() {
+    assertFalse(resendQueue(4400, "b4").isOpen());
+    JsonClient hub = connectHub();
+
+    hub.resendMessage("report", report);
+
+    hub.answerProbe(/* writesReasonCode= */ true);
+    hub.expectPacket("PUBACK", 0x87, "not attached");
+  }
+
+  @Test
+  void triesSkippedResendsAgainOnALaterConnection() {
+    assertFalse(resendQueue(4400, "b4").isOpen());
+    JsonClient skipping = resendQueue(4400, "b2");
+    assertEquals(Collections.nCopies(50, 0), skipping.takeReasonCodes());
+
+    skipping.runSeconds(600);
+
+    assertFalse(skipping.isOpen());
+    assertEquals(Collections.nCopies(4352, 0), resendQueue(4400, "b2").takeReasonCodes());
   }
 
   @ParameterizedTest
@@ -217,14 +306,43 @@ class HubResendTest {
 
   @Test
   void detectsARenumberingAfterEveryGatewayHasRestarted() {
-    fixture.pauseNodes(List.of(GatewayFixture.GATEWAY));
+    runConnectionAndRestartEveryGateway();
+
+    assertResendIsWithheld("b3", "b2");
+  }
+
+  @Test
+  void takesTheResendsOfUnchangedSlotsAfterEveryGatewayHasRestarted() {
+    runConnectionAndRestartEveryGateway();
+
+    reconnectHub("b2", "b3").expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void restartedGatewayPrefersThePreviousSlotsOfAPeerToItsFile() {
     gateway = fixture.startSecondGateway();
     runConnection("b2", "b3");
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+    fixture.getEnvironment(GatewayFixture.SECOND_GATEWAY).crash();
+    gateway = fixture.gateway;
+    runConnection("b3", "b2");
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+
+    gateway = fixture.startSecondGateway();
+
+    reconnectHub("b3", "b2").expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void detectsARenumberingAfterEveryGatewayHasLostItsSlots() {
+    runConnectionAndRestartEveryGateway();
+    var disk = fixture.getDisk(GatewayFixture.SECOND_GATEWAY);
+    disk.listFiles().forEach(name -> disk.truncate(name, 20));
 
     gateway = fixture.startSecondGateway();
 
     KnownIssue.expectFailure(
-        "a hub's renumbering goes undetected after a restart of every gateway",
+        "a hub's renumbering goes undetected if every gateway has lost its slot tables",
         () -> assertResendIsWithheld("b3", "b2"));
   }
 
@@ -273,16 +391,20 @@ class HubResendTest {
     assertResendIsWithheld("b3", "b2");
   }
 
-  @Test
-  void keepsAHubWhoseLibraryIsBlockedByResendsForASlotThatItNeverAttaches() {
-    JsonClient hub = reconnectHub("b2");
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void extendsThePahoWindowOnceForEachWithheldMessage(boolean writesReasonCode) {
+    JsonClient hub = connectHub();
+    for (int count = 0; count < 25; count++) {
+      hub.resendMessage("report", report);
+    }
+    attachBatteries(hub, "b2");
+    hub.runSeconds(12);
 
-    hub.runSeconds(40);
-
+    assertEquals(
+        writesReasonCode ? List.of(1) : List.of(1, 24), hub.answerProbes(writesReasonCode));
     assertEquals(List.of(), hub.takeReasonCodes());
-    KnownIssue.expectFailure(
-        "a hub whose window is full of resends for a slot that it never attaches is disconnected every 30 s",
-        () -> assertTrue(hub.isOpen()));
+    assertEquals(List.of(0), reportFirstSlot(hub, -1));
   }
 
   @Test
@@ -406,6 +528,49 @@ class HubResendTest {
     assertResendIsWithheld("b2", "b3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void detectsSlotsThatAlternateTwiceWithinTheSuccessorTimeout(boolean isHalfOpen) {
+    fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
+    Gateway secondGateway = fixture.startSecondGateway();
+    runConnection("b2", "b3");
+    runConnection("b5", "b6");
+    JsonClient third = reconnectHub("b2", "b3");
+    third.runSeconds(3);
+    if (!isHalfOpen) {
+      third.closeStream();
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    long initialCount = countCommittedReadings();
+    gateway = secondGateway;
+
+    JsonClient fourth = reconnectHub("b5", "b6");
+
+    fourth.runSeconds(85);
+    assertEquals(List.of(), fourth.takeReasonCodes());
+    assertEquals(initialCount, fixture.gateway.getUploader().getStatistics().committedCount());
+  }
+
+  @Test
+  void countsTheResendsOfTwoConnectionsWithOneClientIdThatWaitForEachOther() {
+    fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
+    Gateway secondGateway = fixture.startSecondGateway();
+    runConnection("b2", "b3");
+    runConnection("b5", "b6");
+    JsonClient first = reconnectHub("b2", "b3");
+    first.runSeconds(3);
+    gateway = secondGateway;
+
+    JsonClient second = reconnectHub("b5", "b6");
+
+    for (int count = 0; count < 10; count++) {
+      first.runSeconds(1);
+      second.runSeconds(1);
+    }
+    assertEquals(List.of(0), first.takeReasonCodes());
+    assertEquals(List.of(0), second.takeReasonCodes());
+  }
+
   @Test
   void takesTheEndOfAnIdleConnectionAsProofThatItWasConcurrent() {
     fixture.importRows(GatewayFixture.createRow("b5", "h1"), GatewayFixture.createRow("b6", "h1"));
@@ -477,6 +642,14 @@ class HubResendTest {
     assertEquals(List.of(0x87), hub.takeReasonCodes());
   }
 
+  private void runConnectionAndRestartEveryGateway() {
+    fixture.pauseNodes(List.of(GatewayFixture.GATEWAY));
+    gateway = fixture.startSecondGateway();
+    runConnection("b2", "b3");
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+    gateway = fixture.startSecondGateway();
+  }
+
   private List<Integer> reportBeforeRenumbering() {
     JsonClient hub = connectHub();
     hub.sendReport(report);
@@ -513,6 +686,17 @@ class HubResendTest {
     attachBatteries(hub, firstBatteryId, "b3");
     hub.runSeconds(8);
     return hub.takeReasonCodes();
+  }
+
+  private JsonClient resendQueue(int resendCount, String firstBatteryId) {
+    JsonClient hub = connectHub();
+    for (int count = 0; count < resendCount; count++) {
+      hub.resendMessage("report", report);
+    }
+    hub.resendMessage("report", formatReading(1, fixture.getSecond() - 1, 1));
+    attachBatteries(hub, firstBatteryId, "b3");
+    hub.runSeconds(14);
+    return hub;
   }
 
   private void assertResendIsWithheld(String... batteryIds) {

@@ -197,6 +197,11 @@ final class MeteringSystemTest {
     runHub("paho", findPython(), "/test_paho_hub.py", /* options= */ "");
   }
 
+  @Test
+  void pahoHubReportsBehindAWindowOfWithheldMessages() throws Exception {
+    runHub("paho-blocked", findPython(), "/test_blocked_paho_hub.py", /* options= */ "");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -23,3 +23,11 @@ One small message to each peer per heartbeat interval, while the disk is exhaust
 ## Tests
 
 `StorageFaultTest.exhaustedReplicaThatRestartsBehindDeletesItsArchivedEntries`.
+
+## Two full disks of three
+
+This was run on a cluster, with files that left 80 MiB on two of a shard's disks for 48 s. The shard acknowledged nothing and kept its unsealed entries, while statements
+were published without it. Once the files were deleted, it recovered without a restart, and the latest revisions had all 1,200 acknowledged readings.
+
+A snapshot may leave only 64 MiB while its predecessor still exists. A higher limit was rejected by argument: a replica under 128 MiB could then never write the snapshot
+that lets it delete entries.

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,9 +244,75 @@ class ControlLoopTest {
       fixture.runForMillis(1_900);
     }
     long setpointWatts = fixture.sumPowerWatts("north");
-    KnownIssue.expectFailure(
-        "setpoints that change every few seconds get no trim",
-        () -> assertTrue(Math.abs(setpointWatts - 12_500) <= 500));
+    assertTrue(Math.abs(setpointWatts - 12_500) <= 500, "setpointWatts=" + setpointWatts);
+  }
+
+  /** An instruction has no trim until its re-split, which is about a quarter of the time. */
+  @ParameterizedTest
+  @CsvSource({
+    "100, 1, 10000, 1000",
+    "100, 3, 500, 1000",
+    "100, 30, 1000, 1000",
+    "95, 1, 10000, 987",
+    "95, 3, 1000, 987",
+    "80, 2, 2000, 945"
+  })
+  void holdsMeanOfRandomLevelsAtTheStressRate(
+      int percent, int maxDelaySeconds, int rampWattsPerSecond, int expectedThousandths) {
+    connectFleet(30);
+    var random = new SplittableRandom(1);
+    for (TestInverter inverter : inverters) {
+      inverter.response = watts -> watts * percent / 100;
+      inverter.delaySeconds = random.nextInt(maxDelaySeconds + 1);
+      inverter.rampWattsPerSecond = rampWattsPerSecond;
+    }
+    long levelSum = 0;
+    long outputSum = 0;
+    for (int index = 0; index < 500; index++) {
+      int watts = 40_000 + 500 * random.nextInt(100) + index;
+      instructPower(watts);
+      for (int sample = 0; sample < 6; sample++) {
+        fixture.runForMillis(200);
+        if (index >= 100) {
+          levelSum += watts;
+          outputSum += inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum();
+        }
+      }
+    }
+    assertEquals(expectedThousandths, 1000.0 * outputSum / levelSum, 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 10000, 1", "3, 500, 1", "12, 500, 1", "3, 500, -1"})
+  void givesNoTrimToLosslessBatteriesUnderRisingOrReversingLevels(
+      int delaySeconds, int rampWattsPerSecond, int alternateSign) {
+    connectFleet(4);
+    for (TestInverter inverter : inverters) {
+      inverter.delaySeconds = delaySeconds;
+      inverter.rampWattsPerSecond = rampWattsPerSecond;
+    }
+    for (int index = 0; index < 120; index++) {
+      int watts = (1_000 + 121 * index) * (index % 2 == 0 ? 1 : alternateSign);
+      instructPower(watts);
+      fixture.runForMillis(1_900);
+      assertEquals(watts, (double) fixture.sumPowerWatts("north"), Math.abs(watts) / 100.0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40_000, -3_000})
+  void lossOfOneBatteryIsNotCarriedToAHigherOrOppositeLevel(int watts) {
+    connectFleet(20);
+    instructPower(2_500);
+    fixture.runForMillis(3_000);
+    inverters.stream()
+        .filter(inverter -> inverter.outputWatts > 0)
+        .forEach(inverter -> inverter.response = setpoint -> Math.min(setpoint, setpoint * 3 / 5));
+    fixture.runForMillis(20_000);
+    assertTrue(fixture.sumPowerWatts("north") > 3_000);
+    instructPower(watts);
+    fixture.runForMillis(1_000);
+    assertEquals(watts, (double) fixture.sumPowerWatts("north"), Math.abs(watts) * 0.09);
   }
 
   private List<Integer> startSparseLevel() {

@@ -25,6 +25,9 @@ final class TrimController {
    */
   private static final int MAX_PROVISIONAL_THOUSANDTHS = 100;
 
+  /** The trim for a loss of 8%, which an ordinary inverter has at any power. */
+  private static final int MAX_ORDINARY_THOUSANDTHS = 87;
+
   private final Map<Integer, Trim> trimByRegion = new TreeMap<>();
   private final long startMillis;
 
@@ -51,7 +54,7 @@ final class TrimController {
       trim =
           new Trim(
               assignment.instructionIndex(),
-              Math.max(0, excess),
+              excess > 0 ? excess : computeInitialTrim(output, levelWatts),
               Math.max(startMillis, assignment.timeMillis()));
     }
     int required = computeRequiredTrim(output);
@@ -68,6 +71,21 @@ final class TrimController {
   int getTrim(int regionIndex, long instructionIndex) {
     Trim trim = trimByRegion.get(regionIndex);
     return trim != null && trim.instructionIndex() == instructionIndex ? trim.thousandths() : 0;
+  }
+
+  /**
+   * Returns the trim of a new level, which may be replaced before any report describes it. Reports
+   * of the previous setpoints show a large loss only for their direction, and up to their power.
+   */
+  private static int computeInitialTrim(RegionOutput output, long levelWatts) {
+    int required = output.commandedWatts() > 0 ? computeRequiredTrim(output) : 0;
+    long reportedThousandths =
+        Long.signum(levelWatts) * output.deliveredWatts() > 0
+            ? required * output.commandedWatts() / Math.abs(levelWatts)
+            : 0;
+    return Math.abs(required) <= DEADBAND_THOUSANDTHS
+        ? 0
+        : (int) Math.min(required, Math.max(MAX_ORDINARY_THOUSANDTHS, reportedThousandths));
   }
 
   private static int computeRequiredTrim(RegionOutput output) {

@@ -192,7 +192,7 @@ public final class BatterySession {
    * Records a live reading. Another gateway may have held the battery or may hold it now, so only
    * its readings show whether it is idle.
    */
-  void recordReading(long second, int joules, long instructionIndex) {
+  void recordReading(long second, int joules, long instructionIndex, long nowMillis) {
     excessiveReadingCount = 0;
     readingInstructionIndex = instructionIndex;
     boolean isReadingInstructed = instructionIndex != 0;
@@ -212,7 +212,8 @@ public final class BatterySession {
           second,
           joules,
           isReadingInstructed ? sent.computeWatts(startMillis + 500) : 0,
-          sent.getSentMillis() / 1000);
+          sent.getSentMillis() / 1000,
+          nowMillis);
     }
     if (appliedIndex != 0
         || attemptCount > 0

@@ -266,7 +266,7 @@ public final class GatewayDelivery implements EnrolmentView {
   public void recordReading(
       BatterySession session, long second, int joules, long instructionIndex) {
     if (session.isAttached) {
-      session.recordReading(second, joules, instructionIndex);
+      session.recordReading(second, joules, instructionIndex, clock.getNowMillis());
       if (session.servedIndex == 0) {
         sender.queueIfUnserved(session, session.statusMillis);
       }

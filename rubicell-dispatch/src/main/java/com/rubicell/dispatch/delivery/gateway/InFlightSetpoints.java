@@ -79,7 +79,7 @@ final class InFlightSetpoints {
 
     session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));
     session.setIdle(false);
-    session.monitor.recordSetpoint(setpoint.interpolateWatts(elapsedMillis));
+    session.monitor.recordSetpoint(setpoint.interpolateWatts(elapsedMillis), nowMillis);
     session.addAttempt(times.setpointIndex(), applyByUptimeMillis, deadlineMillis, nowMillis);
     batch.recordSent(deadlineMillis);
     limiter.recordSent(nowMillis);

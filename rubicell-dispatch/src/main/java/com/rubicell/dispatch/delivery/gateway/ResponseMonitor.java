@@ -5,8 +5,8 @@ package com.rubicell.dispatch.delivery.gateway;
  *
  * <p>An inverter responds late and ramps, so a reading is evidence only once the battery has had
  * its time and its output has stopped rising. Until then the last evidence stands. The leader's
- * trim therefore never reacts to a response that is still to come, whatever the delay. See
- * journal/control-loop.md.
+ * trim therefore never reacts to a response that is still to come, whatever the delay. A battery
+ * that never has that time is judged by a {@link ResponseWindow}. See journal/control-loop.md.
  */
 final class ResponseMonitor {
   /** The longest dead time and ramp of a healthy battery. */
@@ -33,8 +33,10 @@ final class ResponseMonitor {
   private static final int FAILURE_REPORT_SECONDS = 5;
 
   private static final int RATIO_SCALE = 1024;
+  private static final int MAX_RATIO = RATIO_SCALE * 21 / 20;
   private static final long NO_STEP = Long.MIN_VALUE;
 
+  private final ResponseWindow window = new ResponseWindow();
   private long lastSecond;
   private int outputWatts;
   private int commandWatts;
@@ -47,6 +49,9 @@ final class ResponseMonitor {
   private int delaySeconds = MAX_RESPONSE_SECONDS;
   private boolean isSettled = true;
   private boolean isInterrupted;
+
+  /** Whether the battery had settled to the previous command. */
+  private boolean wasSettled = true;
 
   // The last evidence, as magnitudes.
   private int ratio = RATIO_SCALE;
@@ -71,11 +76,22 @@ final class ResponseMonitor {
    * @param setpointWatts the power that the battery was following in that second
    * @param sentSecond when that setpoint was sent
    */
-  void recordReading(long second, int joules, int setpointWatts, long sentSecond) {
+  void recordReading(long second, int joules, int setpointWatts, long sentSecond, long nowMillis) {
     if (second == lastSecond) {
       return;
     }
+    window.recordCommand(setpointWatts, nowMillis);
+    recordResponse(second, joules, setpointWatts, sentSecond);
+    if (window.recordReading(second, joules, isSettled)) {
+      double limitedRatio =
+          window.limitRatio((double) Math.max(ratio, ORDINARY_RATIO) / RATIO_SCALE);
+      ratio = (int) Math.min(MAX_RATIO, Math.round(limitedRatio * RATIO_SCALE));
+      provenWatts = 0;
+      isProvisional = false;
+    }
+  }
 
+  private void recordResponse(long second, int joules, int setpointWatts, long sentSecond) {
     int sign = Integer.signum(setpointWatts);
     long magnitude = Math.abs((long) setpointWatts);
     long deliveredWatts = (long) sign * joules;
@@ -93,7 +109,10 @@ final class ResponseMonitor {
     failedSecond = Math.min(failedSecond, second);
     outputWatts = joules;
     if (magnitude == 0) {
-      isSettled = isStandby(joules);
+      // The response to a short command may still be to come.
+      isSettled =
+          isStandby(joules)
+              && (wasSettled || second - commandSecond >= delaySeconds + DELAY_TOLERANCE_SECONDS);
       return;
     }
     boolean hasOutput = 10 * deliveredWatts >= magnitude;
@@ -110,7 +129,10 @@ final class ResponseMonitor {
       isSettled |=
           ageSeconds
               >= (isDelayKnown ? delaySeconds + DELAY_TOLERANCE_SECONDS : MAX_RESPONSE_SECONDS);
-      if (isSettled || (!isDelayKnown && ageSeconds >= USUAL_RESPONSE_SECONDS)) {
+      if (isSettled
+          || (!isDelayKnown
+              && ageSeconds >= USUAL_RESPONSE_SECONDS
+              && !window.hasBounds(setpointWatts))) {
         // The clamp bounds the effect of wrong telemetry to the battery's own share.
         provenWatts =
             Math.clamp(deliveredWatts, 0, (int) Math.min(Integer.MAX_VALUE, magnitude * 21 / 20));
@@ -123,7 +145,8 @@ final class ResponseMonitor {
   /**
    * Records a new setpoint, which may reverse the direction and restore it between two readings.
    */
-  void recordSetpoint(int setpointWatts) {
+  void recordSetpoint(int setpointWatts, long nowMillis) {
+    window.recordCommand(setpointWatts, nowMillis);
     isInterrupted |= setpointWatts != commandWatts;
     if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)) {
       failedSeconds = 0;
@@ -151,7 +174,8 @@ final class ResponseMonitor {
    * Returns the magnitude by which the battery is expected to miss a setpoint once it has settled.
    */
   long estimateLossWatts(int setpointWatts) {
-    if (Integer.signum(setpointWatts) != Integer.signum(commandWatts) && ratio < ORDINARY_RATIO) {
+    if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)
+        && !keepsRatioFor(setpointWatts)) {
       return 0;
     }
     long magnitude = Math.abs((long) setpointWatts);
@@ -173,18 +197,26 @@ final class ResponseMonitor {
     return lastSecond - failedSecond < FAILURE_REPORT_SECONDS ? failedSign : 0;
   }
 
+  /**
+   * A large loss ends with a reversal or a stop, unless the battery stops and starts frequently.
+   */
+  private boolean keepsRatioFor(int setpointWatts) {
+    return ratio >= ORDINARY_RATIO || window.hasBounds(setpointWatts);
+  }
+
   private void changeCommand(int setpointWatts, long second) {
     if (isSettled) {
       stepSecond = second;
       stepWatts = outputWatts;
     }
     if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)) {
-      ratio = ratio < ORDINARY_RATIO ? RATIO_SCALE : ratio;
+      ratio = keepsRatioFor(setpointWatts) ? ratio : RATIO_SCALE;
       provenWatts = 0;
       failedSeconds = 0;
     }
     commandWatts = setpointWatts;
     commandSecond = second;
+    wasSettled = isSettled;
     isSettled = false;
     isInterrupted = false;
   }

@@ -1,0 +1,121 @@
+package com.rubicell.dispatch.delivery.gateway;
+
+/**
+ * Bounds the part of its setpoints that a battery delivers while they change too often for it to
+ * settle. It compares two consecutive intervals. Each is as long as the slowest response, so the
+ * outputs of both hold the response to every setpoint of the first.
+ */
+final class ResponseWindow {
+  /** The magnitudes of one interval. */
+  private static final class Interval {
+    private long commandMillijoules;
+    private long durationMillis;
+    private long outputJoules;
+    private long peakCommandWatts;
+    private long peakOutputWatts;
+    private int readingCount;
+
+    /** The readings under a setpoint to which the battery had not settled, less the others. */
+    private int unsettledBalance;
+
+    void clear() {
+      commandMillijoules = 0;
+      durationMillis = 0;
+      outputJoules = 0;
+      peakCommandWatts = 0;
+      peakOutputWatts = 0;
+      readingCount = 0;
+      unsettledBalance = 0;
+    }
+  }
+
+  private Interval previous = new Interval();
+  private Interval current = new Interval();
+  private int sign;
+  private long commandWatts;
+  private long commandMillis;
+  private long lastSecond;
+  private boolean hasBounds;
+  private double minRatio;
+  private double maxRatio;
+
+  /** Records the power that the battery should have from {@code nowMillis} on. */
+  void recordCommand(int watts, long nowMillis) {
+    if (watts != 0 && Integer.signum(watts) != sign) {
+      sign = Integer.signum(watts);
+      clearIntervals();
+    } else {
+      current.commandMillijoules += commandWatts * (nowMillis - commandMillis);
+      current.durationMillis += nowMillis - commandMillis;
+    }
+    commandWatts = Math.abs((long) watts);
+    commandMillis = nowMillis;
+    current.peakCommandWatts = Math.max(current.peakCommandWatts, commandWatts);
+  }
+
+  /** Records the reading that follows a command, and returns whether it gave new bounds. */
+  boolean recordReading(long second, int joules, boolean isSettled) {
+    boolean isConsecutive = second == lastSecond + 1;
+    lastSecond = second;
+    if (!isConsecutive) {
+      // A missing reading may have held the peak.
+      clearIntervals();
+      return false;
+    }
+    long outputWatts = Math.max(0, (long) sign * joules);
+    current.outputJoules += outputWatts;
+    current.peakOutputWatts = Math.max(current.peakOutputWatts, outputWatts);
+    if (commandWatts != 0) {
+      current.unsettledBalance += isSettled ? -1 : 1;
+    }
+    if (++current.readingCount < ResponseMonitor.MAX_RESPONSE_SECONDS) {
+      return false;
+    }
+    hasBounds =
+        previous.unsettledBalance > 0
+            && current.unsettledBalance > 0
+            && previous.commandMillijoules > 0;
+    if (hasBounds) {
+      computeBounds();
+    }
+    Interval next = previous;
+    next.clear();
+    previous = current;
+    current = next;
+    return hasBounds;
+  }
+
+  /** Returns whether the battery has been unsettled for most of two intervals, in a direction. */
+  boolean hasBounds(int setpointWatts) {
+    return hasBounds && Integer.signum(setpointWatts) != -sign;
+  }
+
+  /** Returns the value within the bounds that is nearest to {@code ratio}. */
+  double limitRatio(double ratio) {
+    return Math.clamp(ratio, minRatio, maxRatio);
+  }
+
+  /** An inverter that ramps slowly misses the peaks without a loss, which its energy shows. */
+  private void computeBounds() {
+    double meanCommandWatts =
+        (double) (previous.commandMillijoules + current.commandMillijoules)
+            / (previous.durationMillis + current.durationMillis);
+    double meanOutputWatts =
+        (double) (previous.outputJoules + current.outputJoules)
+            / (previous.readingCount + current.readingCount);
+    minRatio =
+        (double) current.peakOutputWatts
+            / Math.max(previous.peakCommandWatts, current.peakCommandWatts);
+    maxRatio =
+        Math.max(
+            meanOutputWatts / meanCommandWatts,
+            (double) Math.max(previous.peakOutputWatts, current.peakOutputWatts)
+                / previous.peakCommandWatts);
+  }
+
+  private void clearIntervals() {
+    previous.clear();
+    current.clear();
+    hasBounds = false;
+  }
+}

@@ -410,7 +410,7 @@ public final class DispatchFixture implements BatterySink {
         .ifPresent(batteryId -> gatewayEnvironment.execute(() -> disconnectBattery(batteryId)));
   }
 
-  private long getUptimeMillis() {
+  long getUptimeMillis() {
     return simulation.getElapsedNanos() / 1_000_000;
   }
 }

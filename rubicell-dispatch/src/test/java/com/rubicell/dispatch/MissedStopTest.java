@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.testkit.KnownIssue;
@@ -96,11 +97,7 @@ class MissedStopTest {
 
   @Test
   void stopsBatteryThatWasRetiredWhileItWasDisconnected() {
-    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
-    fixture.runCommand(
-        new DispatchRequest.ChangeBatteries(
-            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-0")));
-    disconnectAcrossPeriodStart();
+    retireAfterDisconnection();
     reconnectBattery();
     assertEquals(0, fixture.sumPowerWatts("north"));
   }
@@ -108,15 +105,57 @@ class MissedStopTest {
   @Test
   void stopsRetiredBatteryThatReconnectsToAnotherGateway() {
     fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
-    fixture.runCommand(
-        new DispatchRequest.ChangeBatteries(
-            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-0")));
+    retireBattery();
+    disconnectAcrossPeriodStart();
+    fixture.restartGateway();
+    reconnectBattery();
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void stopsBatteryThatMissedItsRetirementAndReconnectsToAnotherGateway() {
+    retireAfterDisconnection();
+    fixture.restartGateway();
+    reconnectBattery();
+    KnownIssue.expectFailure(
+        "a battery whose retirement follows its last renewal runs on at another gateway",
+        () -> assertEquals(0, fixture.sumPowerWatts("north")));
+  }
+
+  @Test
+  void stopsBatteryThatMovedIntoAnUninstructedRegionAndReconnectsToAnotherGateway() {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.importRows(
+        List.of(new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING)), true);
     disconnectAcrossPeriodStart();
     fixture.restartGateway();
     reconnectBattery();
     KnownIssue.expectFailure(
-        "a battery that is retired while disconnected runs on at another gateway",
+        "a battery that moves into a region without setpoints runs on at another gateway",
         () -> assertEquals(0, fixture.sumPowerWatts("north")));
+  }
+
+  @Test
+  void stopsBatteryWhoseHubChanges() {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.runForMillis(1_000);
+    var rating = new BatteryRating(4_000, 5_000, 16_000, "other-hub");
+    fixture.importRows(List.of(new FleetImportPart.Row("north-0", "north", rating)), true);
+    fixture.runForMillis(500);
+    assertEquals(0, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
+  }
+
+  private void retireBattery() {
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-0")));
+  }
+
+  private void retireAfterDisconnection() {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    disconnectBeforePeriodStart();
+    retireBattery();
+    fixture.runForMillis(500);
   }
 
   private void reconnectBattery() {
@@ -125,11 +164,15 @@ class MissedStopTest {
   }
 
   private void disconnectAcrossPeriodStart() {
+    disconnectBeforePeriodStart();
+    fixture.runForMillis(500);
+  }
+
+  private void disconnectBeforePeriodStart() {
     long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
     fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 200);
     assertEquals(3_000, fixture.sumPowerWatts("north"));
     fixture.disconnectBattery("north-0");
-    fixture.runForMillis(500);
   }
 
   private void startWithLateConfirmation() {

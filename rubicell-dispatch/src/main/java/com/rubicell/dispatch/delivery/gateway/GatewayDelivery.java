@@ -361,6 +361,9 @@ public final class GatewayDelivery implements EnrolmentView {
       if (session != null && session.updateEnrolment(enrolment)) {
         updatedIndexes.set(enrolment.batteryIndex());
         sender.enforceRating(session);
+      } else {
+        // The hub that the battery has left gets no later command for it.
+        endLease(enrolment.batteryIndex());
       }
     }
     changes

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.gateway;
 
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
@@ -11,6 +12,9 @@ import java.util.concurrent.TimeUnit;
  * and probes.
  */
 final class LeaseRenewer {
+  /** The conversion of a time to a battery's uptime errs early, by less than this. */
+  private static final int RETIREMENT_MARGIN_MILLIS = 500;
+
   private final int windowMillis;
   private final GatewayClock clock;
   private final BatterySink sink;
@@ -132,14 +136,20 @@ final class LeaseRenewer {
 
   /**
    * Returns the end of a lease under the current grant. Leases differ by up to a fifth, so that a
-   * cut-off fleet does not stop at once.
+   * cut-off fleet does not stop at once. None outlasts a journaled retirement, after which no other
+   * gateway could stop the battery.
    */
   long extendLease(BatterySession session) {
     session.leaseMillis = clock.getGrantMillis();
     long staggerMillis = holdTimeoutMillis / 5 * ((session.offset * 0x9E3779B9) >>> 22) / 1024;
     long driftMillis = Math.ceilDiv(holdTimeoutMillis, DeliveryTiming.DRIFT_DIVISOR);
-    return session.link.toUptimeMillis(
-        session.leaseMillis + holdTimeoutMillis - Math.max(staggerMillis, driftMillis));
+    long endMillis = session.leaseMillis + holdTimeoutMillis - Math.max(staggerMillis, driftMillis);
+    BatteryEnrolment enrolment = session.getEnrolment();
+    if (enrolment.isRetirementPending()) {
+      long retirementMillis = clock.toGatewayMillis(enrolment.retirementSecond() * 1000);
+      endMillis = Math.min(endMillis, retirementMillis + RETIREMENT_MARGIN_MILLIS);
+    }
+    return session.link.toUptimeMillis(endMillis);
   }
 
   /**

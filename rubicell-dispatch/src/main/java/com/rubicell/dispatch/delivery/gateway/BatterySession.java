@@ -77,9 +77,10 @@ public final class BatterySession {
   long appliedIndex;
 
   /**
-   * The last applied setpoint if it was revoked, or 0. A revocation has no answer, and may be lost.
+   * The setpoints that were revoked or continued. Neither command has an answer, and either may be
+   * lost, so the battery may still follow one.
    */
-  long revokedIndex;
+  final LongSet replacedIndexes = new LongArraySet();
 
   /** The setpoint from which continuations have led to {@link #appliedIndex}. */
   private long confirmedIndex;
@@ -202,6 +203,7 @@ public final class BatterySession {
     readingMillis = statusMillis;
     meteredWatts = joules;
     continuations.recordReading(instructionIndex, statusMillis);
+    removeReplacedIndexesBelow(instructionIndex);
     long startMillis = second * 1000;
     // The margin covers the error of the battery's clock.
     if (sent.hasPointBetween(startMillis - 500, startMillis + 1500)) {
@@ -259,7 +261,7 @@ public final class BatterySession {
     // The refusal of an earlier continuation would have arrived first.
     continuations.resolveAll(/* isHonoured= */ true);
     appliedIndex = Math.max(appliedIndex, setpointIndex);
-    revokedIndex = setpointIndex > revokedIndex ? 0 : revokedIndex;
+    removeReplacedIndexesBelow(setpointIndex);
     confirmedIndex = Math.max(confirmedIndex, setpointIndex);
     drainUnconfirmedIndexes(setpointIndex + 1);
     // A battery that has confirmed 0 W needs no lease.
@@ -282,6 +284,17 @@ public final class BatterySession {
       if (attempt.setpointIndex != 0) {
         recordUnconfirmed(attempt.setpointIndex);
       }
+    }
+  }
+
+  /** Counts the revoked and continued setpoints among those that the battery may follow. */
+  void recordReplacedAsUnconfirmed() {
+    replacedIndexes.forEach((long index) -> recordUnconfirmed(index));
+  }
+
+  private void removeReplacedIndexesBelow(long endIndex) {
+    if (!replacedIndexes.isEmpty()) {
+      replacedIndexes.removeIf((long index) -> index < endIndex);
     }
   }
 
@@ -410,6 +423,7 @@ public final class BatterySession {
   /** Records the continuations as unconfirmed, so that the battery gets a setpoint instead. */
   void abandonContinuations() {
     continuations.resolveAll(/* isHonoured= */ false);
+    recordReplacedAsUnconfirmed();
     if (hasAppliedLastSent()) {
       recordUnconfirmed(appliedIndex);
       appliedIndex = 0;

@@ -223,7 +223,7 @@ public final class GatewayDelivery implements EnrolmentView {
       session.continuations.resolveAll(/* isHonoured= */ false);
       session.abandonAttempts(Long.MAX_VALUE);
       session.region.removeSession(session);
-      if (session.mayHoldLease() || session.revokedIndex != 0 || session.sent.hasPower()) {
+      if (session.mayHoldLease() || !session.replacedIndexes.isEmpty() || session.sent.hasPower()) {
         endedSessions.putLast(session.getEnrolment().batteryIndex(), session);
       }
       if (clock.getNowMillis() < handoverEndMillis) {
@@ -397,9 +397,9 @@ public final class GatewayDelivery implements EnrolmentView {
 
   private void revokeLeases(BatterySession holder, BatterySession recipient) {
     holder.recordAttemptsAsUnconfirmed();
+    holder.recordReplacedAsUnconfirmed();
     LongStream.concat(
-            LongStream.of(
-                holder.appliedIndex, holder.revokedIndex, holder.sent.getTimes().setpointIndex()),
+            LongStream.of(holder.appliedIndex, holder.sent.getTimes().setpointIndex()),
             LongStream.of(holder.drainUnconfirmedIndexes(Long.MAX_VALUE)))
         .filter(index -> index != 0)
         .distinct()

@@ -60,6 +60,7 @@ final class LeaseRenewer {
             batch.times.instructionIndex(),
             session.link.toUptimeMillis(nowMillis) + remainingMillis);
     session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));
+    session.replacedIndexes.add(session.appliedIndex);
     session.appliedIndex = continuation.nextSetpointIndex();
     return sink.sendContinuation(session, continuation);
   }
@@ -104,12 +105,14 @@ final class LeaseRenewer {
   void revokeLeasesBelow(BatterySession session, long endIndex) {
     if (session.appliedIndex != 0) {
       sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);
-      session.revokedIndex = session.appliedIndex;
+      session.recordReplacedAsUnconfirmed();
+      session.replacedIndexes.add(session.appliedIndex);
       session.appliedIndex = 0;
       session.monitor.recordInterruption();
     }
     for (long index : session.drainUnconfirmedIndexes(endIndex)) {
       sink.sendRenewal(session, createRenewal(session, index, 0), true);
+      session.replacedIndexes.add(index);
     }
   }
 

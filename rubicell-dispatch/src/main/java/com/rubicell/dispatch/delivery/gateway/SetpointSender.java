@@ -153,6 +153,7 @@ final class SetpointSender {
     } else if (result == ConfirmationResult.EXPIRED && session.dependsOn(setpointIndex)) {
       // The battery refused a renewal or a continuation, so it follows something else or nothing.
       session.continuations.resolveAll(/* isHonoured= */ false);
+      session.recordReplacedAsUnconfirmed();
       if (session.hasAppliedLastSent()) {
         session.servedIndex = 0;
       }
@@ -383,6 +384,9 @@ final class SetpointSender {
         return false;
       } else if (!needsSetpoint) {
         session.servedIndex = batch.key.setpointIndex();
+        if (session.continuations.isEmpty()) {
+          session.replacedIndexes.clear();
+        }
         if (isRepeated && session.continuations.isEmpty()) {
           batch.recordContinued(session.offset);
         } else {

@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.model.battery.StatusExtension;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,25 @@ final class LostRevocationTest {
     cluster.runForMillis(silenceMillis);
     battery.disconnect();
     cluster.moveFirstBattery();
+    cluster.runForMillis(500);
+    assertEquals(1000, battery.getPowerWatts());
+
+    battery.isReachable = true;
+    battery.connectTo(cluster.gateways.getFirst());
+    cluster.runForMillis(500);
+    assertEquals(0, battery.getPowerWatts());
+  }
+
+  @Test
+  void stopsMovedBatteryThatMissesTheRevocationAtItsFirstReturn() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(500);
+    battery.disconnect();
+    cluster.moveFirstBattery();
+    cluster.runForMillis(500);
+    battery.connectTo(cluster.gateways.getFirst());
+    cluster.simulation.runUntil(() -> battery.session != null, Duration.ofSeconds(1));
+    battery.isReachable = false;
     cluster.runForMillis(500);
     assertEquals(1000, battery.getPowerWatts());
 

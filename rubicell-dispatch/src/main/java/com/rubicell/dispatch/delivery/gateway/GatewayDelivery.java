@@ -390,25 +390,21 @@ public final class GatewayDelivery implements EnrolmentView {
     BatterySession ended = endedSessions.get(enrolment.batteryIndex());
     if (ended != null
         && (enrolment.isRetired() || ended.region.regionIndex != enrolment.regionIndex())) {
-      endedSessions.remove(enrolment.batteryIndex());
       revokeLeases(ended, session);
     }
   }
 
   private void revokeLeases(BatterySession holder, BatterySession recipient) {
     holder.recordAttemptsAsUnconfirmed();
-    holder.recordReplacedAsUnconfirmed();
     LongStream.concat(
             LongStream.of(holder.appliedIndex, holder.sent.getTimes().setpointIndex()),
             LongStream.of(holder.drainUnconfirmedIndexes(Long.MAX_VALUE)))
         .filter(index -> index != 0)
-        .distinct()
-        .forEach(
-            index ->
-                sink.sendRenewal(
-                    recipient,
-                    new LeaseRenewal(holder.link.getBootId(), settings.epoch(), index, 0),
-                    false));
+        .forEach(holder.replacedIndexes::add);
+    for (long index : holder.replacedIndexes.toLongArray()) {
+      sink.sendRenewal(
+          recipient, new LeaseRenewal(holder.link.getBootId(), settings.epoch(), index, 0), false);
+    }
   }
 
   private void removeExpiredSessions() {

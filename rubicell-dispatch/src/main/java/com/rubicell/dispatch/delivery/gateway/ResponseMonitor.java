@@ -32,7 +32,7 @@ final class ResponseMonitor {
   /** A failure is reported for this long after its last evidence, which covers a failover. */
   private static final int FAILURE_REPORT_SECONDS = 5;
 
-  private static final int RATIO_SCALE = 1024;
+  static final int RATIO_SCALE = 1024;
   private static final int MAX_RATIO = RATIO_SCALE * 21 / 20;
   private static final long NO_STEP = Long.MIN_VALUE;
 
@@ -70,6 +70,10 @@ final class ResponseMonitor {
     return Math.abs((long) joules) < MIN_WATTS;
   }
 
+  static long computeRatio(long delivered, long commanded) {
+    return (delivered * RATIO_SCALE + commanded / 2) / commanded;
+  }
+
   /**
    * Records a live reading.
    *
@@ -83,9 +87,7 @@ final class ResponseMonitor {
     window.recordCommand(setpointWatts, nowMillis);
     recordResponse(second, joules, setpointWatts, sentSecond);
     if (window.recordReading(second, joules, isSettled)) {
-      double limitedRatio =
-          window.limitRatio((double) Math.max(ratio, ORDINARY_RATIO) / RATIO_SCALE);
-      ratio = (int) Math.min(MAX_RATIO, Math.round(limitedRatio * RATIO_SCALE));
+      ratio = (int) Math.min(MAX_RATIO, window.limitRatio(Math.max(ratio, ORDINARY_RATIO)));
       provenWatts = 0;
       isProvisional = false;
     }
@@ -136,7 +138,7 @@ final class ResponseMonitor {
         // The clamp bounds the effect of wrong telemetry to the battery's own share.
         provenWatts =
             Math.clamp(deliveredWatts, 0, (int) Math.min(Integer.MAX_VALUE, magnitude * 21 / 20));
-        ratio = (int) ((provenWatts * (long) RATIO_SCALE + magnitude / 2) / magnitude);
+        ratio = (int) computeRatio(provenWatts, magnitude);
         isProvisional = !isSettled;
       }
     }

@@ -36,8 +36,8 @@ final class ResponseWindow {
   private long commandMillis;
   private long lastSecond;
   private boolean hasBounds;
-  private double minRatio;
-  private double maxRatio;
+  private long minRatio;
+  private long maxRatio;
 
   /** Records the power that the battery should have from {@code nowMillis} on. */
   void recordCommand(int watts, long nowMillis) {
@@ -90,27 +90,30 @@ final class ResponseWindow {
     return hasBounds && Integer.signum(setpointWatts) != -sign;
   }
 
-  /** Returns the value within the bounds that is nearest to {@code ratio}. */
-  double limitRatio(double ratio) {
+  /**
+   * Returns the value within the bounds that is nearest to {@code ratio}, in units of 1 / {@link
+   * ResponseMonitor#RATIO_SCALE}.
+   */
+  long limitRatio(long ratio) {
     return Math.clamp(ratio, minRatio, maxRatio);
   }
 
   /** An inverter that ramps slowly misses the peaks without a loss, which its energy shows. */
   private void computeBounds() {
-    double meanCommandWatts =
-        (double) (previous.commandMillijoules + current.commandMillijoules)
-            / (previous.durationMillis + current.durationMillis);
-    double meanOutputWatts =
-        (double) (previous.outputJoules + current.outputJoules)
+    long millisPerReading =
+        (previous.durationMillis + current.durationMillis)
             / (previous.readingCount + current.readingCount);
     minRatio =
-        (double) current.peakOutputWatts
-            / Math.max(previous.peakCommandWatts, current.peakCommandWatts);
+        ResponseMonitor.computeRatio(
+            current.peakOutputWatts, Math.max(previous.peakCommandWatts, current.peakCommandWatts));
     maxRatio =
         Math.max(
-            meanOutputWatts / meanCommandWatts,
-            (double) Math.max(previous.peakOutputWatts, current.peakOutputWatts)
-                / previous.peakCommandWatts);
+            ResponseMonitor.computeRatio(
+                (previous.outputJoules + current.outputJoules) * millisPerReading,
+                previous.commandMillijoules + current.commandMillijoules),
+            ResponseMonitor.computeRatio(
+                Math.max(previous.peakOutputWatts, current.peakOutputWatts),
+                previous.peakCommandWatts));
   }
 
   private void clearIntervals() {

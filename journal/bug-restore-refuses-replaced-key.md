@@ -1,6 +1,6 @@
 # A restore refused a current trust file
 
-**Found by.** A model that read the restore code. A unit test reproduced it.
+**Found by.** A model that read the restore code. Another, which tested the operator's tools, reproduced it on a cluster.
 
 **Symptom.** A settler announced a key and stopped. `rotate-key` replaced that key before its first seal. Once the new key's first seal was signed, `restore` refused
 the only correct trust file, because it "lacks the newest key".

@@ -76,25 +76,29 @@ def parse_bundle_name(directory: Path) -> list[int]:
     return [int(number) for number in match.groups()] if match else []
 
 
-def is_searchable(directory: Path, depth: int) -> bool:
-    """File systems and zip tools keep snapshots and attributes of the bundles in metadata directories."""
-    is_metadata = directory.name.startswith(".") or directory.name == "__MACOSX"
-    return (
-        os.access(directory, os.R_OK)
-        and directory.is_dir()
-        and (depth == 0 or not is_metadata)
-        and not any(map(directory.samefile, list(directory.parents)[:depth]))
-    )
+def is_cycle(directory: Path, depth: int) -> bool:
+    return any(map(directory.samefile, list(directory.parents)[:depth]))
 
 
-def find_bundles(directory: Path, depth: int = 0) -> list[Path]:
-    """An incomplete or empty bundle counts, so that it fails and is not skipped."""
+def find_bundles(directory: Path, depth: int = 0, is_in_bundle: bool = False) -> list[Path]:
+    """An incomplete or empty bundle counts, so that it fails and is not skipped.
+
+    So does a path that could hide one, unless it is among a bundle's unused files. File systems and zip tools keep snapshots,
+    attributes and data that only root can read in metadata directories.
+    """
+    is_metadata = depth > 0 and (directory.name.startswith(".") or directory.name in ("__MACOSX", "lost+found"))
     with prefix_errors(directory):
-        if has_bundle_content(directory):
-            return [directory]
-        children = sorted(directory.iterdir()) if is_searchable(directory, depth) else []
-    bundles = [bundle for child in children for bundle in find_bundles(child, depth + 1)]
-    return bundles or ([directory] if depth == 0 or parse_bundle_name(directory) else [])
+        has_content = has_bundle_content(directory)
+        is_directory = os.path.isdir(directory)
+        is_listable = is_directory and os.access(directory, os.R_OK | os.X_OK)
+        bundles = [directory] if has_content and not is_cycle(directory, depth) else []
+        children = sorted(directory.iterdir()) if is_listable and not is_metadata and not is_cycle(directory, depth) else []
+    for child in children:
+        if not has_content or child.name != "seals":
+            bundles += find_bundles(child, depth + 1, has_content or is_in_bundle)
+    is_inaccessible = not is_listable if is_directory else not os.path.exists(directory)
+    may_hide_bundles = is_inaccessible and not is_metadata and not is_in_bundle
+    return bundles or ([directory] if may_hide_bundles or depth == 0 or parse_bundle_name(directory) else [])
 
 
 def load_file(path: Path, size_limit: int, parse_content: Callable[[bytes], T]) -> T:

@@ -77,6 +77,29 @@ class VerifierCommandsTest {
     verifier.verifyBundles(root, "--trust", trustFile, "--json").assertResult(1, "\"failures\"");
   }
 
+  @ParameterizedTest
+  @EnumSource(Verifier.class)
+  void examinesABundleInsideAnother(Verifier verifier) throws IOException {
+    Path root = correction.getParent();
+    Path bundle =
+        Files.move(correction, root.resolve("911698-r0").resolve(correction.getFileName()));
+    verifier.verifyBundles(root, "--trust", trustFile).assertResult(0, "3 statements of 2 periods");
+
+    Files.delete(bundle.resolve("statement.json"));
+    verifier.verifyBundles(root, "--trust", trustFile).assertResult(1, "statement.json");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Verifier.class)
+  void failsOnALinkWhoseTargetIsMissing(Verifier verifier) throws IOException {
+    Path root = correction.getParent();
+    Files.createSymbolicLink(correction.resolve("unused"), root.resolve("unmounted"));
+    verifier.verifyBundles(root, "--trust", trustFile).assertResult(0, "3 statements of 2 periods");
+
+    Files.createSymbolicLink(root.resolve("february"), root.resolve("unmounted"));
+    verifier.verifyBundles(root, "--trust", trustFile).assertResult(1, "february");
+  }
+
   @Test
   void followsALinkToADirectoryButNotACycle(@TempDir Path volume) throws IOException {
     Path root = correction.getParent();

@@ -18,8 +18,12 @@ import java.util.stream.Stream;
 final class BundleDirectories {
   private static final Pattern BUNDLE_NAME = Pattern.compile("([0-9]{1,18})-r([0-9]{1,18})");
 
-  /** File systems and zip tools keep snapshots and attributes of the bundles under these names. */
-  private static final Pattern METADATA_NAME = Pattern.compile("\\..*|__MACOSX", Pattern.DOTALL);
+  /**
+   * File systems and zip tools keep snapshots and attributes of the bundles under these names, or
+   * data that only root can read.
+   */
+  private static final Pattern METADATA_NAME =
+      Pattern.compile("\\..*|__MACOSX|lost\\+found", Pattern.DOTALL);
 
   private BundleDirectories() {}
 
@@ -27,7 +31,7 @@ final class BundleDirectories {
   static List<Path> listBundles(List<Path> directories) throws IOException {
     var bundles = new ArrayList<Path>();
     for (Path directory : directories) {
-      addBundles(directory, 0, bundles);
+      addBundles(directory, 0, /* isInBundle= */ false, bundles);
     }
     if (bundles.size() > 1) {
       bundles.sort(Comparator.comparing(BundleDirectories::parseName, Arrays::compare));
@@ -35,28 +39,37 @@ final class BundleDirectories {
     return bundles;
   }
 
-  /** An incomplete or empty bundle counts, so that it fails and is not skipped. */
-  private static void addBundles(Path directory, int depth, List<Path> bundles) throws IOException {
+  /**
+   * An incomplete or empty bundle counts, so that it fails and is not skipped. So does a path that
+   * could hide one, unless it is among a bundle's unused files.
+   */
+  private static void addBundles(Path directory, int depth, boolean isInBundle, List<Path> bundles)
+      throws IOException {
     int previousCount = bundles.size();
     boolean hasContent = hasBundleContent(directory);
-    if (!hasContent && isSearchable(directory, depth)) {
+    if (hasContent && !isCycle(directory, depth)) {
+      bundles.add(directory);
+    }
+    boolean isMetadata =
+        depth > 0 && METADATA_NAME.matcher(String.valueOf(directory.getFileName())).matches();
+    boolean isDirectory = Files.isDirectory(directory);
+    boolean isListable =
+        isDirectory && Files.isReadable(directory) && Files.isExecutable(directory);
+    if (isListable && !isMetadata && !isCycle(directory, depth)) {
       try (Stream<Path> paths = Files.list(directory)) {
         for (Path child : paths.sorted().toList()) {
-          addBundles(child, depth + 1, bundles);
+          if (!hasContent || !child.endsWith(SealFiles.DIRECTORY)) {
+            addBundles(child, depth + 1, hasContent || isInBundle, bundles);
+          }
         }
       }
     }
+    boolean mayHideBundles =
+        !isMetadata && !isInBundle && (isDirectory ? !isListable : !Files.exists(directory));
     if (bundles.size() == previousCount
-        && (hasContent || depth == 0 || parseName(directory).length > 0)) {
+        && (mayHideBundles || depth == 0 || parseName(directory).length > 0)) {
       bundles.add(directory);
     }
-  }
-
-  private static boolean isSearchable(Path directory, int depth) throws IOException {
-    return Files.isDirectory(directory)
-        && Files.isReadable(directory)
-        && (depth == 0 || !METADATA_NAME.matcher(String.valueOf(directory.getFileName())).matches())
-        && !isCycle(directory, depth);
   }
 
   private static boolean isCycle(Path directory, int depth) throws IOException {

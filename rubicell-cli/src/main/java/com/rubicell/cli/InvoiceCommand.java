@@ -79,8 +79,12 @@ public final class InvoiceCommand implements Callable<Integer> {
                   spec.commandLine()
                       .getErr()
                       .printf(
-                          "The checkpoint of this invoice is that of period %s, revision %s (seal %s).%n",
-                          newest.period(), newest.revision(), newest.seal()));
+                          "The checkpoint of this invoice is that of period %s, revision %s (seal %s).%nFor adjustments, pass it with --from %s --to %s. With other periods, previous_pence is not this invoice.%n",
+                          newest.period(),
+                          newest.revision(),
+                          newest.seal(),
+                          statements.getFirst().period(),
+                          statements.getLast().period()));
       for (ListedStatement listed : ListedStatement.markSuperseded(statements)) {
         StatementSummary statement = listed.summary();
         if (statement.seal() <= checkpointSeal) {

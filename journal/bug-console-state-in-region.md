@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `ConsoleAccuracyTest.showsAnInstructionsStateInTheSelectedRegion`.
+
+**Later.** Another model saw `completed` for a booking that never ran in the selected region, because only open instructions were narrowed. One whose spans there are
+missing, or end before those of another region, is now `superseded`. `ConsoleLabelsTest.showsAnEndedInstructionsStateInTheSelectedRegion` shows it.

@@ -1,13 +1,18 @@
 package com.rubicell.system;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import com.rubicell.model.statement.StatementSummary;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks that the console says what a figure counts, and whether it is final. */
 @SuppressWarnings("NullAway.Init")
@@ -81,6 +86,44 @@ final class ConsoleLabelsTest {
         "settlement?date=" + statement.settlementDate() + "&until=" + statement.period());
 
     browser.waitForText("#day-metrics", "(?<!possibly )provisional in 1 period");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "south, 02, superseded.*never in force",
+    "north, 01, superseded",
+    "north, 02, completed"
+  })
+  void showsAnEndedInstructionsStateInTheSelectedRegion(
+      String regionId, String endMinute, String expectedText) throws Exception {
+    browser.driver.executeScript(
+        """
+        const originalFetch = fetch;
+        const createSpan = (region, minute) =>
+          ({regions: [region], start_at: '2020-01-01T00:00:00Z', end_at: `2020-01-01T00:${minute}:00Z`});
+        window.fetch = async (path, options) => path !== '/v1/instructions/ended' ? originalFetch(path, options) : Response.json({
+          instruction_id: 'ended', time: '2020-01-01T00:00:00Z', regions: ['*'], state: 'completed',
+          delivery: {applied: 1, superseded: 0, undelivered: 0, unconfirmed: 0, idle: 0, continued: 0, pending: 0},
+          spans: [createSpan('west', '02'), createSpan(arguments[0], arguments[1])]});
+        """,
+        regionId,
+        endMinute);
+    browser.openRoute("control-room?region=north&instruction=ended");
+
+    browser.waitForText("#instructions", "ended .* " + expectedText);
+  }
+
+  @Test
+  void retainsAnEventWhoseIndexARestoreReused() {
+    assertEquals(
+        List.of(48L, 360L),
+        browser.driver.executeScript(
+            """
+            const lost = {index: 360, time: '2020-01-01T00:00:00Z'};
+            const next = {index: 48, time: '2020-01-01T00:00:00.500Z'};
+            return import('/instructions.js').then(({retainEvents}) =>
+              retainEvents(retainEvents([lost], [next]), [next]).map(event => event.index));
+            """));
   }
 
   /** Runs {@code script} on the {@code body} of each later answer of the API. */

@@ -68,13 +68,18 @@ refusalsCheckbox.onchange = () => setParameters({ refusals: refusalsCheckbox.che
 
 /**
  * At peak a sample spans 3 s of instructions, so rare events are kept in the page.
- * @template {{index: number}} FeedEvent
+ * A restore reuses lost indexes, so journal time orders them first.
+ * @template {{index: number, time: string}} FeedEvent
  * @param {FeedEvent[]} retainedEvents newest first
  * @param {FeedEvent[]} sampledEvents newest first
  */
 export function retainEvents(retainedEvents, sampledEvents) {
+  const newest = retainedEvents[0];
   return sampledEvents
-    .filter(({ index }) => index > (retainedEvents[0]?.index ?? 0))
+    .filter(
+      ({ index, time }) =>
+        !newest || index > newest.index || Date.parse(time) > Date.parse(newest.time),
+    )
     .concat(retainedEvents)
     .slice(0, MAX_RETAINED_EVENT_COUNT);
 }
@@ -131,17 +136,21 @@ export async function refreshOutcomes(latestOutcomes, journalMillis, signal) {
 }
 
 /**
- * An instruction is active or scheduled while it is so in any region, so this derives the state in
- * the selected one.
+ * An instruction is active, scheduled or completed if it is so in any region, so this derives the
+ * state in the selected one.
  * @param {Outcome} outcome
  * @param {number} journalMillis
  * @returns {Outcome}
  */
 function restrictToRegion(outcome, journalMillis) {
   const spans = outcome.spans?.filter(isInScope) ?? [];
-  const isOpen = outcome.state === "active" || outcome.state === "scheduled";
-  if (!isOpen || !isInScope(outcome) || spans.length === outcome.spans?.length) {
+  const isPerRegion = ["active", "scheduled", "completed"].includes(outcome.state ?? "");
+  if (!isPerRegion || !isInScope(outcome) || spans.length === (outcome.spans?.length ?? 0)) {
     return outcome;
+  }
+  if (outcome.state === "completed") {
+    const isCutShort = findEndMillis(spans) < findEndMillis(outcome.spans ?? []);
+    return { ...outcome, spans, state: isCutShort ? "superseded" : "completed" };
   }
   const openSpan = spans.find((span) => Date.parse(span.end_at) > journalMillis);
   if (openSpan === undefined) {
@@ -152,6 +161,11 @@ function restrictToRegion(outcome, journalMillis) {
     spans,
     state: Date.parse(openSpan.start_at) > journalMillis ? "scheduled" : "active",
   };
+}
+
+/** @param {{end_at: string}[]} spans */
+function findEndMillis(spans) {
+  return Math.max(...spans.map((span) => Date.parse(span.end_at)));
 }
 
 /** @param {{regions?: string[]}} outcomeOrSpan */

@@ -20,6 +20,10 @@ final class DateParser {
   private static final Pattern MONTH_FIRST_VALUE =
       Pattern.compile("\\d\\d?[-/.](1[3-9]|[23]\\d)[-/.]\\d{4}.*");
   private static final Pattern YEAR_LAST = Pattern.compile("(\\d\\d?) (\\d\\d?) (\\d{4})");
+
+  /** Unambiguous, because a year in the last four digits would give the month 19 or 20. */
+  private static final Pattern BASIC_DATE = Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)$");
+
   private static final Pattern DATE_AND_TIME =
       Pattern.compile("(.{8,20}?)[T ](\\d\\d?)(:[\\d:.]+) ?(?:Z|UTC|([-+][\\d:]+))?");
   private static final DateTimeFormatter UNAMBIGUOUS_DATE =
@@ -33,7 +37,7 @@ final class DateParser {
 
   /** Parses a date; {@code columnSearch} tests whether any value of its column matches. */
   static LocalDate parseDate(String text, Predicate<Pattern> columnSearch) {
-    String fields = text.replaceAll("[-/.]", " ");
+    String fields = BASIC_DATE.matcher(text).replaceFirst("$1-$2-$3").replaceAll("[-/.]", " ");
     Matcher matcher = YEAR_LAST.matcher(fields);
     if (text.contains("+")) {
       throw new DateTimeException("the year must have four digits in " + text);

@@ -38,13 +38,15 @@ final class MarketFile {
    */
   static void readRows(
       String sourceName, byte[] content, List<String> requiredColumns, Consumer<CsvRow> consumer) {
-    boolean isJson =
-        JSON_START
-            .matcher(new String(content, 0, Math.min(content.length, 256), UTF_8))
-            .lookingAt();
+    String start = new String(content, 0, Math.min(content.length, 256), UTF_8);
+    boolean isJson = JSON_START.matcher(start).lookingAt();
+    byte[] csv =
+        BmrsFile.START.matcher(start).lookingAt()
+            ? BmrsFile.convertToCsv(sourceName, content)
+            : content;
     CsvReader.parse(
         isJson ? sourceName + " (as CSV with a header)" : sourceName,
-        isJson ? convertToCsv(sourceName, content) : content,
+        isJson ? convertToCsv(sourceName, content) : csv,
         requiredColumns,
         row -> {
           consumer.accept(row);

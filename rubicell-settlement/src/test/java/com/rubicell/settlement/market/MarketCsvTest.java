@@ -137,14 +137,31 @@ final class MarketCsvTest {
   }
 
   @Test
-  void readsAFileInTheHdrFormatOfBmrs() {
-    byte[] file = encode("HDR,SYSTEM BUY SELL DATA\nSSB,19700101,2,7.00000,7.00000\nFTR,1\n");
+  void readsSystemPricesInTheHdrFormatOfBmrs() {
+    String file =
+        "HDR,SYSTEM BUY SELL DATA\r\nSSB,19700101,2,7.00000,7.00000,F,N,NULL,-1.5,,\r\nFTR,1";
+    List<SystemPrice> expected = List.of(new SystemPrice("test", 1, 700_000));
+    assertEquals(expected, CSV.parseSystemPrices("f", encode(file)));
+    assertEquals(expected, CSV.parseSystemPrices("f", encode(file + "\n\n" + file)));
+
+    assertEquals(
+        expected,
+        CSV.parseSystemPrices(
+            "f",
+            encode(
+                "HDR,SYSTEM BUY SELL DATA\nType,settlementDate,settlementPeriod,systemSellPrice\nSSB,19700101,2,7\n")));
+    assertError("FTR", () -> CSV.parseSystemPrices("f", encode(file.replace("FTR,1", ""))));
+    assertError("line 3", () -> CSV.parseSystemPrices("f", encode(file.replace("FTR,1", "FTR,2"))));
+    assertError("line 2", () -> CSV.parseSystemPrices("f", encode(file.replace("0,7.", "0,8."))));
+  }
+
+  /** The records' layout is not known, so only a file without any can be tested. */
+  @Test
+  void readsBidOfferPricesInTheHdrFormatOfBmrs() {
+    byte[] file = encode("HDR,BID OFFER LEVEL DATA\nFTR,0\n");
     KnownIssue.expectFailure(
-        "a market file in the HDR format of BMRS is refused",
-        () ->
-            assertEquals(
-                List.of(new SystemPrice("test", 1, 700_000)),
-                assertDoesNotThrow(() -> CSV.parseSystemPrices("f", file))));
+        "a bid-offer file in the HDR format of BMRS is refused",
+        () -> assertDoesNotThrow(() -> CSV.parseBidOfferPrices("f", file)));
   }
 
   @Test

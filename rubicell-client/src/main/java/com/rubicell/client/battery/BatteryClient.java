@@ -1,10 +1,10 @@
 package com.rubicell.client.battery;
 
 import com.rubicell.model.battery.ProtocolLimits;
-import com.rubicell.mqtt.ByteStream;
 import com.rubicell.security.AccessRole;
 import com.rubicell.transport.TimerWheel;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -289,6 +289,8 @@ public final class BatteryClient {
       standbyTimeoutSeconds = MOVE_OVERLAP_SECONDS;
       connection = source;
       selector.selectGateway(source.address);
+    } else if (isFirstSlot && isPrimary(source) && standby != null) {
+      standby.closeConnection();
     }
     if (!isAttachedElsewhere(source, slot)) {
       devices.get(slot).handleAttached();
@@ -344,27 +346,47 @@ public final class BatteryClient {
       return;
     }
     isConnecting = true;
-    options
-        .connector()
-        .openStream(selector.getCurrent(), eventLoop, this::createConnection)
-        .addListener(
-            result -> {
-              if (!result.isSuccess()) {
-                boolean isRefused =
-                    options.usesFastFailover()
-                        && (result.cause() instanceof ConnectException
-                            || result.cause() instanceof NoRouteToHostException);
-                scheduleReconnection(
-                    result.cause().toString(),
-                    isRefused
-                        ? Math.min(failureCount + 1, MAX_REFUSAL_FAILURE_COUNT)
-                        : failureCount + 1);
-              } else if (connection != null && isEnabled) {
-                startSession(connection);
-              } else if (connection != null) {
-                connection.closeConnection();
-              }
-            });
+    ConnectionAttempt attempt = startAttempt(selector.getCurrent());
+    Future<GatewayConnection> result = attempt.getResult();
+    if (options.usesFastFailover() && !result.isDone()) {
+      Future<?> timer =
+          eventLoop.schedule(
+              () ->
+                  attempt.addHandshake(
+                      selector.listAlternatives().stream().filter(_ -> isEnabled).iterator()),
+              getStallMillis(),
+              TimeUnit.MILLISECONDS);
+      result.addListener(_ -> timer.cancel(false));
+    }
+    result.addListener(_ -> finishConnection(result));
+  }
+
+  private void finishConnection(Future<GatewayConnection> result) {
+    if (!result.isSuccess()) {
+      boolean isRefused =
+          options.usesFastFailover()
+              && (result.cause() instanceof ConnectException
+                  || result.cause() instanceof NoRouteToHostException);
+      scheduleReconnection(
+          result.cause().toString(),
+          isRefused ? Math.min(failureCount + 1, MAX_REFUSAL_FAILURE_COUNT) : failureCount + 1);
+      return;
+    }
+    GatewayConnection opened = result.getNow();
+    if (opened.isClosed()) {
+      scheduleReconnection("the gateway closed the connection", failureCount + 1);
+      return;
+    }
+    connection = opened;
+    if (!opened.address.equals(selector.getCurrent())) {
+      reportFailure("the handshake stalled");
+      selector.selectGateway(opened.address);
+    }
+    if (isEnabled) {
+      startSession(opened);
+    } else {
+      opened.closeConnection();
+    }
   }
 
   private void startSession(GatewayConnection opened) {
@@ -372,6 +394,39 @@ public final class BatteryClient {
     var _ =
         eventLoop.schedule(
             opened::closeUnlessEstablished, GatewayConnector.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    // Two addresses may lead to one gateway, where a second session evicts the first. So it is not
+    // repeated.
+    if (options.usesFastFailover() && unstableCount == 0) {
+      var _ =
+          eventLoop.schedule(
+              () -> openStandbyIfStalled(opened), getStallMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /**
+   * Returns how long a handshake, or a session's start, runs before a second one joins it: 6.5 to
+   * 9.9 s, which is within a lease and differs between clients.
+   */
+  private long getStallMillis() {
+    return 5000 + 5L * phaseMillis;
+  }
+
+  /** A handshake can complete without the gateway, as with a proxy that terminates TLS. */
+  private void openStandbyIfStalled(GatewayConnection source) {
+    BooleanSupplier isStalled = () -> isEnabled && isPrimary(source) && !source.isEstablished();
+    if (isStalled.getAsBoolean()) {
+      selector.listAlternatives().stream()
+          .findFirst()
+          .ifPresent(
+              address ->
+                  openSecondConnection(
+                      address,
+                      opened ->
+                          opened.ifPresent(
+                              isStalled.getAsBoolean()
+                                  ? this::startStandby
+                                  : GatewayConnection::closeConnection)));
+    }
   }
 
   /**
@@ -425,29 +480,23 @@ public final class BatteryClient {
     }
   }
 
-  private ByteStream.Receiver createConnection(ByteStream stream) {
-    connection =
-        new GatewayConnection(stream, selector.getCurrent(), this, options, devices, store);
-    return connection;
+  private ConnectionAttempt startAttempt(InetSocketAddress gateway) {
+    var attempt =
+        new ConnectionAttempt(
+            eventLoop,
+            options.connector(),
+            (stream, address) ->
+                new GatewayConnection(stream, address, this, options, devices, store));
+    attempt.addHandshake(List.of(gateway).iterator());
+    return attempt;
   }
 
   private void openSecondConnection(
       InetSocketAddress address, Consumer<Optional<GatewayConnection>> callback) {
-    var opened = new AtomicReference<GatewayConnection>();
-    options
-        .connector()
-        .openStream(
-            address,
-            eventLoop,
-            stream -> {
-              var created = new GatewayConnection(stream, address, this, options, devices, store);
-              opened.set(created);
-              return created;
-            })
-        .addListener(
-            _ ->
-                callback.accept(
-                    Optional.ofNullable(opened.get()).filter(each -> !each.isClosed())));
+    Future<GatewayConnection> result = startAttempt(address).getResult();
+    result.addListener(
+        _ ->
+            callback.accept(Optional.ofNullable(result.getNow()).filter(each -> !each.isClosed())));
   }
 
   private void startStandby(GatewayConnection opened) {

@@ -182,11 +182,14 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
 
   /** Asks the client to fail over if the gateway is unresponsive. Call it once a second. */
   void checkSilence() {
-    if (isClosed() || unacknowledgedCount == 0) {
+    if (isClosed() || !isEstablished) {
       return;
     }
+    boolean hasPendingAttachment =
+        attachedSlots.cardinality() + refusedSlots.cardinality() < devices.size();
     long remainingMillis =
-        silence.computeDeadlineMillis(roundTripMillis)
+        silence.computeDeadlineMillis(
+                roundTripMillis, unacknowledgedCount != 0 || hasPendingAttachment)
             + ByteStream.getInputLagMillis()
             - getTimerMillis();
     if (remainingMillis > 1000) {

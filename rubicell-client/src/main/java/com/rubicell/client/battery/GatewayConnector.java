@@ -26,7 +26,8 @@ public interface GatewayConnector {
 
   /**
    * Connects, then calls {@code receiverFactory} on {@code eventLoop}. The result completes on that
-   * loop, and fails if the factory was not called.
+   * loop, and fails if the factory was not called. The client cancels a result that it no longer
+   * needs, which should end the handshake.
    */
   Future<?> openStream(
       InetSocketAddress gateway,
@@ -54,16 +55,37 @@ public interface GatewayConnector {
       connection.addListener(
           _ -> {
             if (!connection.isSuccess()) {
-              result.setFailure(connection.cause());
+              result.tryFailure(connection.cause());
               return;
             }
             Optional<SslHandler> tls = tlsFactory.apply(gateway, connection.channel());
             tls.ifPresent(handler -> handler.setHandshakeTimeoutMillis(TIMEOUT_MILLIS));
+            tls.ifPresent(
+                handler ->
+                    closeOnCancellation(result, connection.channel(), handler.handshakeFuture()));
             StreamHandoff.startHandoff(
                     connection.channel(), tls.orElse(null), eventLoop, receiverFactory)
-                .addListener(new PromiseNotifier<Object, Future<Object>>(result));
+                .addListener(new PromiseNotifier<Object, Future<Object>>(false, result));
           });
+      closeOnCancellation(result, connection.channel(), connection);
       return result;
     };
+  }
+
+  /** Closes {@code channel} only during {@code step}, because a stream later takes its socket. */
+  private static void closeOnCancellation(Future<?> result, Channel channel, Future<?> step) {
+    result.addListener(
+        _ -> {
+          if (result.isCancelled() && !step.isDone()) {
+            channel
+                .eventLoop()
+                .execute(
+                    () -> {
+                      if (!step.isDone()) {
+                        var _ = channel.close();
+                      }
+                    });
+          }
+        });
   }
 }

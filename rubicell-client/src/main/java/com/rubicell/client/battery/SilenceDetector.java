@@ -9,6 +9,9 @@ final class SilenceDetector {
   /** A gateway may batch PUBACKs for 3 s, and the rest covers jitter. */
   private static final int MAX_SILENCE_MILLIS = 3250;
 
+  /** Half of the keep-alive, for a connection on which no message awaits an answer. */
+  private static final int MAX_IDLE_MILLIS = 10_000;
+
   /** Covers a round trip of 200 ms with two retransmissions. */
   private static final int PING_TIMEOUT_MILLIS = 1000;
 
@@ -30,8 +33,9 @@ final class SilenceDetector {
   }
 
   /** Returns when a PINGREQ is due or, after one, when its answer is overdue. */
-  long computeDeadlineMillis(long roundTripMillis) {
+  long computeDeadlineMillis(long roundTripMillis, boolean expectsResponse) {
+    int silenceMillis = expectsResponse ? MAX_SILENCE_MILLIS : MAX_IDLE_MILLIS;
     return sinceMillis
-        + (hasPinged ? Math.max(PING_TIMEOUT_MILLIS, 2 * roundTripMillis) : MAX_SILENCE_MILLIS);
+        + (hasPinged ? Math.max(PING_TIMEOUT_MILLIS, 2 * roundTripMillis) : silenceMillis);
   }
 }

@@ -13,7 +13,6 @@ import com.rubicell.model.battery.SetpointView;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
-import com.rubicell.testkit.KnownIssue;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.Future;
@@ -29,6 +28,8 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plays the gateway through an in-memory stream, with the event loop's time under test control. */
 class BatteryClientTest {
@@ -65,6 +66,7 @@ class BatteryClientTest {
   private Runnable detachmentListener = () -> {};
   private boolean closesNewStreams;
   private boolean refusesConnections;
+  private boolean answersPings;
 
   /** Completes each handshake. */
   private Future<?> handshake = loop.eventLoop().newSucceededFuture(true);
@@ -102,9 +104,147 @@ class BatteryClientTest {
     runSeconds(2);
     assertEquals(GATEWAYS, attempts);
     runSeconds(13);
-    KnownIssue.expectFailure(
-        "a battery waits for a stalled handshake until after its lease has ended",
-        () -> assertTrue(attempts.size() > GATEWAYS.size()));
+    assertTrue(attempts.size() > GATEWAYS.size());
+  }
+
+  @Test
+  void usesTheSecondHandshakeAndCancelsTheStalledOne() {
+    Future<?> stalled = startStalledHandshake();
+    RecordingStream stalledStream = stream;
+    handshake = loop.eventLoop().newSucceededFuture(true);
+
+    runSeconds(10);
+    sendTime();
+    reportReadings(11);
+
+    assertEquals(GATEWAYS.getFirst(), attempts.getLast());
+    assertTrue(stream.hasSent("'second':11"));
+    assertTrue(stalled.isCancelled());
+    assertTrue(stalledStream.isClosed);
+  }
+
+  @Test
+  void completesASlowHandshakeThatEndsBeforeTheSecondOne() {
+    Promise<Boolean> slow = startStalledHandshake();
+    RecordingStream slowStream = stream;
+    handshake = loop.eventLoop().newPromise();
+    runSeconds(17);
+    assertEquals(3, attempts.size());
+
+    slow.setSuccess(true);
+    loop.runPendingTasks();
+    stream = slowStream;
+    sendTime();
+    reportReadings(11);
+
+    assertTrue(slowStream.hasSent("'second':11"));
+    assertTrue(handshake.isCancelled());
+  }
+
+  @Test
+  void keepsASlowHandshakeWhenOtherGatewaysRefuse() {
+    Promise<Boolean> slow = startStalledHandshake();
+    refusesConnections = true;
+    runSeconds(17);
+    assertEquals(3, attempts.size());
+
+    slow.setSuccess(true);
+    loop.runPendingTasks();
+    sendTime();
+    reportReadings(11);
+
+    assertTrue(stream.hasSent("'second':11"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesWhicheverSessionStartsFirst(boolean isFirstOnlySlow) {
+    answersPings = true;
+    runSeconds(32);
+    stream.close();
+    runUntilAttemptCount(2);
+    RecordingStream first = stream;
+    runSeconds(10);
+    assertEquals(3, attempts.size());
+    RecordingStream unused = isFirstOnlySlow ? stream : first;
+    stream = isFirstOnlySlow ? first : stream;
+
+    sendTime();
+    runSeconds(6);
+    reportReadings(11);
+
+    assertTrue(stream.hasSent("'second':11"));
+    assertTrue(unused.isClosed);
+    assertEquals(List.of(true, false, true), attachmentChanges);
+  }
+
+  @Test
+  void opensNoSecondSessionAfterAnUnstableOne() {
+    stream.close();
+    runSeconds(17);
+
+    assertEquals(GATEWAYS, attempts);
+  }
+
+  @Test
+  void opensNoSecondHandshakeAfterADisconnect() {
+    Promise<Boolean> slow = startStalledHandshake();
+    client.disconnect();
+    runSeconds(15);
+    slow.setSuccess(true);
+    loop.runPendingTasks();
+
+    assertEquals(GATEWAYS, attempts);
+    assertTrue(stream.isClosed);
+  }
+
+  @Test
+  void leavesAGatewayThatStopsBeforeItAnswersAnAttachment() {
+    client.close();
+    attempts.clear();
+    new BatteryClient(
+            loop.eventLoop(),
+            new BatteryClientOptions(
+                new Identity(AccessRole.HUB, "h1"),
+                GATEWAYS,
+                0,
+                PayloadFormat.JSON,
+                this::openStream),
+            List.of(new RecordingDevice()),
+            failures::add)
+        .connect();
+    sendTime();
+    assertTrue(stream.hasSent("'attach'"));
+
+    runSeconds(6);
+
+    assertEquals(GATEWAYS, attempts);
+  }
+
+  @Test
+  void leavesASilentGatewayOnlyWithoutAPingResponseWhileNothingIsUnacknowledged() {
+    runSeconds(9);
+    assertFalse(stream.hasSent(PING_REQUEST));
+    for (int step = 0; step < 30 && !stream.hasSent(PING_REQUEST); step++) {
+      loop.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+      loop.runPendingTasks();
+    }
+    sendPacket(0xD0, "");
+    runSeconds(9);
+    assertEquals(1, attempts.size());
+
+    runSeconds(5);
+
+    assertEquals(GATEWAYS, attempts);
+  }
+
+  private Promise<Boolean> startStalledHandshake() {
+    Promise<Boolean> stalled = loop.eventLoop().newPromise();
+    handshake = stalled;
+    stream.close();
+    runSeconds(2);
+    assertEquals(GATEWAYS, attempts);
+    return stalled;
   }
 
   @Test
@@ -307,6 +447,7 @@ class BatteryClientTest {
 
   @Test
   void failsOverAgainAfterThirtySeconds() {
+    answersPings = true;
     sendCommand(FAILOVER);
     sendTime();
     sendCommand(FAILOVER);
@@ -368,6 +509,7 @@ class BatteryClientTest {
 
   @Test
   void returnsToItsPreferredGatewayWithoutDetachingOrResending() {
+    answersPings = true;
     stream.close();
     runUntilReconnected();
     RecordingStream previous = stream;
@@ -399,6 +541,7 @@ class BatteryClientTest {
 
   @Test
   void staysOnItsGatewayWhileThePreferredOneDoesNotAnswer() {
+    answersPings = true;
     stream.close();
     runUntilReconnected();
     RecordingStream current = stream;
@@ -624,7 +767,11 @@ class BatteryClientTest {
 
     @Override
     public void sendBytes(byte[] bytes, int length) {
-      sentText.append(new String(bytes, 0, length, ISO_8859_1));
+      String text = new String(bytes, 0, length, ISO_8859_1);
+      sentText.append(text);
+      if (answersPings && text.equals(PING_REQUEST)) {
+        loop.eventLoop().execute(() -> receiver.receiveBytes(new byte[] {(byte) 0xD0, 0}, 2));
+      }
     }
 
     @Override

@@ -25,7 +25,11 @@ final class ConnectQueue {
   Future<?> enqueueAttempt(Supplier<Future<?>> attempt) {
     Promise<Boolean> result = eventLoop.newPromise();
     waitingAttempts.addLast(
-        () -> attempt.get().addListener(completed -> finishAttempt(completed, result)));
+        () -> {
+          Future<?> started = result.isCancelled() ? result : attempt.get();
+          result.addListener(_ -> started.cancel(false));
+          started.addListener(completed -> finishAttempt(completed, result));
+        });
     startAttempt();
     return result;
   }
@@ -44,9 +48,9 @@ final class ConnectQueue {
   private void finishAttempt(Future<?> completed, Promise<Boolean> result) {
     attemptCount--;
     if (completed.isSuccess()) {
-      result.setSuccess(true);
+      result.trySuccess(true);
     } else {
-      result.setFailure(completed.cause());
+      result.tryFailure(completed.cause());
     }
     startAttempt();
   }

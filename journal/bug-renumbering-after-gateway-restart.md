@@ -15,7 +15,8 @@ nor if it is dated in the future.
 
 **Cost.** A gateway writes a file, at an estimated 30 bytes for each battery behind a hub. If it cannot, it logs that and runs as before. The first
 resends of a hub after a restart wait 1 s for the peers, as they did. A correct hub has resends withheld if it renumbered in the last second
-before every gateway was killed, or if only a gateway that missed its renumbering returns.
+before every gateway was killed, or if only a gateway that missed its renumbering returns. A restart of every gateway no longer releases resends
+that were withheld in error.
 
 **Still open.** The proof still holds when no gateway has the table: every file is lost, the hub has been away for over a day, or it attached in the
 last second before the restart.

@@ -3,7 +3,7 @@
 **Found by** the model that [recognised restarted libraries](bug-restarted-hub-is-blocked.md), as a gap in that fix.
 
 **Symptom.** A hub restarted offline with other slots and queued 22 messages. Its first connection failed after the CONNACK. None of the 22
-was ever acknowledged or counted.
+was acknowledged or counted.
 
 **Cause.** A restart was recognised only from a first message without the DUP flag. Paho sets the flag on whatever it has written once.
 

@@ -80,3 +80,9 @@ dropped as duplicates, second after second. That signal also covers the seconds 
 Relaying statuses and confirmations between gateways was not built: it would put a second hop into the barrier's path for
 a pattern that only command-line clients need. The publisher is disconnected with the reason, so its next connection may
 land on the right gateway.
+
+## The lookups of a replaced hub
+
+A gateway looks up each battery that has left a hub once a second while the hub reports it. That was suspected of filling the lookup queue, and does
+not. A slot has at most one lookup waiting, so a connection adds at most 16,384 to a queue of 1,048,576. On real processes, a hub reported 16,384 former
+batteries each second. Another battery's connection then took a median of 20 ms and at most 140, against 10 ms before.

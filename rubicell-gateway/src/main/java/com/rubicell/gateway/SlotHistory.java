@@ -44,6 +44,9 @@ final class SlotHistory {
   /** After a higher packet id, a low one may be a wrap. A table can be 10 s old. */
   private static final int MAX_UNWRAPPED_PACKET_ID = 0xFFFF - 1024;
 
+  /** The fewest packet ids that a closed connection's library may use before its next message. */
+  private static final int MIN_PACKET_ID_MARGIN = 16;
+
   private final Gateway gateway;
   private final DeviceConnection connection;
   private final HubClient client;
@@ -63,6 +66,7 @@ final class SlotHistory {
   private boolean hasNewMessage;
   private int subscriptionPacketId = NO_PACKET_ID;
   private int lastPacketId = NO_PACKET_ID;
+  private int maxPacketIdStep;
   private int previousLastPacketId = NO_PACKET_ID;
 
   /** The packet id of the first message, unless that had the DUP flag. */
@@ -145,6 +149,9 @@ final class SlotHistory {
       if (hasLibraryRestarted(initialPacketId, previousLastPacketId)) {
         discardPreviousSlots();
       }
+    }
+    if (lastPacketId != NO_PACKET_ID) {
+      maxPacketIdStep = Math.max(maxPacketIdStep, packetId - lastPacketId);
     }
     lastPacketId = packetId;
   }
@@ -245,7 +252,8 @@ final class SlotHistory {
   private Optional<MessageCheckpoint> createCheckpoint() {
     if (lastReportPacketId != NO_PACKET_ID) {
       return Optional.of(
-          new MessageCheckpoint(lastReportPacketId, lastReportSecond, /* isInherited= */ false));
+          new MessageCheckpoint(
+              excludeWrap(lastReportPacketId), lastReportSecond, /* isInherited= */ false));
     }
     // Marks between two connections without readings may be those of one library.
     return Optional.ofNullable(previousCheckpoint)
@@ -254,6 +262,17 @@ final class SlotHistory {
             previous ->
                 new MessageCheckpoint(
                     previous.packetId(), previous.lastSecond(), /* isInherited= */ true));
+  }
+
+  /**
+   * Lowers {@code packetId} to {@link #MAX_UNWRAPPED_PACKET_ID} if it is final, and too far from
+   * 65,535 for the library's next message to wrap.
+   */
+  private int excludeWrap(int packetId) {
+    int margin = Math.max(MIN_PACKET_ID_MARGIN, 2 * maxPacketIdStep);
+    return connection.isClosed() && packetId + margin <= 0xFFFF
+        ? Math.min(packetId, MAX_UNWRAPPED_PACKET_ID)
+        : packetId;
   }
 
   private static SlotAssignment removeMark(SlotAssignment assignment) {
@@ -373,7 +392,7 @@ final class SlotHistory {
             client,
             connectMillis,
             computeInputMillis(),
-            lastPacketId == NO_PACKET_ID ? subscriptionPacketId : lastPacketId,
+            lastPacketId == NO_PACKET_ID ? subscriptionPacketId : excludeWrap(lastPacketId),
             List.copyOf(assignmentBySlot.values()),
             createCheckpoint(),
             /* isProvisional= */ !isLoaded));

@@ -139,6 +139,23 @@ class HubResendTest {
     assertEquals(List.of(), reportBeforeRenumbering());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "300, 0"})
+  void recognisesARestartAfterAHighPacketIdUnlessTheNextOneMayWrap(
+      int packetIdStep, int expectedAcknowledgementCount) {
+    JsonClient previous = connectHub();
+    previous.setLastPacketId(64_700);
+    attachBatteries(previous, "b2", "b3");
+    previous.setLastPacketId(65_100 - packetIdStep);
+    previous.sendReport(formatReading(1, fixture.getSecond() - 1, 1));
+    previous.expectPacket("PUBACK", 0, "");
+    previous.setLastPacketId(65_100);
+    reportAndDisconnect(previous);
+    previous.runSeconds(1);
+
+    assertEquals(Collections.nCopies(expectedAcknowledgementCount, 0), reportBeforeRenumbering());
+  }
+
   @Test
   void detectsARenumberingByAHubThatStoresItsPayloadsAcrossARestart() {
     runConnection("b2", "b3");

@@ -460,6 +460,26 @@ final class GatewayDeliveryTest {
     assertEquals(PowerLimits.createDeclared(1, 1000, 5000), cluster.getPowerLimits(0));
   }
 
+  @Test
+  void resumedGatewayDoesNotCountBatteriesThatLeftDuringItsPause() {
+    cluster.submitInstruction(0, 1000);
+    cluster.submitInstruction(1, 1000);
+    cluster.runForMillis(12_000);
+    cluster.gateways.get(0).environment.pause();
+    cluster.batteries.stream()
+        .filter(each -> each.gateway.equals(cluster.gateways.get(0)))
+        .forEach(each -> each.connectTo(cluster.gateways.get(1)));
+    cluster.runForMillis(14_250);
+    cluster.gateways.get(0).environment.resume();
+    for (int millis = 0; millis < 3_000; millis += 50) {
+      cluster.runForMillis(50);
+      for (RegionTelemetry telemetry : cluster.awaitLeader().coordinator.getRegionTelemetry()) {
+        assertEquals(10, telemetry.reportingBatteryCount());
+        assertEquals(10_045, telemetry.meteredWatts());
+      }
+    }
+  }
+
   private RegionTelemetry getTelemetry() {
     return cluster.awaitLeader().coordinator.getRegionTelemetry().getFirst();
   }

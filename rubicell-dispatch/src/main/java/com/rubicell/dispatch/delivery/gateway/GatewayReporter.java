@@ -21,6 +21,9 @@ final class GatewayReporter {
   /** Each region's batteries are examined at least this often. */
   private static final int SCAN_INTERVAL_TICKS = 10;
 
+  /** After a pause of this length, the last scans may count batteries that have left. */
+  private static final int MAX_TICK_AGE_MILLIS = 5000;
+
   private static final int RECEIPT_TIMEOUT_MILLIS = 300;
 
   /**
@@ -47,6 +50,10 @@ final class GatewayReporter {
   private long sentMillis;
   private long resultsFromMillis;
   private long tickCount;
+  private long tickMillis;
+
+  /** Whether the tick in progress scans every region, because it follows a pause. */
+  private boolean isRescanning;
 
   GatewayReporter(
       Environment environment,
@@ -61,6 +68,7 @@ final class GatewayReporter {
     this.clock = clock;
     this.regions = regions;
     this.incarnation = incarnation;
+    tickMillis = clock.getNowMillis();
   }
 
   /**
@@ -74,7 +82,9 @@ final class GatewayReporter {
     resultsFromMillis =
         clock.getNowMillis()
             + environment.getRandom().nextInt(TICK_MILLIS, MAX_RESULT_DELAY_MILLIS);
-    sendReport(source);
+    if (!isRescanning && !areScansStale()) {
+      sendReport(source);
+    }
   }
 
   void handleReceipt(GatewayUpdate.ReportReceipt receipt) {
@@ -98,7 +108,9 @@ final class GatewayReporter {
       return;
     }
     tickCount++;
+    isRescanning = areScansStale();
     long nowMillis = clock.getNowMillis();
+    tickMillis = nowMillis;
     // Journal time may have been slewed back by 5% since an old grant.
     long slewMillis = clock.canSend(nowMillis) ? 0 : clock.getGrantAgeMillis() / 20;
     for (GatewayRegion region : regions) {
@@ -116,7 +128,11 @@ final class GatewayReporter {
   }
 
   private boolean isScanDue(GatewayRegion region) {
-    return (tickCount + region.regionIndex) % SCAN_INTERVAL_TICKS == 0;
+    return isRescanning || (tickCount + region.regionIndex) % SCAN_INTERVAL_TICKS == 0;
+  }
+
+  private boolean areScansStale() {
+    return clock.getNowMillis() - tickMillis > MAX_TICK_AGE_MILLIS;
   }
 
   private void continueScans() {
@@ -146,10 +162,12 @@ final class GatewayReporter {
       }
     }
     if (leader != null
+        && (isRescanning || !areScansStale())
         && (acknowledgedSequence == nextSequence - 1
             || clock.getNowMillis() - sentMillis >= RECEIPT_TIMEOUT_MILLIS)) {
       sendReport(leader);
     }
+    isRescanning = false;
   }
 
   private void sendReport(NodeId destination) {

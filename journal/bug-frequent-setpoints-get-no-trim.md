@@ -33,7 +33,8 @@ replaces provisional evidence. The excess is then 0.2%, as without a trim.
 | Real processes, 30 and 4 batteries of 80%, every 2 s, after two minutes | 0.800, 0.801 | 0.963, 0.954 |
 
 **Cost.** In a region with losses, each instruction that lasts 250 ms is followed by a re-split, so frequent instructions journal up to twice as many columns.
-A gateway keeps about 200 more bytes for each battery.
+A gateway keeps about 200 more bytes for each battery. In one run each of `emergency` with 9,000 `field` batteries, on a busy machine, 45% more setpoints were sent, non-delivery
+fell from 13.9% to 10.4%, and the acknowledgement's p99 was 90 ms before and 84 ms after. `stress`, whose levels reverse at random, did not change.
 
 **Remains.** An instruction's own setpoints must sum to its level, and a re-split must be 250 ms after them. So the first 250 ms of each instruction have no trim, and
 neither has a region whose instructions are all closer than that. A battery that reverses more often than every 90 s, and never settles, gives no evidence.

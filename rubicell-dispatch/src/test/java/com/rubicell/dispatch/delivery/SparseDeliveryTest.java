@@ -29,6 +29,24 @@ final class SparseDeliveryTest {
   }
 
   @Test
+  void halfOpenSessionDoesNotReportARunningBatteryAsIdle() {
+    cluster.submitInstruction(0, 0);
+    cluster.runForMillis(4000);
+    battery.session = null;
+    battery.connectTo(cluster.gateways.get(1));
+    cluster.runForMillis(6000);
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(3000);
+    battery.disconnect();
+    cluster.runForMillis(3000);
+    long index = cluster.submitInstruction(0, 0);
+    cluster.runForMillis(2000);
+
+    assertEquals(1000, battery.getPowerWatts());
+    assertEquals(new DeliveryCounts(9, 0, 0, 0, 1, 0, 0), cluster.awaitLeader().getDelivery(index));
+  }
+
+  @Test
   void stopsBatteryThatArrivesWithTheLeaseOfAnotherGateway() {
     cluster.submitInstruction(0, 1000);
     cluster.runForMillis(1000);

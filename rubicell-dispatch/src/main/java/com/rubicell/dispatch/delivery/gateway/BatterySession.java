@@ -255,6 +255,9 @@ public final class BatterySession {
 
   void setIdle(boolean isIdle) {
     region.idleOffsets.set(offset, isIdle);
+    if (isIdle) {
+      region.assignedOffsets.clear(offset);
+    }
   }
 
   void recordApplied(long setpointIndex) {

@@ -29,6 +29,12 @@ final class GatewayRegion {
   /** The batteries that have confirmed 0 W, or whose readings show that they follow nothing. */
   final BitSet idleOffsets = new BitSet();
 
+  /**
+   * The batteries that an entry has given power since they were last seen idle. One that has fallen
+   * silent here may have got that power from another gateway.
+   */
+  final BitSet assignedOffsets = new BitSet();
+
   boolean hasRosterChanged;
   boolean hasNewBattery;
 
@@ -134,8 +140,13 @@ final class GatewayRegion {
     for (int offset = attachedOffsets.nextSetBit(0);
         offset >= 0;
         offset = attachedOffsets.nextSetBit(offset + 1)) {
-      if (isStatusOverdue(offset, inputMillis)
-          && getLinkClass(offset) > RegionAvailability.AVOIDED_LINK_CLASS) {
+      if (!isStatusOverdue(offset, inputMillis)) {
+        continue;
+      }
+      if (assignedOffsets.get(offset)) {
+        idleOffsets.clear(offset);
+      }
+      if (getLinkClass(offset) > RegionAvailability.AVOIDED_LINK_CLASS) {
         stateByOffset[offset] = RegionAvailability.markAvoided(stateByOffset[offset]);
         hasRosterChanged = true;
       }
@@ -243,7 +254,9 @@ final class GatewayRegion {
       current.setColumns(feed);
       SetpointBatch batch = current;
       queue.replaceRows(
-          batch.skipIdleRows(idleOffsets), row -> getLinkClass(batch.getOffset(row)), nowMillis);
+          batch.skipIdleRows(idleOffsets, assignedOffsets),
+          row -> getLinkClass(batch.getOffset(row)),
+          nowMillis);
     }
   }
 

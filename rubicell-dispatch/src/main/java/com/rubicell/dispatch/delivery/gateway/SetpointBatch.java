@@ -118,12 +118,15 @@ final class SetpointBatch {
 
   /**
    * Records those of {@code idleOffsets} that stay at 0 W, and returns the rows of all other
-   * batteries.
+   * batteries. Adds the batteries that have power to {@code assignedOffsets}.
    */
-  BitSet skipIdleRows(BitSet idleOffsets) {
+  BitSet skipIdleRows(BitSet idleOffsets, BitSet assignedOffsets) {
     var rows = new BitSet(batteryCount);
     for (int row = 0; row < batteryCount; row++) {
-      if (hasPower(row) || !idleOffsets.get(offsets[row])) {
+      if (hasPower(row)) {
+        assignedOffsets.set(offsets[row]);
+        rows.set(row);
+      } else if (!idleOffsets.get(offsets[row])) {
         rows.set(row);
       } else {
         recordIdle(offsets[row]);

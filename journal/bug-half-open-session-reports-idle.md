@@ -1,0 +1,11 @@
+# A half-open session reported a running battery as idle
+
+- **Found by** a model that tested hubs and the console.
+- **Symptom.** An idle hub lost its link without a FIN, was dispatched through another gateway, and lost its link again. A cease was journaled as `idle` for its batteries,
+  and the console showed it green, while they exported 10 kW.
+- **Cause.** The first gateway kept a battery idle for as long as its session existed, unless it sent it a setpoint itself.
+- **Fix.** A gateway notes which batteries an entry has given power since they were last seen idle. Such a battery is no longer idle once its status is overdue.
+- **Rejected without trying.** Ending idleness at every entry with power sends needless stops in a burst, to batteries whose setpoints were superseded unsent. Ending it at every
+  overdue status sends them on lossy links. Each delays acknowledgements.
+- **Cost.** A silent battery that never got its power counts as `undelivered` at the next stop, as a disconnected one does.
+- **Test.** `SparseDeliveryTest.halfOpenSessionDoesNotReportARunningBatteryAsIdle`.

@@ -27,7 +27,10 @@ were paused for 1.8 s, about every 20 s. `GeneratedClientTest` then failed with 
 and the benchmarks under faults. A stall of over 5 s can still fail a test, because its instruction expires or its batteries go offline.
 
 `QueryFairnessTest` failed once, on 7 cores that it shared with benchmarks and the simulation: the operator's first connection took over 5 s.
-The cause was not established, so the test is unchanged.
+It reproduced in each of five runs that moved the test and its cluster to one CPU with six busy loops, once with curl too, whose handshake took 19 s.
+The api node's HTTP thread was runnable all the time and got a tenth of that CPU, so each step of a handshake waited for the viewer's 250 requests.
+The viewer also opened about 200 more connections than the five intended, because the JDK's client opens one for each request until it has one; without them it still failed.
+No handshake hung in 8,290 connections to a node with CPU time. The test now opens all six connections before the load, and no longer checks a new connection under it.
 
 `dispatchesWithCurlAsDocumented` once timed out waiting for its battery, at a load average of 190, and left no log. A 503 for the
 documented script's import would have that effect, so the script is then started again. Any other early end fails with its output.

@@ -52,11 +52,16 @@ final class QueryFairnessTest {
         ApiClient operator = cluster.getDirectory().createApiClient(AccessRole.OPERATOR)) {
       TestCluster.runCommand(cluster, "fleet", "import", fleetFile).requireSuccess();
       String target = "/v1/regions?start_at=" + Instant.now().plusSeconds(3600) + "&duration_s=";
+      // Without idle CPU, each step of a later handshake would wait for all of the viewer's
+      // requests.
+      operator.get("/v1/openapi.yaml");
+      for (int i = 0; i < CONNECTION_COUNT; i++) {
+        viewers.add(cluster.getDirectory().createApiClient(AccessRole.VIEWER));
+        // Until it has a connection, the JDK's client opens one for each concurrent request.
+        viewers.getLast().get("/v1/openapi.yaml");
+      }
       for (int i = 0; i < CONNECTION_COUNT * REQUESTS_PER_CONNECTION; i++) {
-        if (i % REQUESTS_PER_CONNECTION == 0) {
-          viewers.add(cluster.getDirectory().createApiClient(AccessRole.VIEWER));
-        }
-        repeatQuery(viewers.getLast(), target + (i + 1));
+        repeatQuery(viewers.get(i / REQUESTS_PER_CONNECTION), target + (i + 1));
       }
       TestCluster.waitUntil("a viewer's query times out", () -> viewerStatuses.contains(503));
       viewerStatuses.clear();

@@ -536,6 +536,10 @@ final class Consensus {
                 reason));
   }
 
+  void setReachesDispatch(boolean reachesDispatch) {
+    placement.setReachesDispatch(reachesDispatch);
+  }
+
   private void handleWatch(NodeId watcher, LeaderWatch watch) {
     recordActivity();
     clock.recordWallClock(watcher, watch.wallClockMillis(), watch.wallClockMillis());

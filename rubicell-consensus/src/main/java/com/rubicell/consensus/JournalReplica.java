@@ -143,6 +143,11 @@ public final class JournalReplica implements ReplicatedJournal {
     return state.clock.computeWallClockOffsetMillis(state.log.getLastBoundary().timeMillis());
   }
 
+  /** Tells a shard's replica whether it reaches the dispatch journal, which needs its cuts. */
+  public void setReachesDispatch(boolean reachesDispatch) {
+    getConsensus().setReachesDispatch(reachesDispatch);
+  }
+
   /** Returns how often this host's wall clock has stepped since the start. */
   public long getClockStepCount() {
     return state.clock.getStepCount();

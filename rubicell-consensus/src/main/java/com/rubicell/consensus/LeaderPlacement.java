@@ -8,6 +8,7 @@ import com.rubicell.consensus.ReplicaMessage.RoundTripProbe;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -42,6 +43,12 @@ final class LeaderPlacement {
    */
   private static final long PENALTY_NANOS = 60_000_000_000L;
 
+  /**
+   * Added to the service time of a replica under which seals or statements would stop. It exceeds
+   * the round trips of working links, and is below the cost of an unreachable api node or gateway.
+   */
+  private static final int SETTLEMENT_CUT_MILLIS = 500;
+
   /** The follower that should lead, and the reason for the log. */
   record Handover(int successor, String reason) {}
 
@@ -56,6 +63,7 @@ final class LeaderPlacement {
   /** The last running time at which no follower was clearly better. */
   private long unchallengedNanos;
 
+  private boolean reachesDispatch = true;
   private int penaltyMillis;
   private long penaltyEndNanos;
 
@@ -65,6 +73,10 @@ final class LeaderPlacement {
     this.peerLinks = peerLinks;
     majorityMillisByReplica = new int[state.replicas.size()];
     Arrays.fill(majorityMillisByReplica, UNREACHABLE_MILLIS);
+  }
+
+  void setReachesDispatch(boolean reachesDispatch) {
+    this.reachesDispatch = reachesDispatch;
   }
 
   void startLeadership() {
@@ -77,7 +89,8 @@ final class LeaderPlacement {
         .values()
         .removeIf(report -> nowNanos - report.receiveNanos() > REPORT_LIFETIME_NANOS);
     long probeNanos = peerLinks.recordProbe();
-    majorityMillisByReplica[state.self] = peerLinks.getMajorityMillis();
+    majorityMillisByReplica[state.self] =
+        peerLinks.getMajorityMillis() + (reachesDispatch ? 0 : SETTLEMENT_CUT_MILLIS);
     state.broadcastMessage(
         new RoundTripProbe(
             state.createSenderState(),
@@ -208,24 +221,45 @@ final class LeaderPlacement {
   }
 
   private long computeServiceMillis(int replica) {
-    return majorityMillisByReplica[replica] + computeClientMillis(replica);
+    boolean stopsSettlement =
+        listUnreachableClients(replica).stream().anyMatch(client -> !isLatencySensitive(client));
+    return majorityMillisByReplica[replica]
+        + computeClientMillis(replica)
+        + (stopsSettlement ? SETTLEMENT_CUT_MILLIS : 0);
+  }
+
+  /** Other clients, which are settlers and metering replicas, need only reach the leader. */
+  static boolean isLatencySensitive(NodeId client) {
+    return client.role() == NodeRole.API || client.role() == NodeRole.GATEWAY;
+  }
+
+  private List<NodeId> listUnreachableClients(int replica) {
+    return reportByClient.entrySet().stream()
+        .filter(entry -> entry.getValue().roundTripsMillis()[replica] == UNREACHABLE_MILLIS)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /**
-   * Returns the clients' mean round trip. Dispatch needs both roles, however few nodes one has, so
-   * the result is at least the round trip of each role's nearest node.
+   * Returns the mean round trip of api nodes and gateways. Dispatch needs both roles, however few
+   * nodes one has, so the result is at least the round trip of each role's nearest node.
    */
   private long computeClientMillis(int replica) {
     long sumMillis = 0;
+    int clientCount = 0;
     int[] nearestMillisByRole = new int[NodeRole.values().length];
     Arrays.fill(nearestMillisByRole, Integer.MAX_VALUE);
     for (Map.Entry<NodeId, ClientReport> entry : reportByClient.entrySet()) {
+      if (!isLatencySensitive(entry.getKey())) {
+        continue;
+      }
+      clientCount++;
       int millis = entry.getValue().roundTripsMillis()[replica];
       int role = entry.getKey().role().ordinal();
       sumMillis += millis;
       nearestMillisByRole[role] = Math.min(nearestMillisByRole[role], millis);
     }
-    long clientMillis = sumMillis / Math.max(1, reportByClient.size());
+    long clientMillis = sumMillis / Math.max(1, clientCount);
     for (int nearestMillis : nearestMillisByRole) {
       if (nearestMillis != Integer.MAX_VALUE) {
         clientMillis = Math.max(clientMillis, nearestMillis);
@@ -235,11 +269,10 @@ final class LeaderPlacement {
   }
 
   private String describeAdvantage(int successor) {
-    var unreachableClients =
-        reportByClient.entrySet().stream()
-            .filter(entry -> entry.getValue().roundTripsMillis()[state.self] == UNREACHABLE_MILLIS)
-            .map(Map.Entry::getKey)
-            .toList();
+    if (!reachesDispatch) {
+      return "this replica reaches no majority of the dispatch replicas";
+    }
+    List<NodeId> unreachableClients = listUnreachableClients(state.self);
     return unreachableClients.isEmpty()
         ? "this host is slow: its round trips to the clients and to a majority take "
             + computeServiceMillis(state.self)

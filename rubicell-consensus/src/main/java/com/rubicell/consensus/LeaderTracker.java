@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a node who leads a journal. The tracker stays registered with every replica, so a new
- * leader announces itself in one message as soon as it can append. On api nodes and gateways, each
- * registration also reports the round trips for {@link LeaderPlacement}. Create one per node.
+ * leader announces itself in one message as soon as it can append. Each registration also reports
+ * the round trips for {@link LeaderPlacement}. Create one per node.
  */
 public final class LeaderTracker {
   /**
@@ -36,7 +36,6 @@ public final class LeaderTracker {
   private final Environment environment;
   private final ClusterSettings settings;
   private final long intervalNanos;
-  private final boolean reportsRoundTrips;
   private final Map<Integer, TrackedJournal> journals = new TreeMap<>();
 
   private final class TrackedJournal {
@@ -50,6 +49,7 @@ public final class LeaderTracker {
 
     private long leaderSilenceNanos;
     private long connectedNanos;
+    private List<NodeId> unreachableReplicas = List.of();
     private int serviceMillis;
 
     TrackedJournal(int journalId) {
@@ -69,7 +69,6 @@ public final class LeaderTracker {
     NodeRole role = environment.getNodeId().role();
     intervalNanos =
         role == NodeRole.API ? API_WATCH_INTERVAL_NANOS : RoundTripMeter.PROBE_INTERVAL_NANOS;
-    reportsRoundTrips = role == NodeRole.API || role == NodeRole.GATEWAY;
     environment.registerHandler(
         LeaderNotice.class, ClientMessages.REPLICA_ROLES, this::handleNotice);
     environment.scheduleRepeating(intervalNanos, () -> journals.forEach(this::sendWatch));
@@ -124,11 +123,19 @@ public final class LeaderTracker {
     long probeNanos = journal.links.recordProbe();
     journal.connectedNanos =
         journal.links.reachesMajority() ? journal.connectedNanos + intervalNanos : 0;
+    if (!LeaderPlacement.isLatencySensitive(environment.getNodeId())) {
+      // Settlement can wait, so only a lasting cut may cost dispatch a handover.
+      List<NodeId> unreachableReplicas = journal.links.getHealth().unreachableReplicas();
+      if (!unreachableReplicas.equals(journal.unreachableReplicas)) {
+        journal.unreachableReplicas = unreachableReplicas;
+        journal.connectedNanos = 0;
+      }
+    }
     var watch =
         new LeaderWatch(
             journalId,
             probeNanos,
-            reportsRoundTrips && journal.connectedNanos >= CONNECTION_TIME_NANOS
+            journal.connectedNanos >= CONNECTION_TIME_NANOS
                 ? journal.links.copyRoundTripsMillis()
                 : new int[0],
             journal.serviceMillis,

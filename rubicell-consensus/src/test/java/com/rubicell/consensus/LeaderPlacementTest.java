@@ -65,6 +65,34 @@ class LeaderPlacementTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"SETTLER,true", "SETTLER,false", "METERING,true", "METERING,false"})
+  void leaderThatIsCutOffFromSettlementHandsOver(NodeRole role, boolean blocksOutput) {
+    NodeId client = startSettlementClient(role);
+    cluster.network.blockLink(
+        blocksOutput ? leader.nodeId : client, blocksOutput ? client : leader.nodeId);
+    assertSingleHandover(cluster.getPeer(leader, 1), 4_500);
+  }
+
+  @Test
+  void slowOrBrieflyCutSettlerCausesNoHandover() {
+    NodeId settler = startSettlementClient(NodeRole.SETTLER);
+    cluster.network.setLinkDelay(settler, leader.nodeId, Duration.ofMillis(300));
+    cluster.runForMillis(3_000);
+    cluster.network.blockLink(settler, leader.nodeId);
+    cluster.runForMillis(2_000);
+    cluster.network.unblockAllLinks();
+    assertTermStays(1);
+  }
+
+  @Test
+  void leaderThatIsCutOffFromDispatchHandsOverUnlessAllReplicasAre() {
+    cluster.replicas.forEach(replica -> replica.getJournal().setReachesDispatch(false));
+    assertTermStays(1);
+    cluster.getPeer(leader, 2).getJournal().setReachesDispatch(true);
+    assertSingleHandover(cluster.getPeer(leader, 2), 1_200);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"API", "GATEWAY", "DISPATCH"})
   void leaderThatIsSlowTowardARoleHandsOver(NodeRole role) {
     nodes.stream()
@@ -170,6 +198,14 @@ class LeaderPlacementTest {
     assertTrue(follower.getStatus().isReady());
     cluster.runForMillis(2_100);
     assertFalse(follower.getStatus().isReady());
+  }
+
+  private NodeId startSettlementClient(NodeRole role) {
+    NodeId client = NodeId.parse(role == NodeRole.SETTLER ? "settler-0" : "metering-0-0");
+    new LeaderTracker(cluster.simulation.startNode(client), cluster.settings)
+        .track(JournalIds.DISPATCH, _ -> {});
+    cluster.runForMillis(3_000);
+    return client;
   }
 
   private LinkHealth getHealth(NodeId node) {

@@ -13,6 +13,8 @@ import java.util.TreeMap;
 
 /** Runs one replica of a metering shard. */
 public final class MeteringNode {
+  private static final long LINK_CHECK_INTERVAL_NANOS = 200_000_000;
+
   private MeteringNode() {}
 
   public static void start(NodeContext context) {
@@ -25,6 +27,7 @@ public final class MeteringNode {
     var _ =
         new RevocationFollower(
             context.getEnvironment(), leaderTracker, context.getRevocations()::revoke);
+    context.getEnvironment().scheduleRepeating(LINK_CHECK_INTERVAL_NANOS, () -> replica.setReachesDispatch(leaderTracker.listLinkHealth().getFirst().roundTripMillis().isPresent()));
     LinkHealthReporter.registerSource(
         context,
         () -> List.of(leaderTracker.listLinkHealth().getFirst(), replica.getStatus().peerLinks()));

@@ -34,12 +34,12 @@ groups:
           summary: "The host of {{ $labels.instance }} is slow"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellReplicaUnreachable
-        expr: rubicell_link_unreachable_replicas > scalar(sum(1 - up{job="rubicell"}))
+        expr: rubicell_link_is_unreachable * on (replica) group_left () max by (replica) (rubicell_journal_replica) == 1
         for: 1m
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.instance }} cannot reach a replica that is running"
+          summary: "{{ $labels.instance }} cannot reach {{ $labels.replica }}, which is running"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellReplicaLagging
         expr: rubicell_journal_is_lagging * rubicell_journal_has_leader == 1

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Publishes how a node reaches the replicas, as status details and as metrics. */
 final class LinkHealthReporter {
@@ -24,7 +25,26 @@ final class LinkHealthReporter {
     var sample = new AtomicReference<>(source.get());
     context
         .getEnvironment()
-        .scheduleRepeating(METRICS_INTERVAL_NANOS, () -> sample.set(source.get()));
+        .scheduleRepeating(
+            METRICS_INTERVAL_NANOS,
+            () -> {
+              sample.set(source.get());
+              // A shard's replica gets its gauge when it is first unreachable.
+              Stream.concat(
+                      context.getSettings().getDispatchReplicas().stream().map(NodeId::toString),
+                      listUnreachableReplicas(Objects.requireNonNull(sample.get())).stream())
+                  .forEach(
+                      replica ->
+                          Gauge.builder(
+                                  "rubicell.link.is.unreachable",
+                                  () ->
+                                      listUnreachableReplicas(Objects.requireNonNull(sample.get()))
+                                              .contains(replica)
+                                          ? 1
+                                          : 0)
+                              .tag("replica", replica)
+                              .register(context.getMeterRegistry()));
+            });
     Map.<String, ToDoubleFunction<List<LinkHealth>>>of(
             "slow", links -> links.getFirst().isSlow() ? 1 : 0,
             "round.trip.seconds",

@@ -27,7 +27,13 @@ public final class MeteringNode {
     var _ =
         new RevocationFollower(
             context.getEnvironment(), leaderTracker, context.getRevocations()::revoke);
-    context.getEnvironment().scheduleRepeating(LINK_CHECK_INTERVAL_NANOS, () -> replica.setReachesDispatch(leaderTracker.listLinkHealth().getFirst().roundTripMillis().isPresent()));
+    context
+        .getEnvironment()
+        .scheduleRepeating(
+            LINK_CHECK_INTERVAL_NANOS,
+            () ->
+                replica.setReachesDispatch(
+                    leaderTracker.listLinkHealth().getFirst().roundTripMillis().isPresent()));
     LinkHealthReporter.registerSource(
         context,
         () -> List.of(leaderTracker.listLinkHealth().getFirst(), replica.getStatus().peerLinks()));

@@ -243,6 +243,32 @@ class OperationsTest {
   }
 
   @Test
+  void alertsOnlyForAnUnreachableReplicaThatRuns() throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("promtool"), "promtool is not installed");
+    Path testFile =
+        Files.writeString(
+            directory.resolve("alerts-test.yml"),
+            """
+            rule_files: ["%s"]
+            tests:
+              - input_series:
+                  - {series: 'up{job="rubicell",instance="settler"}', values: 0x5}
+                  - {series: 'up{job="rubicell",instance="stopped"}', values: 0x5}
+                  - {series: 'rubicell_journal_replica{instance="cut",replica="dispatch-2"}', values: 1x5}
+                  - {series: 'rubicell_link_unreachable_replicas{instance="api"}', values: 2x5}
+                  - {series: 'rubicell_link_is_unreachable{instance="api",replica="dispatch-1"}', values: 1x5}
+                  - {series: 'rubicell_link_is_unreachable{instance="api",replica="dispatch-2"}', values: 1x5}
+                promql_expr_test:
+                  - expr: count by (instance, replica) (ALERTS{alertname="RubicellReplicaUnreachable",alertstate="firing"})
+                    eval_time: 3m
+                    exp_samples: [{labels: '{instance="api",replica="dispatch-2"}', value: 1}]
+            """
+                .formatted(ROOT.resolve("monitoring/alerts.yml")));
+    CommandResult.runProcess(new ProcessBuilder("promtool", "test", "rules", testFile.toString()))
+        .requireSuccess();
+  }
+
+  @Test
   void writesHostDirectoriesFromTheExampleTopology() throws Exception {
     Path root = directory.resolve("production");
     Object[] arguments = {

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** Creates and opens journal replicas on real disks. */
@@ -140,29 +141,33 @@ public final class Replicas {
     return directory;
   }
 
-  private static void registerMetrics(
+  static void registerMetrics(
       Environment environment, MeterRegistry registry, JournalReplica replica) {
-    Map<String, ToLongFunction<ReplicaStatus>> fields = new TreeMap<>(STATUS_FIELDS);
+    Map<String, ToDoubleFunction<ReplicaStatus>> fields = new TreeMap<>();
+    STATUS_FIELDS.forEach((name, field) -> fields.put(name, field::applyAsLong));
     fields.put("is_leader", status -> status.role() == ReplicaRole.LEADER ? 1 : 0);
     fields.put("is_recovering", status -> status.role() == ReplicaRole.RECOVERING ? 1 : 0);
     fields.put("is_lagging", status -> status.isLagging() ? 1 : 0);
     fields.put("has_leader", status -> status.leader().isPresent() ? 1 : 0);
-    fields.put("clock_offset_seconds", _ -> replica.getClockOffsetMillis() / 1000);
+    fields.put("clock_offset_seconds", _ -> replica.getClockOffsetMillis() / 1000.0);
     fields.put("clock_steps", _ -> replica.getClockStepCount());
-    Map<String, Long> values = new ConcurrentHashMap<>();
+    Map<String, Double> values = new ConcurrentHashMap<>();
     fields
         .keySet()
         .forEach(
             name ->
                 Gauge.builder(
                         "rubicell.journal." + name.replace('_', '.'),
-                        () -> values.getOrDefault(name, 0L))
+                        () -> values.getOrDefault(name, 0.0))
                     .register(registry));
+    Gauge.builder("rubicell.journal.replica", () -> 1)
+        .tag("replica", environment.getNodeId().toString())
+        .register(registry);
     environment.scheduleRepeating(
         METRICS_INTERVAL_NANOS,
         () -> {
           ReplicaStatus status = replica.getStatus();
-          fields.forEach((name, field) -> values.put(name, field.applyAsLong(status)));
+          fields.forEach((name, field) -> values.put(name, field.applyAsDouble(status)));
         });
   }
 }

@@ -3,6 +3,7 @@ package com.rubicell.system;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,38 @@ final class ConsoleLabelsTest {
     browser.clickDialogButton("Cease now");
 
     browser.waitForText("dialog .warning", "1 of 4 setpoints.*The others may run");
+  }
+
+  @Test
+  void turnsGreenOnceAResplitHasStoppedEveryBattery() throws Exception {
+    editAnswers(
+        "if (body.delivery) body.delivery = {applied: 2, superseded: 2, undelivered: 0, unconfirmed: 0, idle: 0, continued: 0, pending: 0}");
+    browser.clickText("control-room", "Cease north");
+    browser.clickDialogButton("Cease now");
+    browser.waitForText("dialog [role=status]", "2 of 4 setpoints");
+
+    Object severity =
+        browser.driver.executeScript(
+            "return document.querySelector('dialog [role=status]').className");
+    KnownIssue.expectFailure(
+        "the cease dialog stays amber after a re-split", () -> assertEquals("success", severity));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, not delivered", "0, completed"})
+  void countsAnIdleBatteryAsDeliveredOnlyWithoutPower(int peakWatts, String expectedState)
+      throws Exception {
+    browser.driver.executeScript(
+        """
+        const originalFetch = fetch;
+        window.fetch = async (path, options) => path !== '/v1/instructions/unsent' ? originalFetch(path, options) : Response.json({
+          instruction_id: 'unsent', time: '2020-01-01T00:00:00Z', regions: ['north'], state: 'completed', peak_power_w: arguments[0],
+          delivery: {applied: 0, superseded: 0, undelivered: 1, unconfirmed: 0, idle: 1, continued: 0, pending: 0}});
+        """,
+        peakWatts);
+    browser.openRoute("control-room?region=north&instruction=unsent");
+
+    browser.waitForText("#instructions", "unsent .* " + expectedState);
   }
 
   @Test

@@ -175,14 +175,14 @@ function isInScope({ regions = [] }) {
 }
 
 /** @param {Outcome} outcome */
-function renderState({ reason, state, unsent, delivery }) {
+function renderState({ reason, state, unsent, delivery, peak_power_w: peakWatts }) {
   if (reason || unsent) {
     return createSpan("badge error", reason?.replaceAll("_", " ") ?? "never sent");
   }
   if (
     state === "completed" &&
     delivery &&
-    delivery.applied + delivery.continued + delivery.idle === 0
+    delivery.applied + delivery.continued + (peakWatts ? 0 : delivery.idle) === 0
   ) {
     return createSpan(
       "badge error",

@@ -9,3 +9,5 @@
   them, so that no reader misses an `at_risk` event unawares.
 - **Cost.** 8 bytes for each event. The status and resubmission of such an old outcome have an empty `at_risk`. The limit of 1.7 GB remains.
 - **Test.** `EventStoreTest.discardsOldListsOfBookingsAtRiskBeforeAnyOutcome`.
+- **Settlement of such a period works.** On a cluster with 950 bookings in 40 regions, a period with 672 MB of dispatch payloads was sealed, published 41 s after its end and exported, and both verifiers passed it.
+  A synthetic period with 2.28 GB was settled too, and verified by Java in 2.5 s with a 2 GB heap and by Python in 163 s. No file of that size went through a cluster's export or archive.

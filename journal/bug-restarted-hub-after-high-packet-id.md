@@ -11,6 +11,9 @@ but was also applied to the final table of a closed connection.
 **Fix.** For a closed connection the margin is twice the greatest step between the ids of its QoS 1 messages, and at least 16. If its last id is
 further than that from 65,535, its table names 64,511 instead. So the format is unchanged.
 
+**Failed attempt.** The final table was first published 50 ms after the close, like any other. The original case restarted its hub sooner, and still
+failed. It is now published at once.
+
 **Cost.** None for a correct hub. Within the margin, a restart has the same bytes as a wrap, so the queued messages stay with the hub. They
 [no longer block it](bug-withheld-messages-block-paho-hub.md).
 

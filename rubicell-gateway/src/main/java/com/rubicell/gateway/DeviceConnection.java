@@ -415,7 +415,7 @@ final class DeviceConnection extends MqttConnection {
     gateway.removeConnection(this);
     if (device != null) {
       if (device.slotHistory != null) {
-        device.slotHistory.schedulePublication();
+        device.slotHistory.publishFinalTable();
         responder.storeSkippedResends(device.slotHistory);
       }
       gateway.devices.removeConnection(this);

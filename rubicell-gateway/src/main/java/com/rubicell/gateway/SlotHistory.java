@@ -373,10 +373,21 @@ final class SlotHistory {
     }
   }
 
+  /** Call it when the connection has closed. The hub's next one may be about to load the table. */
+  void publishFinalTable() {
+    if (hasPublishableTable()) {
+      publishTable();
+    }
+  }
+
   /** Until the previous table is loaded or obsolete, only a provisional one is published. */
-  void schedulePublication() {
+  private boolean hasPublishableTable() {
     // The first attachment starts the load before it enters currentBySlot.
-    if ((isWaitingForSuccessor || (isLoaded && !currentBySlot.isEmpty())) && !isPublishScheduled) {
+    return isWaitingForSuccessor || (isLoaded && !currentBySlot.isEmpty());
+  }
+
+  private void schedulePublication() {
+    if (hasPublishableTable() && !isPublishScheduled) {
       isPublishScheduled = true;
       gateway.scheduleTask(PUBLISH_DELAY_MILLIS, this::publishTable);
     }

@@ -151,7 +151,6 @@ class HubResendTest {
     previous.expectPacket("PUBACK", 0, "");
     previous.setLastPacketId(65_100);
     reportAndDisconnect(previous);
-    previous.runSeconds(1);
 
     assertEquals(Collections.nCopies(expectedAcknowledgementCount, 0), reportBeforeRenumbering());
   }

@@ -29,6 +29,8 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.util.concurrent.FastThreadLocal;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -78,6 +80,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private final ReportWriter reports;
   private final BitSet attachedSlots = new BitSet();
   private final BitSet refusedSlots = new BitSet(0);
+  private final Int2IntMap refusalCountBySlot = new Int2IntOpenHashMap(0);
   private final SilenceDetector silence = new SilenceDetector();
   private String closeReason = "the gateway closed the connection";
   private boolean isEstablished;
@@ -345,6 +348,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   @Override
   public void handleAttached(int slot) {
     attachedSlots.set(slot);
+    refusalCountBySlot.remove(slot);
     client.handleSlotAttached(this, slot, !hasAttachedSlot);
     hasAttachedSlot = true;
     writeStatus(slot);
@@ -358,7 +362,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       requestAttachment(slot);
     } else {
       refusedSlots.set(slot);
-      if (ageSeconds < ATTACH_RETRY_SECONDS) {
+      // A deferral may have been temporary. The interval doubles, since it may also be final.
+      if (Integer.bitCount(refusalCountBySlot.mergeInt(slot, 1, Integer::sum)) == 1) {
         store.clearDeferral(slot);
       }
       client.reportFailure(reason);

@@ -628,6 +628,31 @@ class BatteryClientTest {
   }
 
   @Test
+  void retriesTheBacklogOfASlotThatIsRefusedLateAtGrowingIntervals() {
+    BatteryClient hub = connectHub();
+    sendCommand("[{'type':'attached','slot':0},{'type':'attached','slot':1}]");
+    for (int second = 0; second < 35; second++) {
+      sendTime();
+      runSeconds(1);
+    }
+    assertTrue(hub.addReading(1, 10, 100, 0));
+    runSeconds(1);
+    sendAcknowledgement(1, 0x97);
+    sendCommand("{'type':'detached','slot':1,'reason':'changed'}");
+
+    List<Long> sentCounts = new ArrayList<>();
+    for (int refusal = 0; refusal < 4; refusal++) {
+      sendCommand("{'type':'detached','slot':1,'reason':'moved'}");
+      sendCommand("{'type':'credit','reading_count':2000}");
+      sentCounts.add(stream.countSent("v1/json/backlog"));
+      sendAcknowledgement(1 + sentCounts.getLast().intValue(), refusal < 3 ? 0x97 : 0);
+    }
+
+    assertEquals(List.of(1L, 2L, 2L, 3L), sentCounts);
+    assertEquals(List.of("acknowledged 10"), events);
+  }
+
+  @Test
   void rejectionOfOneRefusedSlotDoesNotEndTheBacklogOfAnother() {
     BatteryClient hub = connectHub();
     sendCommand(

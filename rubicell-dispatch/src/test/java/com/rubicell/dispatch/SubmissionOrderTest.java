@@ -57,6 +57,29 @@ class SubmissionOrderTest {
   }
 
   @Test
+  void keepsAChainInOrderAcrossARequestThatWasIssuedLater() {
+    cluster.runForMillis(1);
+    awaitIndex(startSubmission(cluster.createRequest("between", 1_000, "south"), "first", 100));
+    awaitIndex(startSubmission(createInstruction("last", "north"), "between", 100));
+
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("first", "north"));
+  }
+
+  @Test
+  void keepsAChainInOrderAcrossARequestThatWasIssuedEarlier() {
+    cluster.runForMillis(1);
+    InstructionRequest first = cluster.createRequest("first", 1_000, "north");
+    InstructionRequest last = cluster.createRequest("last", 1_000, "north");
+    awaitIndex(startSubmission(createInstruction("between", "south"), "first", 100));
+    awaitIndex(startSubmission(last, "between", 100));
+    DispatchReply.Outcome outcome = cluster.submitRequest(first);
+
+    KnownIssue.expectFailure(
+        "a request that timed out passes no overtake to a successor that was issued later",
+        () -> assertInstanceOf(DispatchReply.Refused.class, outcome));
+  }
+
+  @Test
   void waitsForBothItsBatchAndItsAfterId() {
     var second = startSubmission(createInstruction("second", "north"), "slow", 3_000, "first");
     var slow = startSubmission(createInstruction("slow", "north"), "", 100);

@@ -62,9 +62,12 @@ public final class IssueOrder {
         : 0;
   }
 
+  /** Returns whether a successor that was issued at {@code issuedAtMillis} inherits an overtake. */
   public boolean hasOvertake(String instructionId, long issuedAtMillis) {
     List<Overtake> overtakes = overtakesById.get(instructionId);
-    return overtakes != null && overtakes.getLast().issuedAtMillis() == issuedAtMillis;
+    return overtakes != null
+        && !overtakes.getLast().afterId().equals(instructionId)
+        && overtakes.getLast().issuedAtMillis() >= issuedAtMillis;
   }
 
   /** Returns whether a stop of its batch was decided before a request of that id and issue time. */

@@ -92,7 +92,7 @@ final class ReplaySession implements AutoCloseable {
   }
 
   /**
-   * Runs until it fails or is interrupted. Journals added later are discovered from the seals.
+   * Runs until it fails or is interrupted. It also follows the journals of added shards.
    *
    * @param successHandler called once the session has lasted {@link #MIN_SUCCESS_NANOS}, if it has
    *     completed a seal or none is waiting
@@ -128,8 +128,8 @@ final class ReplaySession implements AutoCloseable {
 
   private boolean receiveEntries(int initialJournalCount, Consumer<Entry> entryListener)
       throws IOException {
-    while (subscribedJournalCount
-        < Math.max(initialJournalCount, spool.getRequiredJournalCount())) {
+    int journalCount = Math.max(spool.getJournalCount(), spool.getRequiredJournalCount());
+    while (subscribedJournalCount < Math.max(initialJournalCount, journalCount)) {
       feed.subscribeToJournal(subscribedJournalCount, spool.getNextIndex(subscribedJournalCount));
       subscribedJournalCount++;
     }

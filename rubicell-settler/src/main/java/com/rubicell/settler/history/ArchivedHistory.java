@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -99,16 +100,19 @@ public final class ArchivedHistory {
             .forEach(seal -> sources.add(new EntrySource(store.toString(), true, seal::findEntry)));
       }
     }
-    for (FileSource store : stores) {
-      StoredRange spool =
-          StoredRange.openRange(
-              store,
-              SpoolPaths.getHeadersPath(journalId),
-              period -> SpoolPaths.getPayloadsPath(journalId, period));
-      fileClosers.add(spool::closeFiles);
-      sources.add(new EntrySource(store.toString(), true, spool::readEntry));
-    }
+    stores.forEach(store -> sources.add(openSpool(store, journalId, UnaryOperator.identity())));
+    stores.forEach(store -> sources.add(openSpool(store, journalId, SpoolPaths::getRetainedPath)));
     return sources;
+  }
+
+  private EntrySource openSpool(FileSource store, int journalId, UnaryOperator<String> pathMapper) {
+    StoredRange spool =
+        StoredRange.openRange(
+            store,
+            pathMapper.apply(SpoolPaths.getHeadersPath(journalId)),
+            period -> pathMapper.apply(SpoolPaths.getPayloadsPath(journalId, period)));
+    fileClosers.add(spool::closeFiles);
+    return new EntrySource(store.toString(), true, spool::readEntry);
   }
 
   /** Closes the files that the sources have read only in part. */

@@ -20,14 +20,16 @@ import java.util.TreeMap;
 final class JournalSpool {
   private final Path storeDirectory;
   private final int journalId;
+  private final RetainedSpool retained;
   private final SpoolFile headers;
   private final Map<Long, SpoolFile> payloadsByPeriod = new TreeMap<>();
   private long cutIndex;
   private long lastIndex;
 
-  JournalSpool(Path storeDirectory, int journalId, long cutIndex) {
+  JournalSpool(Path storeDirectory, int journalId, long cutIndex) throws IOException {
     this.storeDirectory = storeDirectory;
     this.journalId = journalId;
+    this.retained = new RetainedSpool(storeDirectory, journalId);
     this.headers = new SpoolFile(storeDirectory.resolve(SpoolPaths.getHeadersPath(journalId)));
     this.cutIndex = cutIndex;
     this.lastIndex = cutIndex;
@@ -58,11 +60,13 @@ final class JournalSpool {
               + ", but got "
               + entry.header().index());
     }
+    retained.ensureSpace();
     headers.appendBytes(entry.header().encode());
     if (entry.payload().length > 0) {
       getPayloads(entry.header().period()).appendBytes(entry.payload());
     }
     lastIndex++;
+    retained.recordDelivery(entry.header());
   }
 
   /** Moves the entries up to {@code newCutIndex} into the seal's files, and returns their paths. */
@@ -90,6 +94,14 @@ final class JournalSpool {
     payloadsByPeriod.values().removeIf(SpoolFile::isEmpty);
     cutIndex = newCutIndex;
     return paths;
+  }
+
+  /** Makes every file start at the cut, as a restore needs to find the payloads. */
+  void compactFiles() throws IOException {
+    headers.compactFile();
+    for (SpoolFile payloads : payloadsByPeriod.values()) {
+      payloads.compactFile();
+    }
   }
 
   /** Copies the entries after the cut, up to {@code endIndex}, as headers followed by payloads. */

@@ -5,10 +5,10 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.verifier.bundle.SealFiles;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +19,8 @@ import java.util.TreeMap;
 
 /**
  * Divides the committed entries of all journals into the files of {@link SealFiles}. Entries wait
- * on disk until their seal is known. Nothing is synced: after a crash they are appended again.
+ * on disk until their seal is known. Nothing is synced: after a crash they are appended again, and
+ * a {@link RetainedSpool} keeps the earlier copy until then.
  */
 public final class RangeSpool {
   /** A seal, and the store paths of the files that hold its entries. */
@@ -39,19 +40,15 @@ public final class RangeSpool {
   public RangeSpool(Path storeDirectory, long lastSealNumber, List<Long> cutIndexes)
       throws IOException {
     this.storeDirectory = storeDirectory;
-    Path spoolDirectory = Files.createDirectories(storeDirectory.resolve(SpoolPaths.DIRECTORY));
+    Files.createDirectories(storeDirectory.resolve(SpoolPaths.DIRECTORY));
     this.lastSealNumber = lastSealNumber;
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(spoolDirectory)) {
-      for (Path file : files) {
-        Files.delete(file);
-      }
-    }
     for (long cutIndex : cutIndexes) {
       journals.add(new JournalSpool(storeDirectory, journals.size(), cutIndex));
     }
+    getJournal(JournalIds.DISPATCH);
   }
 
-  public long getNextIndex(int journalId) {
+  public long getNextIndex(int journalId) throws IOException {
     return getJournal(journalId).getLastIndex() + 1;
   }
 
@@ -59,13 +56,14 @@ public final class RangeSpool {
     return lastSealNumber;
   }
 
+  /** Includes the journals of the last seal, and of the shards that were added after it. */
   public int getJournalCount() {
     return journals.size();
   }
 
   /** Returns a cursor over the unsealed entries that yields the payloads of {@code period}. */
   public SpoolCursor openCursor(int journalId, long period) {
-    return new SpoolCursor(getJournal(journalId), period);
+    return new SpoolCursor(journals.get(journalId), period);
   }
 
   /** Adds the next entry of its journal. Journals may be interleaved in any way. */
@@ -76,6 +74,9 @@ public final class RangeSpool {
       if (seal.number() > lastSealNumber) {
         pendingSeals.put(seal.number(), new PendingSeal(seal, entry.header().index()));
       }
+    } else if (entry.header().type() == DispatchEntryType.SHARD_ADDITION.getNumber()) {
+      getJournal(
+          JournalIds.forShard(RecordCodec.of(ShardAddition.class).decode(entry.payload()).shard()));
     }
   }
 
@@ -88,10 +89,13 @@ public final class RangeSpool {
   /** Writes the files of the next seal, if it and every entry up to its cuts have been appended. */
   public Optional<SealedRange> completeNextSeal() throws IOException {
     PendingSeal next = pendingSeals.get(lastSealNumber + 1);
-    if (next == null
-        || next.seal().cuts().stream()
-            .anyMatch(cut -> getNextIndex(cut.journalId()) <= cut.index())) {
+    if (next == null) {
       return Optional.empty();
+    }
+    for (Cut cut : next.seal().cuts()) {
+      if (getNextIndex(cut.journalId()) <= cut.index()) {
+        return Optional.empty();
+      }
     }
     lastSealNumber++;
     pendingSeals.remove(lastSealNumber);
@@ -102,10 +106,16 @@ public final class RangeSpool {
       paths.addAll(getJournal(cut.journalId()).moveRange(cut.index(), lastSealNumber));
     }
     getJournal(JournalIds.DISPATCH).copyEntries(next.entryIndex(), sealFile);
+    // Compacting after each seal of a backlog would take quadratic time.
+    if (pendingSeals.isEmpty()) {
+      for (JournalSpool journal : journals) {
+        journal.compactFiles();
+      }
+    }
     return Optional.of(new SealedRange(next.seal(), paths));
   }
 
-  private JournalSpool getJournal(int journalId) {
+  private JournalSpool getJournal(int journalId) throws IOException {
     while (journals.size() <= journalId) {
       journals.add(new JournalSpool(storeDirectory, journals.size(), 0));
     }

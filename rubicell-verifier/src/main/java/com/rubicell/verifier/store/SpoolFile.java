@@ -77,6 +77,17 @@ final class SpoolFile {
     }
   }
 
+  /** Removes from the file the bytes that {@link #movePrefix} has copied. */
+  void compactFile() throws IOException {
+    if (startOffset > 0) {
+      Path remainderFile = file.resolveSibling(file.getFileName() + ".remainder");
+      copyRange(file, startOffset, endOffset - startOffset, remainderFile);
+      Files.move(remainderFile, file, StandardCopyOption.ATOMIC_MOVE);
+      endOffset -= startOffset;
+      startOffset = 0;
+    }
+  }
+
   private static void copyRange(Path source, long offset, long byteCount, Path destination)
       throws IOException {
     try (FileChannel input = FileChannel.open(source, READ);

@@ -1,0 +1,137 @@
+package com.rubicell.node.restore;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.verifier.store.RangeSpool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores clusters in which a settler's spool is the only copy of the unsealed entries. */
+class RestoreSpoolTest extends RestoreFixture {
+  /** A replica that lags may deliver a prefix of the entries again. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 4})
+  void keepsTheSpooledEntriesAcrossRestartsOfTheSettler(int redeliveredCount) throws IOException {
+    enrolBattery(1, List.of());
+    enrolBattery(2, List.of());
+    IntStream.range(0, 4).forEach(_ -> appendReadings(0));
+    startSpool(dispatchLog, shardLog);
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      startSpool(dispatchLog.subList(0, redeliveredCount), shardLog.subList(0, redeliveredCount));
+    }
+
+    assertBothLogsAreRestored();
+  }
+
+  @Test
+  void keepsOneJournalsEntriesWhileAnotherIsDeliveredAgain() throws IOException {
+    appendReadings(0);
+    startSpool(dispatchLog, shardLog);
+    enrolBattery(1, List.of());
+
+    startSpool(dispatchLog, List.of());
+    startSpool(List.of(), List.of());
+
+    assertBothLogsAreRestored();
+  }
+
+  @Test
+  void deletesTheEarlierCopyOnceItsLastEntryArrivesAgain() throws IOException {
+    appendReadings(0);
+    startSpool(dispatchLog, shardLog);
+    List<Path> expectedFiles = listSpoolFiles();
+
+    startSpool(dispatchLog, shardLog);
+
+    assertEquals(expectedFiles, listSpoolFiles());
+  }
+
+  @Test
+  void deletesTheEarlierCopyOnceARestoredJournalConflictsWithIt() throws IOException {
+    IntStream.range(0, 3).forEach(_ -> appendReadings(0));
+    startSpool(dispatchLog, shardLog);
+    List<Path> expectedFiles = listSpoolFiles();
+    shardLog.subList(1, 3).clear();
+    appendReadings(0);
+
+    startSpool(dispatchLog, shardLog);
+
+    assertEquals(expectedFiles, listSpoolFiles());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 4096})
+  void startsOnHeadersThatAPowerCutLeftAsZeros(int byteCount) throws IOException {
+    appendReadings(0);
+    startSpool(dispatchLog, shardLog);
+    List<Path> expectedFiles = listSpoolFiles();
+    Files.write(getStore().resolve("spool/0.headers"), new byte[byteCount]);
+
+    startSpool(dispatchLog, shardLog);
+
+    assertEquals(expectedFiles, listSpoolFiles());
+  }
+
+  /** The seal takes the smaller part of the headers, and the larger part of the payloads. */
+  @Test
+  void readsTheSpoolOfASettlerThatHasCaughtUp() throws IOException {
+    appendReadings(0);
+    enrolBattery(1, List.of());
+    enrolBattery(2, List.of());
+    enrolBattery(3, List.of());
+    enrolBattery(4, List.of());
+    enrolBattery(5, List.of());
+    appendSeal(1);
+    IntStream.range(0, 8)
+        .forEach(_ -> appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of())));
+
+    publishSeals(getStore());
+
+    assertEquals(
+        dispatchLog.size(), createRestorer(false).checkRestore().journals().getFirst().lastIndex());
+  }
+
+  @Test
+  void countsTheJournalOfAnAddedShardBeforeItsFirstSeal() throws IOException {
+    appendEntry(dispatchLog, 1, new ShardAddition("test", 1));
+
+    assertEquals(3, startSpool(dispatchLog, List.of()).getJournalCount());
+  }
+
+  private void assertBothLogsAreRestored() throws IOException {
+    createRestorer(false).restoreCluster();
+    assertLogStartsWith(dispatchLog, "dispatch-4");
+    assertLogStartsWith(shardLog, "metering-0-2");
+  }
+
+  private RangeSpool startSpool(List<Entry> dispatchEntries, List<Entry> shardEntries)
+      throws IOException {
+    var spool = new RangeSpool(getStore(), 0, List.of());
+    for (Entry entry : Stream.concat(dispatchEntries.stream(), shardEntries.stream()).toList()) {
+      spool.appendEntry(entry);
+    }
+    return spool;
+  }
+
+  private List<Path> listSpoolFiles() throws IOException {
+    try (Stream<Path> files = Files.list(getStore().resolve("spool"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  private Path getStore() {
+    return cluster.getDataDirectory(NodeId.parse("settler-0"));
+  }
+}

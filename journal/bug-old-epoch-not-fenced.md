@@ -11,12 +11,13 @@ Nodes of different epochs only refused each other, and the refusal did not say w
 
 ## Fix
 
-A node answers a hello of another epoch before it closes the link. One that gets a later epoch from a replica refuses all links
-until it restarts. Only answers from configured addresses count, so a restored copy on other hosts cannot stop the original.
+A node answers a hello of another epoch before it closes the link. One that gets a later epoch from a replica refuses all links.
+At first that lasted only until it restarted, and a model that tested the restore noted that each restart reopened the window below. The node now
+records the epoch in its data directory, and the record has no effect once the node has that epoch itself. Only answers from configured addresses count, so a restored copy on other hosts cannot stop the original.
 
 ## Cost
 
-The result is not stored, so a node of the old epoch works from each start until its first such answer. It never gets one if every
+Returning to the old machines after an abandoned restore needs that file deleted. A node of the old epoch works until its first such answer. It never gets one if every
 replica has moved.
 
 No rule on the old machines can close that gap. A majority that reaches no restored node sees exactly what it would see if the other replicas had failed
@@ -25,5 +26,5 @@ rejected by argument: dispatch must continue while the archive is down, and a tr
 
 ## Test
 
-`NodeContextTest.closesEveryLinkOnceAReplicaAnswersWithALaterEpoch`. The expected failure is
+`NodeContextTest.closesEveryLinkOnceAReplicaAnswersWithALaterEpoch` and `remainsFencedAfterARestartUntilItHasTheRestoredEpoch`. The expected failure is
 `refusesLinksOfAnEndedEpochBeforeItReachesARestoredReplica`.

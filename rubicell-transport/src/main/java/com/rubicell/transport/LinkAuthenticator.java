@@ -19,19 +19,19 @@ final class LinkAuthenticator {
   private final ClusterSettings settings;
   private final Revocations revocations;
   private final Installations installations;
-
-  /** The hello of a replica that a restore has given a later epoch than this node has. */
-  private volatile Optional<LinkHello> restoredReplicaHello = Optional.empty();
+  private final EpochFence fence;
 
   LinkAuthenticator(
       NodeId localNode,
       ClusterSettings settings,
       Revocations revocations,
-      Installations installations) {
+      Installations installations,
+      EpochFence fence) {
     this.localNode = localNode;
     this.settings = settings;
     this.revocations = revocations;
     this.installations = installations;
+    this.fence = fence;
   }
 
   LinkHello createHello(NodeId peer, Lane lane) {
@@ -101,9 +101,8 @@ final class LinkAuthenticator {
    * replica counts, because its disk fixes its epoch.
    */
   void recordAnswer(NodeId peer, LinkHello hello) {
-    if (hello.epoch() > settings.epoch()
-        && (peer.role() == NodeRole.DISPATCH || peer.role() == NodeRole.METERING)) {
-      restoredReplicaHello = Optional.of(hello);
+    if (peer.role() == NodeRole.DISPATCH || peer.role() == NodeRole.METERING) {
+      fence.recordEpoch(peer, hello.epoch());
     }
   }
 
@@ -116,18 +115,28 @@ final class LinkAuthenticator {
    * have ended it.
    */
   void checkEpoch(LinkHello hello) {
-    LinkHello decisive = restoredReplicaHello.orElse(hello);
-    if (decisive.epoch() != settings.epoch()) {
+    EpochFence.RestoredReplica replica = fence.findRestoredReplica().orElse(null);
+    if (replica != null) {
       throw new FormatException(
-          localNode
-              + " has epoch "
-              + settings.epoch()
-              + ", but "
-              + decisive.source()
-              + " has epoch "
-              + decisive.epoch()
-              + "; stop the node of the earlier epoch, and install its restored directory");
+          describeMismatch(replica.node(), replica.epoch())
+              + ". If that restore was abandoned, delete "
+              + fence.getFile()
+              + " and restart this node");
     }
+    if (hello.epoch() != settings.epoch()) {
+      throw new FormatException(describeMismatch(hello.source(), hello.epoch()));
+    }
+  }
+
+  private String describeMismatch(NodeId peer, int peerEpoch) {
+    return localNode
+        + " has epoch "
+        + settings.epoch()
+        + ", but "
+        + peer
+        + " has epoch "
+        + peerEpoch
+        + "; stop the node of the earlier epoch, and install its restored directory";
   }
 
   private static void requireLatest(NodeId node, long timeMillis, long latestTimeMillis) {

@@ -135,7 +135,8 @@ public final class NodeContext implements AutoCloseable {
             nodeId,
             getSettings(),
             revocations,
-            new Installations(nodeDirectory, nodeId, !clusterMarker.isWritten(), fileExecutor));
+            new Installations(nodeDirectory, nodeId, !clusterMarker.isWritten(), fileExecutor),
+            new EpochFence(getDataDirectory(), getSettings().epoch(), fileExecutor));
     if (nodeId.role() != NodeRole.DISPATCH && nodeId.role() != NodeRole.METERING) {
       clusterMarker.writeFile();
     }

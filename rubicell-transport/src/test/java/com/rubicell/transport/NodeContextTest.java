@@ -274,6 +274,40 @@ class NodeContextTest {
     assertFalse(isAnswered(credentials, createHello(), new Echo(new byte[0])));
   }
 
+  @ParameterizedTest(name = "epoch={0}")
+  @ValueSource(ints = {1, 2})
+  void remainsFencedAfterARestartUntilItHasTheRestoredEpoch(int epoch) throws Exception {
+    closesEveryLinkOnceAReplicaAnswersWithALaterEpoch(/* isRevoked= */ false);
+    stopNodes();
+    nodes.clear();
+    Path file = directory.resolve("cluster.toml");
+    Files.writeString(
+        file, Files.readString(file).replace("base_port", "epoch = " + epoch + "\nbase_port"));
+
+    startNode(
+        SERVER,
+        context -> {
+          Environment environment = context.getEnvironment();
+          environment.registerHandler(Echo.class, Set.of(NodeRole.GATEWAY), environment::send);
+        });
+
+    var hello =
+        new LinkHello(
+            FormatVersion.COMMON,
+            FormatVersion.LATEST,
+            "test",
+            epoch,
+            CLIENT,
+            1,
+            SERVER,
+            0,
+            Lane.CONTROL);
+    assertEquals(
+        epoch == 2,
+        isAnswered(
+            issueCredentials(AccessRole.NODE, CLIENT.toString()), hello, new Echo(new byte[0])));
+  }
+
   @Test
   void servesANewerReleaseAndSurvivesItsUnknownMessages() throws Exception {
     assertTrue(

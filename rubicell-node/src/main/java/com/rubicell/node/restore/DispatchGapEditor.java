@@ -15,6 +15,7 @@ import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.SealDelay;
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,12 +27,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 
 /**
  * Continues the dispatch journal after a gap. Each entry keeps its index, and its payload unless it
- * depends on a lost one. A cease takes the place of whatever may have ended an instruction, so
- * nothing is billed for longer than it ran.
+ * depends on a lost one. 0 W takes the place of whatever may have ended an instruction, so nothing
+ * is billed for longer than it ran.
  */
 final class DispatchGapEditor {
   private final RecoveredJournal journal;
@@ -59,7 +59,7 @@ final class DispatchGapEditor {
       if (replacedIndexes.isEmpty()) {
         regionSizesBeforeGap = dependencies.state().listRegionSizes();
       }
-      return replaceEntry(entry, _ -> true);
+      return replaceEntry(entry, /* mayEndInstructions= */ true);
     }
     Optional<DispatchEntry> decoded =
         replacedIndexes.isEmpty() ? Optional.empty() : DispatchEntry.decode(entry);
@@ -85,6 +85,11 @@ final class DispatchGapEditor {
         default -> entry;
       };
     }
+    if (payload instanceof Cancellation cancellation
+        && !refersToLostEntry
+        && dependencies.hasSpanRule(header.timeMillis())) {
+      return substitutePayload(entry, Optional.of(removeStops(cancellation)));
+    }
     discardedEntries.add(
         new RestoreReport.DiscardedEntry(
             header.index(),
@@ -94,10 +99,9 @@ final class DispatchGapEditor {
                 .toLowerCase(Locale.ROOT)));
     Optional<String> instructionId = DispatchTail.findInstructionId(payload);
     instructionId.ifPresent(discardedInstructionIds::add);
-    return replaceEntry(
-        entry,
-        region ->
-            instructionId.isPresent() && !refersToLostEntry && mayCoverRegion(payload, region));
+    return payload.findInstruction().isPresent()
+        ? replaceInstruction(entry, payload)
+        : replaceEntry(entry, instructionId.isPresent() && !refersToLostEntry);
   }
 
   /**
@@ -129,17 +133,6 @@ final class DispatchGapEditor {
     return selected;
   }
 
-  /** A cancellation does not list the regions in which its target has yet to start. */
-  private static boolean mayCoverRegion(DispatchEntry payload, int regionIndex) {
-    return payload
-        .findInstruction()
-        .map(
-            instruction ->
-                instruction.regions().stream()
-                    .anyMatch(split -> split.regionIndex() == regionIndex))
-        .orElse(true);
-  }
-
   List<RestoreReport.DiscardedEntry> getDiscardedEntries() {
     return discardedEntries;
   }
@@ -169,28 +162,66 @@ final class DispatchGapEditor {
     };
   }
 
-  /** Ceases the regions in which {@code entry} may have ended an instruction. */
-  private Entry replaceEntry(Entry entry, IntPredicate regionFilter) {
+  /** Ceases all regions if {@code mayEndInstructions}, and otherwise annuls {@code entry}. */
+  private Entry replaceEntry(Entry entry, boolean mayEndInstructions) {
     EntryHeader header = entry.header();
-    replacedIndexes.add(header.index());
-    isImportIncomplete = true;
+    Optional<DispatchEntry> cease =
+        mayEndInstructions && needsCease
+            ? FleetCease.createCease(
+                dependencies.state(), formatInstructionId(header), header.timeMillis())
+            : Optional.empty();
+    if (cease.isPresent()) {
+      needsCease = false;
+      for (int region : cease.get().findInstruction().orElseThrow().getRegionIndexes()) {
+        lastCeaseIndexByRegion.put(region, header.index());
+      }
+    }
+    return substitutePayload(entry, cease);
+  }
+
+  /** The replacement has the span of {@code payload}, so it makes the same cuts in other spans. */
+  private Entry replaceInstruction(Entry entry, DispatchEntry payload) {
     if (!needsCease) {
-      return JournalRebuilder.annulEntry(entry);
+      return substitutePayload(entry, Optional.empty());
     }
-    String instructionId =
-        "rubicell-restore-epoch-" + dependencies.settings().epoch() + "-entry-" + header.index();
-    Instruction cease =
-        FleetCease.createCease(
-                dependencies.state(), instructionId, header.timeMillis(), regionFilter)
-            .orElse(null);
-    if (cease == null) {
-      return JournalRebuilder.annulEntry(entry);
-    }
-    needsCease = !cease.requestsAllRegions();
-    cease
-        .regions()
-        .forEach(split -> lastCeaseIndexByRegion.put(split.regionIndex(), header.index()));
-    return JournalRebuilder.replacePayload(
-        entry, cease.getType(), cease.getHeaderPeriod(), cease.encode());
+    EntryHeader header = entry.header();
+    Instruction original = payload.findInstruction().orElseThrow();
+    boolean isCease =
+        (payload instanceof SpanInstruction span ? span : SpanInstruction.of(original)).isCease();
+    boolean usesSpanRule =
+        payload instanceof SpanInstruction && dependencies.hasSpanRule(header.timeMillis());
+    return substitutePayload(
+        entry,
+        FleetCease.createReplacement(
+                dependencies.state(), formatInstructionId(header), original, isCease)
+            .map(replacement -> usesSpanRule ? SpanInstruction.of(replacement) : replacement));
+  }
+
+  private Entry substitutePayload(Entry entry, Optional<DispatchEntry> replacement) {
+    replacedIndexes.add(entry.header().index());
+    isImportIncomplete = true;
+    return replacement
+        .map(
+            payload ->
+                JournalRebuilder.replacePayload(
+                    entry, payload.getType(), payload.getHeaderPeriod(), payload.encode()))
+        .orElseGet(() -> JournalRebuilder.annulEntry(entry));
+  }
+
+  private String formatInstructionId(EntryHeader header) {
+    return "rubicell-restore-epoch-" + dependencies.settings().epoch() + "-entry-" + header.index();
+  }
+
+  /** Stops only set the batteries' power. The cut does not depend on them. */
+  private static Cancellation removeStops(Cancellation cancellation) {
+    return new Cancellation(
+        cancellation.instructionId(),
+        cancellation.caller(),
+        cancellation.requestDigest(),
+        cancellation.issuedAtMillis(),
+        cancellation.targetId(),
+        cancellation.targetIndex(),
+        List.of(),
+        List.of());
   }
 }

@@ -106,7 +106,7 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
                     && split.decodeSetpoints(0).length <= sizes[split.regionIndex()]);
   }
 
-  private boolean hasSpanRule(long timeMillis) {
+  boolean hasSpanRule(long timeMillis) {
     return timeMillis / 1000 / settings.periodSeconds()
         >= state.copyRulesets().getFirstSpanRulePeriod();
   }

@@ -5,64 +5,90 @@ import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionSplit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Creates the ceases that a restore journals. */
+/** Creates the ceases and other instructions of 0 W that a restore journals. */
 final class FleetCease {
   private FleetCease() {}
 
   /** Returns a cease that ends every instruction and booking, unless the fleet has no region. */
   static Optional<DispatchEntry> createCease(
       DispatchReplica state, String instructionId, long timeMillis) {
-    return createCease(state, instructionId, timeMillis, _ -> true).map(DispatchEntry.class::cast);
+    var points =
+        new ProfilePoints(new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS}, new long[2]);
+    return createIdleInstruction(
+            state, instructionId, timeMillis, timeMillis, Optional.empty(), points, _ -> true)
+        .map(DispatchEntry.class::cast);
   }
 
-  /** Returns a cease of the region indexes that {@code regionFilter} accepts, if there are any. */
-  static Optional<Instruction> createCease(
-      DispatchReplica state, String instructionId, long timeMillis, IntPredicate regionFilter) {
+  /** Returns {@code original} at 0 W, in those of its regions that exist, if there are any. */
+  static Optional<Instruction> createReplacement(
+      DispatchReplica state, String instructionId, Instruction original, boolean isCease) {
+    int durationMillis = (int) (original.getEndMillis() - original.startMillis());
+    return createIdleInstruction(
+        state,
+        instructionId,
+        original.issuedAtMillis(),
+        original.startMillis(),
+        original.requestedStartMillis().filter(millis -> millis == original.startMillis()),
+        isCease
+            ? new ProfilePoints(original.pointOffsetsMillis(), original.totalWatts())
+            : ProfilePoints.createConstant(0, durationMillis),
+        region -> IntStream.of(original.getRegionIndexes()).anyMatch(index -> index == region));
+  }
+
+  private static Optional<Instruction> createIdleInstruction(
+      DispatchReplica state,
+      String instructionId,
+      long issuedAtMillis,
+      long startMillis,
+      Optional<Long> requestedStartMillis,
+      ProfilePoints points,
+      IntPredicate regionFilter) {
     int[] regionSizes = state.listRegionSizes();
     int[] regionIndexes = IntStream.range(0, regionSizes.length).filter(regionFilter).toArray();
     if (regionIndexes.length == 0) {
       return Optional.empty();
     }
     boolean requestsAllRegions = regionIndexes.length == regionSizes.length;
-    var cease =
+    var request =
         new InstructionRequest(
             instructionId,
-            timeMillis,
+            issuedAtMillis,
             requestsAllRegions
                 ? List.of()
                 : IntStream.of(regionIndexes).mapToObj(state::getRegionId).toList(),
             /* price= */ 0,
-            Optional.empty(),
-            new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS},
-            new long[2]);
+            requestedStartMillis,
+            points.offsetsMillis(),
+            points.watts());
     List<RegionSplit> splits =
         IntStream.of(regionIndexes)
             .mapToObj(
                 region ->
                     new RegionSplit(
                         region,
-                        cease.totalWatts(),
-                        new byte[cease.totalWatts().length],
+                        request.totalWatts(),
+                        new byte[request.totalWatts().length],
                         List.of(IntColumn.encode(new int[regionSizes[region]]))))
             .toList();
     return Optional.of(
         new Instruction(
-            cease.instructionId(),
+            request.instructionId(),
             ClusterRestorer.CALLER,
-            cease.computeDigest(),
-            timeMillis,
-            cease.price(),
+            request.computeDigest(),
+            issuedAtMillis,
+            request.price(),
             requestsAllRegions,
-            cease.startAtMillis(),
-            timeMillis,
-            cease.pointOffsetsMillis(),
-            cease.totalWatts(),
+            request.startAtMillis(),
+            startMillis,
+            request.pointOffsetsMillis(),
+            request.totalWatts(),
             splits));
   }
 }

@@ -1,0 +1,26 @@
+# After a gap, a discarded booking ended a kept instruction early
+
+## Found
+
+A model that tested the core read it in `restore --accept-gaps`. A test confirmed it: an instruction that ran for 31 s, until a booking
+started, was in force for 1 s in the restored journal, and so was billed for 1 s.
+
+## Cause
+
+An instruction that depended on a lost entry became a cease at its entry's time. That is too early for a booking. A cease also removes
+every later booking, which an instruction under the span rule leaves in force. A cancellation whose stops included a lost battery became
+a cease of all regions.
+
+## Fix
+
+The replacement is the same kind of entry with the same span, at 0 W and a price of 0. It therefore makes exactly the cuts of the
+original. Such a cancellation is kept, without its stops.
+
+## Cost
+
+The readings that name a discarded instruction are attributed to its replacement for the whole span, and earn nothing. If the ruleset
+with the span rule was lost too, the replacement ends everything from its start, and a cancellation still becomes a cease of all.
+
+## Test
+
+`RestoreGapSpansTest`.

@@ -38,5 +38,6 @@ fell from 13.9% to 10.4%, and the acknowledgement's p99 was 90 ms before and 84 
 
 **Remains.** An instruction's own setpoints must sum to its level, and a re-split must be 250 ms after them. So the first 250 ms of each instruction have no trim, and
 neither has a region whose instructions are all closer than that. A battery that reverses more often than every 90 s, and never settles, gives no evidence.
+One whose output never reaches its short peaks can show a false loss for 45 s.
 
 **Tests.** `ControlLoopTest.trimsALevelWhoseSetpointsChangeEveryTwoSeconds` and `holdsMeanOfRandomLevelsAtTheStressRate`. The two tests after them guard against a false trim.

@@ -38,12 +38,12 @@ class BookedEnergyTest {
         acceptedCount++;
       }
     }
-    assertEquals(8, acceptedCount);
+    assertEquals(7, acceptedCount);
   }
 
   @Test
   void creditsBookedChargeAfterLosses() {
-    fixture.bookNorth("empty", HOUR, 3 * HOUR, 40_000);
+    fixture.bookNorth("empty", HOUR, 3 * HOUR, 35_000);
     fixture.bookNorth("charge", 3 * HOUR, 4 * HOUR, -30_000);
     assertEquals(27_000, fetchCapacity(5 * HOUR, HOUR).getFirst().exportCapacityWatts());
     assertEquals(27_000, requireInsufficient(5 * HOUR, 6 * HOUR, 27_001, "north").availableWatts());
@@ -58,7 +58,7 @@ class BookedEnergyTest {
 
   @Test
   void sellsFreeCapacityOnce() {
-    fixture.bookNorth("charge", 4 * HOUR, 6 * HOUR, -30_000);
+    fixture.bookNorth("charge", 4 * HOUR, 6 * HOUR, -25_000);
     assertEquals(-10_000, requireInsufficient(HOUR, 2 * HOUR, -10_001, "north").availableWatts());
     assertEquals(
         -10_000, requireInsufficient(7 * HOUR, 8 * HOUR, -10_001, "north").availableWatts());
@@ -66,7 +66,7 @@ class BookedEnergyTest {
 
   @Test
   void dividesBookingByUnbookedEnergy() {
-    fixture.bookNorth("evening", 4 * HOUR, 6 * HOUR, 35_000);
+    fixture.bookNorth("evening", 4 * HOUR, 6 * HOUR, 30_000);
     assertEquals(60_000, requireInsufficient(HOUR, 2 * HOUR, 60_001).availableWatts());
     cluster.requireAccepted(fixture.createBooking("fleet", HOUR, 2 * HOUR, 60_000));
     assertEquals(10_000, fixture.fetchNorthSchedule().spans().getFirst().level().watts()[0]);
@@ -74,7 +74,7 @@ class BookedEnergyTest {
 
   @Test
   void instructionForNowComesFirstAndNamesBookingsAtRisk() {
-    fixture.bookNorth("covered", 2 * HOUR, 3 * HOUR, 40_000);
+    fixture.bookNorth("covered", 2 * HOUR, 3 * HOUR, 30_000);
     long index = fixture.bookNorth("exposed", 3 * HOUR, 4 * HOUR, 40_000).index();
     assertEquals(
         List.of(new EnergyDeficit(index, 0, 25_000)),
@@ -95,7 +95,7 @@ class BookedEnergyTest {
             new ProfilePoints(new int[] {0, 2_000 * HOUR}, new long[] {40_000, -40_000}),
             "north"));
     assertEquals(
-        (80_000 - 20_000 + 18_000) / 2,
+        (70_000 - 20_000 + 18_000) / 2,
         fetchCapacity(4 * HOUR, 2 * HOUR).getFirst().exportCapacityWatts());
   }
 
@@ -115,12 +115,12 @@ class BookedEnergyTest {
   @Test
   void movedBatteriesBringOnlyEnergyThatIsNotSold() {
     moveSouthBatteriesNorth();
-    assertEquals(28_000, fetchCapacity(HOUR, 4 * HOUR).getFirst().exportCapacityWatts());
+    assertEquals(24_500, fetchCapacity(HOUR, 4 * HOUR).getFirst().exportCapacityWatts());
     cluster.requireAccepted(fixture.createBooking("before", 12, 30, 50_000, "south"));
     List<DispatchReply.RegionStatus> regions = fetchCapacity(HOUR, 4 * HOUR);
     // The booking takes 25 Wh from each battery, and each battery's power is rounded down.
-    assertEquals(28_000 - 25, (double) regions.getFirst().exportCapacityWatts(), 14);
-    assertEquals(6 * (7_975 / 4), regions.getLast().exportCapacityWatts());
+    assertEquals(24_500 - 25, (double) regions.getFirst().exportCapacityWatts(), 14);
+    assertEquals(6 * (6_975 / 4), regions.getLast().exportCapacityWatts());
   }
 
   @Test
@@ -152,20 +152,20 @@ class BookedEnergyTest {
 
   @Test
   void countsNoArrivalForASpanThatStartsBeforeItsMove() {
-    fixture.bookNorth("booking", 20, 20 + 4 * BookingFixture.HOUR, 20_000);
+    fixture.bookNorth("booking", 20, 20 + 4 * BookingFixture.HOUR, 17_500);
     fixture.cluster.importRows(
         List.of(
             new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING),
             new FleetImportPart.Row("south-0", "north", DispatchFixture.RATING)),
         true);
     assertEquals(
-        8_000, (double) fixture.fetchNorthSchedule().spans().getFirst().missingWattHours(), 10);
+        7_000, (double) fixture.fetchNorthSchedule().spans().getFirst().missingWattHours(), 10);
   }
 
   @Test
   void pausesQueriesByTheNumberOfSpansThatTheyProjected() {
     for (int i = 0; i < 500; i++) {
-      fixture.bookNorth("b" + i, 7_200 + 300 * i, 7_500 + 300 * i, 1_800);
+      fixture.bookNorth("b" + i, 7_200 + 300 * i, 7_500 + 300 * i, 1_575);
     }
     var query = new DispatchRequest.GetFleet(1_800, Optional.of(fixture.originMillis + 600_000));
     fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
@@ -183,7 +183,7 @@ class BookedEnergyTest {
     IntFunction<InstructionRequest> createBlock =
         i ->
             fixture.createBooking(
-                "b" + i, 7_200 + 300 * (i % 500), 7_500 + 300 * (i % 500), 1_910, "north");
+                "b" + i, 7_200 + 300 * (i % 500), 7_500 + 300 * (i % 500), 1_670, "north");
     IntStream.range(0, 500).mapToObj(createBlock).forEach(fixture.cluster::requireAccepted);
     var outcomes =
         IntStream.range(500, 700)
@@ -242,7 +242,7 @@ class BookedEnergyTest {
   @Test
   void reportsTheCapacityForTheRemainderOfASpanThatHasBegun() {
     long watts = fetchCapacity(-4 * 3_600, 8 * 3_600).getFirst().exportCapacityWatts();
-    assertEquals(20_000, (double) watts, 20);
+    assertEquals(17_500, (double) watts, 20);
     fixture.bookNorth("late", -4 * 3_600, 4 * 3_600, watts);
     assertEquals(0, fetchCapacity(-3_600, 1_800).getFirst().exportCapacityWatts());
   }

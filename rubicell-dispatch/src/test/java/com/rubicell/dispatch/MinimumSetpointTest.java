@@ -21,11 +21,11 @@ class MinimumSetpointTest {
   private final BookingFixture fixture = new BookingFixture();
   private final DispatchFixture cluster = fixture.cluster;
 
-  /** Each battery's capacity is 166 W for 6 hours, and 83 W for 12. */
+  /** Each battery's capacity is 166 W for 6 hours, and 83 W for 12. A re-split has twice that. */
   @ParameterizedTest
-  @ValueSource(ints = {6, 12})
+  @ValueSource(ints = {6, 12, 24})
   void deliversALongInstructionFromLowBatteries(int hourCount) {
-    IntStream.range(0, 10).forEach(i -> cluster.connectBattery("north-" + i, 1_500));
+    IntStream.range(0, 10).forEach(i -> cluster.connectBattery("north-" + i, 2_500));
     cluster.runForMillis(3_000);
     fixture.dispatchNow("long", hourCount * BookingFixture.HOUR, 400, "north");
     assertDeliverableWattsAfter(1_000, 400);

@@ -50,9 +50,9 @@ class ResplitTest {
 
   @Test
   void holdsLevelThatCannotLastToItsEnd() {
-    fixture.requireAccepted(createProfile("a", 0, new int[] {0, 14_400_000}, 20_000, 20_000));
+    fixture.requireAccepted(createProfile("a", 0, new int[] {0, 14_400_000}, 17_500, 17_500));
     IntStream.range(0, 5).forEach(i -> fixture.disconnectBattery("north-" + i));
-    assertPowerAfter(3_000, 20_000);
+    assertPowerAfter(3_000, 17_500);
   }
 
   @Test

@@ -82,7 +82,7 @@ class BookingScheduleTest {
     settling.startFleet(
         Stream.concat(REGION_IDS.stream(), OTHER_REGION_IDS.stream())
             .map(
-                regionId -> "battery-%s,%s,5000,5000,32000,17000,0\n".formatted(regionId, regionId))
+                regionId -> "battery-%s,%s,5000,5000,32000,19000,0\n".formatted(regionId, regionId))
             .collect(Collectors.joining()));
     operator = new OperatorClient(settling.apiClient);
     document = new OpenApiDocument(settling.apiClient.get("/v1/openapi.yaml").body());

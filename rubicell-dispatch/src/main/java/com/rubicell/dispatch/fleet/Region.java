@@ -187,12 +187,13 @@ public final class Region {
   }
 
   /**
-   * As {@link #computeCapacity}, without the batteries that moved here after the instruction. A
-   * newer one may have been acknowledged for them in their previous region.
+   * As {@link BatteryClasses#computeCapacity(Direction, long, boolean)}, without the batteries that
+   * moved here after the instruction. A newer one may have been acknowledged for them in their
+   * previous region.
    */
   public Capacity computeResplitCapacity(
-      Direction direction, long durationMillis, long instructionIndex) {
-    Capacity capacity = computeCapacity(direction, durationMillis);
+      Direction direction, long durationMillis, long instructionIndex, boolean countsPresentLevel) {
+    Capacity capacity = classes.computeCapacity(direction, durationMillis, countsPresentLevel);
     if (lastMoveIndex <= instructionIndex) {
       return capacity;
     }

@@ -106,13 +106,22 @@ public final class BatteryClasses {
   }
 
   /**
-   * Returns the power that each battery can hold for a duration, from the unfavourable end of its
-   * charge level. The result is valid until the next change.
+   * Returns the power that each battery is sure to hold for a duration. The result is valid until
+   * the next change.
    */
   public Capacity computeCapacity(Direction direction, long durationMillis) {
+    return computeCapacity(direction, durationMillis, /* countsPresentLevel= */ false);
+  }
+
+  /**
+   * With {@code countsPresentLevel}, all of each battery's present charge level counts as usable,
+   * so that it keeps its capacity until it reaches the last level.
+   */
+  public Capacity computeCapacity(
+      Direction direction, long durationMillis, boolean countsPresentLevel) {
     long[] wattsPerWattHour = new long[LEVEL_COUNT];
     for (int level = 0; level < LEVEL_COUNT; level++) {
-      long usableLevels = direction == Direction.EXPORT ? level : LEVEL_COUNT - 1 - level;
+      long usableLevels = countUsableLevels(level, direction, countsPresentLevel);
       long factor =
           ((usableLevels * MILLIS_PER_HOUR) << FRACTION_BITS) / (LEVEL_COUNT * durationMillis);
       // The bound keeps the product with a capacity below 2^63.
@@ -173,9 +182,15 @@ public final class BatteryClasses {
     return (direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts).getInt(classIndex);
   }
 
+  /** A battery stops on reaching the last level, and may be about to leave its present one. */
+  private static int countUsableLevels(int level, Direction direction, boolean countsPresentLevel) {
+    int levelCount = direction == Direction.EXPORT ? level : LEVEL_COUNT - 1 - level;
+    return countsPresentLevel ? levelCount : Math.max(0, levelCount - 1);
+  }
+
   private long getClassJoules(int classIndex, Direction direction) {
     int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
-    long usableLevels = direction == Direction.EXPORT ? level : LEVEL_COUNT - 1 - level;
+    long usableLevels = countUsableLevels(level, direction, /* countsPresentLevel= */ false);
     return getClassLimitWatts(classIndex, direction) == 0
         ? 0
         : usableLevels * capacityWattHours.getInt(classIndex) * 3600 / LEVEL_COUNT;

@@ -224,7 +224,10 @@ public final class ResplitPlanner {
       if (level.findPeakIndex(direction) >= 0) {
         Capacity capacity =
             region.computeResplitCapacity(
-                direction, Splitter.MIN_HORIZON_MILLIS, assignment.startIndex());
+                direction,
+                Splitter.MIN_HORIZON_MILLIS,
+                assignment.startIndex(),
+                /* countsPresentLevel= */ true);
         capacities.put(direction, capacity);
         minWatts = Math.min(minWatts, direction.getSign() * capacity.totalWatts());
         maxWatts = Math.max(maxWatts, direction.getSign() * capacity.totalWatts());

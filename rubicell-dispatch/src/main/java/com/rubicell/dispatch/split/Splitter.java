@@ -140,11 +140,19 @@ public final class Splitter {
       long peakWatts = level.watts()[peakIndex];
       long horizonMillis =
           Math.max(MIN_HORIZON_MILLIS, level.computeFullPowerMillis(direction, timeMillis));
-      Capacity capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
+      // The setpoints stay within the energy that an acceptance counts, if that suffices.
+      Capacity capacity =
+          region.computeResplitCapacity(
+              direction, horizonMillis, startIndex, /* countsPresentLevel= */ false);
       while (capacity.removeUndeliverable().totalWatts() < Math.abs(peakWatts)
-          && horizonMillis > MIN_HORIZON_MILLIS) {
-        horizonMillis = Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4);
-        capacity = region.computeResplitCapacity(direction, horizonMillis, startIndex);
+          && horizonMillis > 0) {
+        capacity =
+            region.computeResplitCapacity(
+                direction, horizonMillis, startIndex, /* countsPresentLevel= */ true);
+        horizonMillis =
+            horizonMillis > MIN_HORIZON_MILLIS
+                ? Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4)
+                : 0;
       }
       capacities[getCapacityIndex(peakWatts)] = capacity;
       limitWatts[getCapacityIndex(peakWatts)] = direction.getSign() * capacity.totalWatts();

@@ -11,15 +11,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides whether an instruction arrives after one that its operator issued later. */
 public final class IssueOrder {
@@ -27,6 +26,13 @@ public final class IssueOrder {
 
   /** In journal order. One is dropped once any instruction of its issue time would be expired. */
   private final LinkedHashMap<String, List<Overtake>> overtakesById = new LinkedHashMap<>();
+
+  /** Indexes of {@link #overtakesById}. A decision reads only the overtakes that can order it. */
+  private final Map<String, Set<Overtake>> overtakesByAfterId = new LinkedHashMap<>();
+
+  private final Map<Long, Set<Overtake>> regionOvertakesByIssueMillis = new LinkedHashMap<>();
+  private final Map<String, Long> sequenceById = new LinkedHashMap<>();
+  private long nextSequence;
 
   record Snapshot(long[] latestIssueMillisByRegion, List<Overtake> overtakes) {
     static final Snapshot EMPTY = new Snapshot(new long[0], List.of());
@@ -50,7 +56,7 @@ public final class IssueOrder {
     while (!overtakesById.isEmpty()
         && overtakesById.firstEntry().getValue().getLast().issuedAtMillis()
             < timeMillis - InstructionProcessor.MAX_AGE_MILLIS) {
-      overtakesById.pollFirstEntry();
+      overtakesById.pollFirstEntry().getValue().forEach(this::removeFromIndexes);
     }
     addOvertake(overtake);
   }
@@ -108,70 +114,65 @@ public final class IssueOrder {
   private BitSet findOvertakenRegions(Submit submission, Predicate<String> isDecided) {
     var regions = new BitSet();
     OperatorRequest request = submission.instruction();
-    List<Overtake> overtakes = listOvertakes();
-    if (overtakes.stream()
-        .noneMatch(overtake -> overtake.issuedAtMillis() == request.issuedAtMillis())) {
+    Set<Overtake> candidates = regionOvertakesByIssueMillis.get(request.issuedAtMillis());
+    if (candidates == null) {
       return regions;
     }
     List<String> overtakenIds =
         submission.isStop()
             ? List.of(request.instructionId())
-            : overtakes.stream()
-                .map(Overtake::afterId)
-                .distinct()
+            : collectReachableIds(
+                    candidates.stream().map(Overtake::afterId).toList(), this::streamAfterIds)
+                .stream()
                 .filter(isDecided.negate())
                 .toList();
-    Set<String> overtakingIds =
-        collectReachableIds(overtakenIds, overtakes, Overtake::afterId, Overtake::instructionId);
+    Set<String> overtakingIds = collectReachableIds(overtakenIds, this::streamOvertakingIds);
     overtakingIds.remove(request.instructionId());
-    overtakingIds.removeAll(
-        collectReachableIds(
-            submission.collectPredecessorIds(),
-            selectInheritedOvertakes(overtakes),
-            Overtake::instructionId,
-            Overtake::afterId));
-    for (Overtake overtake : overtakes) {
-      if (overtake.issuedAtMillis() == request.issuedAtMillis()
-          && overtakingIds.contains(overtake.instructionId())) {
-        Arrays.stream(overtake.regionIndexes()).forEach(regions::set);
-      }
+    if (!overtakingIds.isEmpty()) {
+      overtakingIds.removeAll(
+          collectReachableIds(submission.collectPredecessorIds(), this::streamInheritedAfterIds));
     }
+    overtakingIds.stream()
+        .flatMap(this::streamOvertakes)
+        .filter(candidates::contains)
+        .flatMapToInt(overtake -> Arrays.stream(overtake.regionIndexes()))
+        .forEach(regions::set);
     return regions;
   }
 
-  /**
-   * Returns those whose {@code afterId} already had an overtake. Only they prove that a request
-   * follows that id, because a stop also overtakes the queue that it passes.
-   */
-  private static List<Overtake> selectInheritedOvertakes(List<Overtake> overtakes) {
-    Set<String> earlierIds = new TreeSet<>();
-    List<Overtake> inherited = new ArrayList<>();
-    for (Overtake overtake : overtakes) {
-      if (earlierIds.contains(overtake.afterId())) {
-        inherited.add(overtake);
-      }
-      earlierIds.add(overtake.instructionId());
-    }
-    return inherited;
+  private Stream<Overtake> streamOvertakes(String instructionId) {
+    return overtakesById.getOrDefault(instructionId, List.of()).stream();
+  }
+
+  private Stream<String> streamAfterIds(String instructionId) {
+    return streamOvertakes(instructionId).map(Overtake::afterId);
+  }
+
+  private Stream<String> streamOvertakingIds(String afterId) {
+    return overtakesByAfterId.getOrDefault(afterId, Set.of()).stream().map(Overtake::instructionId);
   }
 
   /**
-   * Returns {@code firstIds} and all ids that the edges from {@code source} to {@code target} lead
-   * to.
+   * Returns the overtaken ids that already had an overtake. Only they prove that a request follows
+   * that id, because a stop also overtakes the queue that it passes.
    */
+  private Stream<String> streamInheritedAfterIds(String instructionId) {
+    return streamAfterIds(instructionId).filter(id -> getSequence(id) < getSequence(instructionId));
+  }
+
+  private long getSequence(String instructionId) {
+    return sequenceById.getOrDefault(instructionId, Long.MAX_VALUE);
+  }
+
+  /** Returns {@code firstIds} and all ids that {@code adjacentIds} leads to. */
   private static Set<String> collectReachableIds(
-      Collection<String> firstIds,
-      List<Overtake> edges,
-      Function<Overtake, String> source,
-      Function<Overtake, String> target) {
-    Map<String, List<Overtake>> edgesBySource =
-        edges.stream().collect(Collectors.groupingBy(source, TreeMap::new, Collectors.toList()));
-    Set<String> ids = new TreeSet<>();
+      Collection<String> firstIds, Function<String, Stream<String>> adjacentIds) {
+    Set<String> ids = new LinkedHashSet<>();
     var unvisitedIds = new ArrayDeque<>(firstIds);
     while (!unvisitedIds.isEmpty()) {
       String id = unvisitedIds.removeFirst();
       if (ids.add(id)) {
-        edgesBySource.getOrDefault(id, List.of()).stream().map(target).forEach(unvisitedIds::add);
+        adjacentIds.apply(id).forEach(unvisitedIds::add);
       }
     }
     return ids;
@@ -179,6 +180,27 @@ public final class IssueOrder {
 
   private void addOvertake(Overtake overtake) {
     overtakesById.computeIfAbsent(overtake.instructionId(), _ -> new ArrayList<>()).add(overtake);
+    sequenceById.putIfAbsent(overtake.instructionId(), nextSequence++);
+    overtakesByAfterId
+        .computeIfAbsent(overtake.afterId(), _ -> new LinkedHashSet<>())
+        .add(overtake);
+    if (overtake.regionIndexes().length > 0) {
+      regionOvertakesByIssueMillis
+          .computeIfAbsent(overtake.issuedAtMillis(), _ -> new LinkedHashSet<>())
+          .add(overtake);
+    }
+  }
+
+  private void removeFromIndexes(Overtake overtake) {
+    sequenceById.remove(overtake.instructionId());
+    removeFromIndex(overtakesByAfterId, overtake.afterId(), overtake);
+    removeFromIndex(regionOvertakesByIssueMillis, overtake.issuedAtMillis(), overtake);
+  }
+
+  private static <K> void removeFromIndex(Map<K, Set<Overtake>> index, K key, Overtake overtake) {
+    index.computeIfPresent(
+        key,
+        (_, overtakes) -> overtakes.remove(overtake) && overtakes.isEmpty() ? null : overtakes);
   }
 
   private List<Overtake> listOvertakes() {

@@ -6,6 +6,7 @@ import com.rubicell.dispatch.split.Capacity;
 import com.rubicell.dispatch.split.Direction;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.BitSet;
 import java.util.Map;
@@ -218,9 +219,14 @@ public final class Region {
    * Returns whether a battery that is excluded, or has left the region, has a setpoint other than
    * 0.
    */
-  public boolean hasSetpointOutOfService(int[] setpoints) {
-    return streamOffsetsOutOfService()
-        .anyMatch(offset -> offset < setpoints.length && setpoints[offset] != 0);
+  public boolean hasSetpointOutOfService(RegionSplit split, int firstPointIndex) {
+    return streamOffsetsOutOfService().findAny().isPresent()
+        && IntStream.range(firstPointIndex, split.levelWatts().length)
+            .mapToObj(split::decodeSetpoints)
+            .anyMatch(
+                setpoints ->
+                    streamOffsetsOutOfService()
+                        .anyMatch(offset -> offset < setpoints.length && setpoints[offset] != 0));
   }
 
   private IntStream streamOffsetsOutOfService() {

@@ -237,6 +237,10 @@ public final class ResplitPlanner {
         LimitedLevel.limitLevel(level, trimThousandths, minWatts, maxWatts, timeMillis).toProfile();
     Profile assigned = assignment.profile().dropSegmentsBefore(timeMillis);
     int droppedPointCount = assignment.profile().watts().length - assigned.watts().length;
+    // Small setpoints are gathered at each point, so the peak may omit a battery that runs later.
+    if (region.hasSetpointOutOfService(assignment.split(), droppedPointCount)) {
+      return Misfit.OUT_OF_SERVICE;
+    }
     Misfit misfit = Misfit.NONE;
     for (Map.Entry<Direction, Capacity> entry : capacities.entrySet()) {
       Direction direction = entry.getKey();
@@ -258,9 +262,6 @@ public final class ResplitPlanner {
           Math.abs(
               direction.getMagnitude(assigned.computeWatts(timeMillis))
                   - direction.getMagnitude(feasible.computeWatts(timeMillis)));
-      if (region.hasSetpointOutOfService(setpoints)) {
-        return Misfit.OUT_OF_SERVICE;
-      }
       if (Math.max(errorWatts, presentErrorWatts) * MATERIAL_ERROR_DIVISOR > peakWatts) {
         misfit = Misfit.MATERIAL;
       } else if (errorWatts > 0 && misfit == Misfit.NONE) {

@@ -170,12 +170,15 @@ final class DispatchLeader {
 
   /**
    * Commits the instructions that waited for the election before it serves gateways, whose first
-   * updates and rosters would take most of the machine. See journal/failover.md.
+   * updates and rosters would take most of the machine. See journal/failover.md. It first commits
+   * the starts that fell due without a leader, or a grant would restart what they displace.
    */
   void handleEarlyCalls(EarlyCallBuffer earlyCalls, long term) {
     delivery.setFeedsSuspended(true);
     Runnable resumption = () -> delivery.setFeedsSuspended(false);
-    log.schedule(MAX_FEED_SUSPENSION_NANOS, resumption);
+    resplits.planResplits();
+    long lastStartIndex = journal.getNextIndex() - 1;
+    log.schedule(MAX_FEED_SUSPENSION_NANOS, () -> log.awaitApplied(lastStartIndex, resumption));
     submissions.runBatch(
         () -> earlyCalls.drainCalls(term, this::handleCall),
         () -> log.awaitApplied(journal.getNextIndex() - 1, resumption));

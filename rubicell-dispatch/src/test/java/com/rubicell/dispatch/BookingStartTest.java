@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import com.rubicell.dispatch.request.DispatchEvent;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries that are still being committed must not delay a booking's start. */
 class BookingStartTest {
@@ -52,6 +55,30 @@ class BookingStartTest {
   @Test
   void startsDuringDistantBookingsInItsRegion() {
     assertStartsDuring(i -> fixture.createBooking("b" + i, 900, 910, 1_000, "north"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6, 9, 12, 15, 18})
+  void doesNotRestartAnInstructionThatACeaseEndedDuringAnOutage(int extraOutageMillis) {
+    DispatchFixture cluster = fixture.cluster;
+    fixture.dispatchNow("displaced", 600, 8_000, "north");
+    cluster.requireAccepted(
+        fixture.createRequest("stop", 5, fixture.createCease("c", 1).getPoints(), "north"));
+    fixture.runUntil(3);
+    assertEquals(8_000, cluster.sumPowerWatts("north"));
+    cluster.getReplicas().forEach(replica -> replica.environment().crash());
+    cluster.runForMillis(20_000 + extraOutageMillis);
+    assertEquals(0, cluster.sumPowerWatts("north"));
+
+    cluster
+        .getReplicas()
+        .forEach(
+            replica -> cluster.startReplica(replica.environment().getNodeId(), replica.disk()));
+
+    assertFalse(
+        cluster.simulation.tryRunUntil(
+            () -> cluster.sumPowerWatts("north") != 0, Duration.ofSeconds(5)));
+    fixture.dispatchNow("next", 600, 1_000, "north");
   }
 
   private void assertStartsDuring(IntFunction<OperatorRequest> requestFactory) {

@@ -26,6 +26,7 @@ final class InstructionParser {
               List.of("cancel", "after", "after_timeout_ms"))
           .flatMap(List::stream)
           .toList();
+  private static final List<String> ARRAY_FIELDS = List.of("regions", "profile");
   private static final List<String> POINT_FIELDS = List.of("offset_ms", "power_w");
 
   private InstructionParser() {}
@@ -49,7 +50,7 @@ final class InstructionParser {
 
   private static CancellationRequest parseCancellation(JsonFields fields) {
     for (String name : INSTRUCTION_FIELDS) {
-      if (fields.hasField(name)) {
+      if (ARRAY_FIELDS.contains(name) ? fields.hasArrayField(name) : fields.hasField(name)) {
         throw new IllegalArgumentException(
             "cancel ends the whole instruction at once, so " + name + " must be absent");
       }
@@ -63,7 +64,7 @@ final class InstructionParser {
   private static InstructionRequest parseInstruction(JsonNode json, JsonFields fields) {
     boolean isConstant = fields.hasField("power_w") || fields.hasField("duration_s");
     boolean isCease = fields.hasField("cease");
-    if (Stream.of(isConstant, isCease, fields.hasField("profile"))
+    if (Stream.of(isConstant, isCease, fields.hasArrayField("profile"))
                 .filter(isPresent -> isPresent)
                 .count()
             != 1

@@ -39,9 +39,14 @@ final class JsonFields {
             });
   }
 
-  /** Generated clients send an unset field as null or, if it is an array, as an empty one. */
+  /** Generated clients send an unset field as null. */
   boolean hasField(String name) {
-    return object.hasNonNull(name) && !(object.get(name).isArray() && object.get(name).isEmpty());
+    return object.hasNonNull(name);
+  }
+
+  /** Generated clients may also send an unset array as an empty one. */
+  boolean hasArrayField(String name) {
+    return hasField(name) && !(object.get(name).isArray() && object.get(name).isEmpty());
   }
 
   String getText(String name) {

@@ -11,6 +11,7 @@ import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
@@ -23,6 +24,7 @@ import com.rubicell.testkit.SimulatedEnvironment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +57,29 @@ class FullDiskTest {
     fixture.runForMillis(500);
 
     assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void repeatedBatchDoesNotStartAnInstructionWhoseCancellationPassedIt() {
+    fillDisks();
+    InstructionRequest export = fixture.createRequest("export", 10_000, "north");
+    var first = fixture.startSubmission(export, Optional.empty());
+    var cancellation = new CompletableFuture<DispatchReply.Outcome>();
+    fixture.client.submitInstruction(
+        new DispatchRequest.Submit(
+            "operator:test",
+            new CancellationRequest("stop", export.issuedAtMillis(), "export"),
+            Optional.of("export"),
+            100,
+            List.of("export")),
+        cancellation::complete);
+    assertRefused(RefusalReason.OVERLOADED, fixture.awaitResult(first));
+    assertRefused(RefusalReason.UNKNOWN_INSTRUCTION, fixture.awaitResult(cancellation));
+
+    fixture.getReplicas().forEach(replica -> replica.disk().setFreeBytes(1L << 40));
+    fixture.runForMillis(1_500);
+
+    assertRefused(RefusalReason.OUT_OF_ORDER, fixture.submitRequest(export));
   }
 
   @Test
@@ -109,6 +134,10 @@ class FullDiskTest {
       assertEquals(expectedSpareWatts, fixture.sumPowerWatts("west-1"));
       fixture.runForMillis(1_000);
     }
+  }
+
+  private static void assertRefused(RefusalReason expectedReason, DispatchReply.Outcome outcome) {
+    assertEquals(expectedReason, assertInstanceOf(DispatchReply.Refused.class, outcome).reason());
   }
 
   private void fillDisks() {

@@ -206,6 +206,13 @@ final class CommandProcessor {
       reject(item, String.valueOf(e.getMessage()));
       return;
     }
+    Optional<RulesetWithdrawal> withdrawal = rulesets.findUpgradeWithdrawal(change);
+    if (withdrawal.isPresent()) {
+      pauseUntilApplied(
+          market.appendEntry(withdrawal.get(), timeMillis),
+          () -> changeRulesets(item, proposal, restatedCount, log.getTimeMillis()));
+      return;
+    }
     RatingRestatement restatement =
         rulesets.findNextRestatement(change, restatedCount).orElse(null);
     if (restatement == null) {

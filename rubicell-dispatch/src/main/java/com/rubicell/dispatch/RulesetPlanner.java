@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -108,6 +109,25 @@ final class RulesetPlanner {
             ruleset.toleranceBp(),
             ruleset.nonDeliveryPrice(),
             ruleset.attributionGraceS()));
+  }
+
+  /** Returns the withdrawal of a pending upgrade that would end the ruleset of {@code change}. */
+  Optional<RulesetWithdrawal> findUpgradeWithdrawal(DispatchEntry change) {
+    if (!(change instanceof RulesetEntry ruleset)) {
+      return Optional.empty();
+    }
+    Map<Long, String> callerByPeriod = new TreeMap<>();
+    state
+        .getMarket()
+        .getRulesets()
+        .forEach(entry -> callerByPeriod.put(entry.effectivePeriod(), entry.caller()));
+    return callerByPeriod.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey() > ruleset.effectivePeriod()
+                    && entry.getValue().equals(UPGRADE_CALLER))
+        .findFirst()
+        .map(entry -> new RulesetWithdrawal(UPGRADE_CALLER, entry.getKey()));
   }
 
   private static boolean isThirdVersion(RulesetEntry entry) {
@@ -212,6 +232,13 @@ final class RulesetPlanner {
 
   /** If {@code change} alters what accepted instructions fix, returns the last period of those. */
   private OptionalLong findLastFixedPeriod(DispatchEntry change, long timeMillis) {
+    OptionalLong upgradedPeriod =
+        findUpgradeWithdrawal(change)
+            .map(withdrawal -> findLastFixedPeriod(withdrawal, timeMillis))
+            .orElse(OptionalLong.empty());
+    if (upgradedPeriod.isPresent()) {
+      return upgradedPeriod;
+    }
     RulesetTimeline before = state.getMarket().getTimeline();
     RulesetTimeline after = previewChange(change);
     long lastBilledPeriod =

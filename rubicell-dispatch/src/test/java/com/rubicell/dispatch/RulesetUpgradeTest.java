@@ -65,6 +65,38 @@ class RulesetUpgradeTest {
     assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.PayAsInstructed(3, 5, 300, 77, 9));
   }
 
+  @Test
+  void yieldsToAnEarlierRulesetThatIsPublishedAfterIt() {
+    bookings.bookNorth("booking", 4 * PERIOD_SECONDS, 4 * PERIOD_SECONDS + 5, 1_000);
+    upgradeReplicas();
+    bookings.cancelInstruction("booking");
+
+    publishRuleset(DispatchRequest.Append.NEXT_PERIOD, CUSTOM_RULESET);
+
+    assertLastRuleset(FIRST_PERIOD + 1, CUSTOM_RULESET);
+    bookings.runUntil(PERIOD_SECONDS + 1);
+    assertEquals(3, listRulesets().size());
+    assertLastRuleset(FIRST_PERIOD + 2, new Ruleset.PayAsInstructed(3, 5, 300, 77, 9));
+  }
+
+  @Test
+  void staysForTheInstructionsThatWereAcceptedUnderIt() {
+    bookings.bookNorth("earlier", 4 * PERIOD_SECONDS, 4 * PERIOD_SECONDS + 5, 1_000);
+    upgradeReplicas();
+    bookings.cancelInstruction("earlier");
+    bookings.bookNorth("later", 6 * PERIOD_SECONDS, 6 * PERIOD_SECONDS + 5, 1_000);
+
+    assertInstanceOf(
+        DispatchReply.Rejected.class,
+        cluster.appendEntry(
+            new RulesetEntry(
+                "administrator:test", FIRST_PERIOD + 1, CUSTOM_RULESET.toCanonicalJson())));
+    publishRuleset(DispatchRequest.Append.NEXT_PERIOD, CUSTOM_RULESET);
+
+    assertEquals(3, listRulesets().size());
+    assertLastRuleset(FIRST_PERIOD + 7, CUSTOM_RULESET);
+  }
+
   private void upgradeReplicas() {
     cluster.firstAlgorithmVersion = Ruleset.LATEST_ALGORITHM_VERSION;
     cluster.getReplicas().forEach(cluster::restartReplica);

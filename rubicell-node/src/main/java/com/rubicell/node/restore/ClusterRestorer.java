@@ -114,7 +114,9 @@ public final class ClusterRestorer {
 
   /** The index of a lost entry is reused, which invalidates the positions of the event feed. */
   private ClusterConfiguration createConfiguration(RestoreReport.Journal dispatch) {
-    return dispatch.complete() && dispatch.gaps().isEmpty()
+    // A directory that missed a restore does not know whether that one lost entries.
+    boolean isDirectoryCurrent = previousEpoch == oldCluster.configuration().getSettings().epoch();
+    return dispatch.complete() && dispatch.gaps().isEmpty() && isDirectoryCurrent
         ? cluster.configuration()
         : cluster
             .configuration()

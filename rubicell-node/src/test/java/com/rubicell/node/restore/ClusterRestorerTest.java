@@ -28,6 +28,7 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +84,27 @@ class ClusterRestorerTest extends RestoreFixture {
     assertEquals(
         (isComplete ? shardLog : dispatchLog).getLast().header().timeMillis(), cease.startMillis());
     assertLogStartsWith(shardLog, "metering-0-2");
+  }
+
+  @Test
+  void endsTheFeedPositionsIfTheDirectoryMissedARestore() throws IOException {
+    settings =
+        cluster
+            .configuration()
+            .edit(document -> document.withObjectProperty("cluster").put("epoch", 2))
+            .getSettings();
+    writeReplica("metering-0-0", shardLog, 0);
+    for (int i = 0; i < 5; i++) {
+      writeReplica("dispatch-" + i, dispatchLog, 2);
+    }
+
+    RestoreReport report =
+        new ClusterRestorer(
+                cluster, 3, new DirectoryArchive(directory.resolve("archive")), List.of(), false)
+            .restoreCluster();
+
+    assertTrue(report.journals().getFirst().complete());
+    assertEquals(3, ClusterDirectory.open(cluster.root()).configuration().getFeedEpoch());
   }
 
   @Test

@@ -247,6 +247,20 @@ class ControlLoopTest {
     assertTrue(Math.abs(setpointWatts - 12_500) <= 500, "setpointWatts=" + setpointWatts);
   }
 
+  @Test
+  void trimsALevelWhoseInstructionsAreCloserThanAResplit() {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.response = watts -> watts * 4 / 5);
+    for (int index = 0; index <= 600; index++) {
+      instructPower(9_400 + index);
+      fixture.runForMillis(150);
+    }
+    long setpointWatts = fixture.sumPowerWatts("north");
+    KnownIssue.expectFailure(
+        "instructions that are under 250 ms apart get no trim",
+        () -> assertEquals(12_500, (double) setpointWatts, 500));
+  }
+
   /**
    * An instruction has no trim until its re-split, which is about a quarter of the time. Ramps of
    * 500 W a second give 1% too much without any trim.
@@ -258,7 +272,7 @@ class ControlLoopTest {
     "100, 30, 1000, 1000",
     "95, 1, 10000, 987",
     "95, 3, 1000, 987",
-    "80, 2, 2000, 945"
+    "80, 2, 2000, 941"
   })
   void holdsMeanOfRandomLevelsAtTheStressRate(
       int percent, int maxDelaySeconds, int rampWattsPerSecond, int expectedThousandths) {
@@ -282,7 +296,7 @@ class ControlLoopTest {
         }
       }
     }
-    assertEquals(expectedThousandths, 1000.0 * outputSum / levelSum, 10);
+    assertEquals(expectedThousandths, 1000.0 * outputSum / levelSum, 3);
   }
 
   @ParameterizedTest

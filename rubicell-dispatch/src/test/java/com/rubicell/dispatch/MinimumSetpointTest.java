@@ -60,7 +60,7 @@ class MinimumSetpointTest {
   }
 
   /**
-   * The profile takes 90% of the 28 Wh that each battery can export, and the peak needs all ten.
+   * The profile takes 96% of the 26 Wh that each battery can export, and the peak needs all ten.
    */
   @Test
   void lowStepFitsTheEnergyOfEachBattery() {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,18 +19,8 @@ class UsableEnergyTest {
   @ParameterizedTest
   @CsvSource({"25, 1", "20, 1", "135, -1", "139, -1"})
   void deliversAllTheEnergyThatItAccepts(int chargeWattHours, int sign) {
-    var rating = new BatteryRating(1_000, 1_000, 160, "");
-    cluster.importRows(List.of(new FleetImportPart.Row("west-0", "west", rating)), false);
-    var inverter = new TestInverter();
-    inverter.chargeWattHours = chargeWattHours;
-    cluster.connectInverter("west-0", inverter);
-    fixture.runUntil(40);
-    var refused =
-        assertInstanceOf(
-            DispatchReply.Refused.class,
-            cluster.submitRequest(fixture.createBooking("all", 40, 108, sign * 2_000L, "west")));
-    long watts = refused.availableWatts();
-    cluster.requireAccepted(fixture.createBooking("available", 40, 108, watts, "west"));
+    TestInverter inverter = connectInverter(chargeWattHours);
+    long watts = bookAvailableWatts(40, 108, sign);
     long storedJoules = chargeWattHours * 3600L;
     for (int second = 41; second < 108; second++) {
       fixture.runUntil(second);
@@ -38,5 +29,46 @@ class UsableEnergyTest {
       inverter.chargeWattHours = (int) (storedJoules / 3600);
     }
     assertEquals(sign * 10L * 3600 / 68, watts);
+  }
+
+  /** The battery is empty or full, and an earlier booking moves 19 Wh in the other direction. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "160, -1"})
+  void deliversAllTheEnergyThatAnEarlierBookingProvides(int chargeWattHours, int sign) {
+    TestInverter inverter = connectInverter(chargeWattHours);
+    cluster.requireAccepted(fixture.createBooking("earlier", 42, 110, sign * -1_000L, "west"));
+    long watts = bookAvailableWatts(112, 180, sign);
+    long storedJoules = chargeWattHours * 3600L;
+    for (int second = 41; second < 180; second++) {
+      fixture.runUntil(second);
+      storedJoules -= cluster.sumPowerWatts("west");
+      inverter.chargeWattHours = (int) (storedJoules / 3600);
+    }
+
+    KnownIssue.expectFailure(
+        "a booking counts the energy that moves a battery out of its last charge level",
+        () -> assertEquals(watts, cluster.sumPowerWatts("west")));
+  }
+
+  private TestInverter connectInverter(int chargeWattHours) {
+    var rating = new BatteryRating(1_000, 1_000, 160, "");
+    cluster.importRows(List.of(new FleetImportPart.Row("west-0", "west", rating)), false);
+    var inverter = new TestInverter();
+    inverter.chargeWattHours = chargeWattHours;
+    cluster.connectInverter("west-0", inverter);
+    fixture.runUntil(40);
+    return inverter;
+  }
+
+  private long bookAvailableWatts(int startSecond, int endSecond, int sign) {
+    long watts =
+        assertInstanceOf(
+                DispatchReply.Refused.class,
+                cluster.submitRequest(
+                    fixture.createBooking("all", startSecond, endSecond, sign * 2_000L, "west")))
+            .availableWatts();
+    cluster.requireAccepted(
+        fixture.createBooking("available", startSecond, endSecond, watts, "west"));
+    return watts;
   }
 }

@@ -187,6 +187,19 @@ class HubResendTest {
   }
 
   @Test
+  void takesReadingsFromBeforeTheRestartOfAHubWhoseFirstConnectionFailed() {
+    runConnection("b2", "b3");
+    connectHub().closeStream();
+    JsonClient hub = reconnectHub("b3", "b2");
+
+    hub.runSeconds(8);
+
+    KnownIssue.expectFailure(
+        "readings from before a hub's restart are withheld if its first connection fails",
+        () -> assertEquals(List.of(0), hub.takeReasonCodes()));
+  }
+
+  @Test
   void detectsARenumberingByARestartedHubWhoseReadingsWereAllLost() {
     runConnection("b2", "b3");
     fixture.simulation.runFor(Duration.ofSeconds(5));
@@ -321,6 +334,15 @@ class HubResendTest {
   }
 
   @Test
+  void detectsARenumberingAfterEveryGatewayHasRestartedBeforeStoringItsSlots() {
+    runConnectionAndRestartEveryGateway(Duration.ZERO);
+
+    KnownIssue.expectFailure(
+        "a hub's renumbering goes undetected if every gateway restarts before storing its slots",
+        () -> assertResendIsWithheld("b3", "b2"));
+  }
+
+  @Test
   void detectsARenumberingAfterEveryGatewayHasRestarted() {
     runConnectionAndRestartEveryGateway();
 
@@ -420,7 +442,11 @@ class HubResendTest {
     assertEquals(
         writesReasonCode ? List.of(1) : List.of(1, 24), hub.answerProbes(writesReasonCode));
     assertEquals(List.of(), hub.takeReasonCodes());
-    assertEquals(List.of(0), reportFirstSlot(hub, -1));
+    // This exceeds the 30 s after which a blocked hub is disconnected.
+    for (int count = 0; count < 14; count++) {
+      assertEquals(List.of(0), reportFirstSlot(hub, -1));
+    }
+    assertTrue(hub.isOpen());
   }
 
   @Test
@@ -659,10 +685,14 @@ class HubResendTest {
   }
 
   private void runConnectionAndRestartEveryGateway() {
+    runConnectionAndRestartEveryGateway(Duration.ofSeconds(2));
+  }
+
+  private void runConnectionAndRestartEveryGateway(Duration restartDelay) {
     fixture.pauseNodes(List.of(GatewayFixture.GATEWAY));
     gateway = fixture.startSecondGateway();
     runConnection("b2", "b3");
-    fixture.simulation.runFor(Duration.ofSeconds(6));
+    fixture.simulation.runFor(restartDelay);
     gateway = fixture.startSecondGateway();
   }
 

@@ -235,6 +235,22 @@ class MeteringTest {
   }
 
   @Test
+  void appendsShortLeadsBeyondTheirReserveToABatchAtOnce() {
+    fillEarlyReadingSet();
+    List<Reading> shortLeads = new ArrayList<>();
+    for (int battery = 0; battery < EarlyReadingSet.RESERVED_READING_COUNT / 256; battery++) {
+      shortLeads.addAll(createReadings(2 * battery, START_SECOND + 40, 256));
+    }
+    fixture.commitReadings(shortLeads.subList(0, shortLeads.size() / 2));
+    fixture.commitReadings(shortLeads.subList(shortLeads.size() / 2, shortLeads.size()));
+    List<Reading> excess = createReadings(0, START_SECOND + 39, 1);
+
+    fixture.commitReadings(excess);
+
+    assertEquals(excess, fixture.readJournal(0));
+  }
+
+  @Test
   void releasesEarlyReadingsBeforeTheirCutOnlyIfManyWait() {
     List<Reading> early = createReadings(32, START_SECOND + 10, 1);
     fixture.lastDueSecond = START_SECOND;

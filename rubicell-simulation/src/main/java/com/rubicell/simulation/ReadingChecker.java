@@ -57,7 +57,10 @@ final class ReadingChecker {
     validReadings.add(reading);
   }
 
-  /** Records a second value of an acknowledged reading. It may replace only an early one. */
+  /**
+   * Records a second value of an acknowledged reading. Only a batch may hold it, in place of an
+   * early one.
+   */
   void recordAlteredCopy(Reading copy) {
     var key = new ReadingKey(copy.batteryId(), copy.second());
     if (earlyHeaderByKey.containsKey(key) && !batchIndexByKey.containsKey(key)) {
@@ -110,7 +113,12 @@ final class ReadingChecker {
       Check.P3_READING.require(
           batchIndexByKey.put(key, entry.header().index()) == null,
           () -> reading + " is committed twice");
-      checkValueAndShard(reading, entry.header().journalId());
+      if (replacementReadings.contains(reading)) {
+        context.statistics().incrementCount("early readings replaced");
+      } else {
+        checkValue(reading);
+      }
+      checkShard(reading, entry.header().journalId());
     }
   }
 
@@ -119,12 +127,13 @@ final class ReadingChecker {
     for (EarlyReading early : change.added()) {
       context.statistics().incrementCount("early readings committed");
       ReadingKey key = createKey(early);
-      if (!batchIndexByKey.containsKey(key)
-          && earlyHeaderByKey.putIfAbsent(key, entry.header()) == null) {
-        checkValueAndShard(
+      if (!batchIndexByKey.containsKey(key)) {
+        earlyHeaderByKey.putIfAbsent(key, entry.header());
+        var reading =
             new Reading(
-                key.batteryId(), key.second(), early.energyJoules(), early.instructionIndex()),
-            entry.header().journalId());
+                key.batteryId(), key.second(), early.energyJoules(), early.instructionIndex());
+        checkValue(reading);
+        checkShard(reading, entry.header().journalId());
       }
     }
     for (EarlyReading early : change.removed()) {
@@ -155,10 +164,13 @@ final class ReadingChecker {
     return new ReadingKey(fleet.getBatteryId(early.batteryIndex()), early.second());
   }
 
-  private void checkValueAndShard(Reading reading, int journalId) {
+  private void checkValue(Reading reading) {
     Check.P3_READING.require(
-        validReadings.contains(reading) || replacementReadings.contains(reading),
+        validReadings.contains(reading),
         () -> reading + " is committed, but is not a valid metered value");
+  }
+
+  private void checkShard(Reading reading, int journalId) {
     Check.P3_READING.require(
         journalId == JournalIds.forShard(fleet.getShard(reading.batteryId())),
         () -> reading + " is in journal " + journalId + ", which is not its shard's");

@@ -52,9 +52,6 @@ final class QueryFairnessTest {
         ApiClient operator = cluster.getDirectory().createApiClient(AccessRole.OPERATOR)) {
       TestCluster.runCommand(cluster, "fleet", "import", fleetFile).requireSuccess();
       String target = "/v1/regions?start_at=" + Instant.now().plusSeconds(3600) + "&duration_s=";
-      // Without idle CPU, each step of a later handshake would wait for all of the viewer's
-      // requests.
-      operator.get("/v1/openapi.yaml");
       for (int i = 0; i < CONNECTION_COUNT; i++) {
         viewers.add(cluster.getDirectory().createApiClient(AccessRole.VIEWER));
         // Until it has a connection, the JDK's client opens one for each concurrent request.
@@ -65,6 +62,7 @@ final class QueryFairnessTest {
       }
       TestCluster.waitUntil("a viewer's query times out", () -> viewerStatuses.contains(503));
       viewerStatuses.clear();
+      // The operator's first request also opens its connection under the load.
       for (int i = 0; i < 20; i++) {
         assertEquals(404, operator.get("/v1/instructions/absent-" + i).status());
         assertEquals(200, operator.get("/v1/regions").status());

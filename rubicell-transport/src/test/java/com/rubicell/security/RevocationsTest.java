@@ -3,12 +3,14 @@ package com.rubicell.security;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.testkit.KnownIssue;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,14 +58,31 @@ class RevocationsTest {
     assertEquals(Optional.empty(), revocations.findRefusal(issueCertificate("battery", "home")));
   }
 
+  private static UnaryOperator<X509Certificate> createRenewer() {
+    CertificateAuthority renewalAuthority = CertificateAuthority.createForRenewal();
+    return previous ->
+        renewalAuthority.renewCertificate(
+            CertificateSummary.fromCertificate(previous),
+            CertificateAuthority.generateKeyPair().getPublic());
+  }
+
+  @Test
+  void keepsTheSeventeenthRenewalOfASiblingOfARevokedRenewal() {
+    UnaryOperator<X509Certificate> renewer = createRenewer();
+    X509Certificate original = issueCertificate("battery", "home");
+    List<X509Certificate> chain =
+        Stream.iterate(renewer.apply(original), renewer).limit(18).toList();
+    revocations.revoke(renewer.apply(original).getSerialNumber().toString(16));
+
+    assertEquals(Optional.empty(), revocations.findRefusal(chain.get(16)));
+    KnownIssue.expectFailure(
+        "revoking one renewal refuses the 17th renewal of its sibling",
+        () -> assertEquals(Optional.empty(), revocations.findRefusal(chain.get(17))));
+  }
+
   @Test
   void keepsTheRenewalsOfASiblingOfARevokedRenewal() {
-    CertificateAuthority renewalAuthority = CertificateAuthority.createForRenewal();
-    UnaryOperator<X509Certificate> renewer =
-        previous ->
-            renewalAuthority.renewCertificate(
-                CertificateSummary.fromCertificate(previous),
-                CertificateAuthority.generateKeyPair().getPublic());
+    UnaryOperator<X509Certificate> renewer = createRenewer();
     X509Certificate original = issueCertificate("battery", "home");
     X509Certificate sibling = renewer.apply(original);
     revocations.revoke(renewer.apply(original).getSerialNumber().toString(16));

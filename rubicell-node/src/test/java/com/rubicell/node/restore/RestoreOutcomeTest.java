@@ -43,7 +43,7 @@ class RestoreOutcomeTest extends RestoreFixture {
 
   @Test
   void answersUnknownForAnInstructionIssuedAfterTheLastRecoveredEntry() throws IOException {
-    restoreAndStart(/* keepsSnapshots= */ true);
+    restoreAndStart(/* acceptsGaps= */ false, /* keepsSnapshots= */ true);
 
     var replies = new ArrayList<DispatchReply>();
     Environment api = network.getEnvironment(NodeId.parse("api-0"));
@@ -81,7 +81,7 @@ class RestoreOutcomeTest extends RestoreFixture {
             new ArchiveProgress(1, 1, new long[] {2, 7}));
     reports.forEach(report -> appendEntry(dispatchLog, 1, report));
 
-    restoreAndStart(keepsSnapshots);
+    restoreAndStart(/* acceptsGaps= */ true, keepsSnapshots);
     network.runFor(Duration.ofSeconds(3));
 
     assertEquals(Set.of(0L), Set.copyOf(archivedShardIndexes));
@@ -98,14 +98,14 @@ class RestoreOutcomeTest extends RestoreFixture {
     assertEquals(7, archivedShardIndexes.getLast());
   }
 
-  private void restoreAndStart(boolean keepsSnapshots) throws IOException {
+  private void restoreAndStart(boolean acceptsGaps, boolean keepsSnapshots) throws IOException {
     List<Entry> entries = List.copyOf(dispatchLog);
     dispatchLog.clear();
     timeMillis = MemoryCluster.START_TIME_MILLIS - 120_000;
     entries.forEach(
         entry -> appendEntry(dispatchLog, 1, DispatchEntry.decode(entry).orElseThrow()));
     writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
-    createRestorer(/* acceptsGaps= */ true).restoreCluster();
+    createRestorer(acceptsGaps).restoreCluster();
     JournalIds.getReplicas(settings, JournalIds.DISPATCH)
         .forEach(node -> startReplica(node, keepsSnapshots));
     network.runFor(Duration.ofSeconds(3));

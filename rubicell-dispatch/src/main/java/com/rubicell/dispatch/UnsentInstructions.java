@@ -10,6 +10,7 @@ import com.rubicell.dispatch.request.DispatchEvent.UnsentInstruction;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.ArrayList;
@@ -177,6 +178,7 @@ public final class UnsentInstructions {
   private void decideOutcome(long instructionIndex, long timeMillis) {
     EventStatus status = events.findStatus(instructionIndex).orElse(null);
     if (status == null
+        || isJournaledByRestore(status)
         || status.spans().stream()
             .noneMatch(remainder -> InstructionProgress.isLongEnough(status, remainder.span()))) {
       progressByIndex.remove(instructionIndex);
@@ -189,6 +191,13 @@ public final class UnsentInstructions {
           .findFailure(status)
           .ifPresent(outcome -> addReport(status, outcome, progress.listMissedRegions(status)));
     }
+  }
+
+  /** Such an instruction is backdated to end the billing, so no battery can get it in time. */
+  private static boolean isJournaledByRestore(EventStatus status) {
+    return status.event() instanceof InstructionAccepted accepted
+        && accepted.caller().equals(Instruction.RESTORE_CALLER)
+        && accepted.instructionId().startsWith(Instruction.RESTORE_ID_PREFIX);
   }
 
   private void addReport(EventStatus status, Outcome outcome, int[] regionIndexes) {

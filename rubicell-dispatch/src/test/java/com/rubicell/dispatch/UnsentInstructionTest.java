@@ -10,6 +10,7 @@ import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
@@ -17,6 +18,7 @@ import com.rubicell.protocol.NodeRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,34 @@ class UnsentInstructionTest {
     fixture.runForMillis(5_000);
 
     assertEquals(List.of("booking"), listUnsentIds());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "administrator:restore, rubicell-restore-epoch-2, false",
+    "operator:test, rubicell-restore-epoch-2, true",
+    "administrator:restore, booking, true"
+  })
+  void doesNotReportAnInstructionThatARestoreJournaled(
+      String caller, String instructionId, boolean isReported) {
+    var booking =
+        new InstructionRequest(
+            instructionId,
+            request.issuedAtMillis(),
+            request.regionIds(),
+            request.price(),
+            Optional.of(request.issuedAtMillis() + 5_000),
+            request.pointOffsetsMillis(),
+            request.totalWatts());
+    var outcome = new CompletableFuture<DispatchReply.Outcome>();
+    fixture.client.submitInstruction(
+        new DispatchRequest.Submit(caller, booking, Optional.empty()), outcome::complete);
+    assertInstanceOf(DispatchReply.Accepted.class, fixture.awaitResult(outcome));
+    pauseFollowers();
+    endOutage();
+    fixture.runForMillis(5_000);
+
+    assertEquals(isReported ? List.of(instructionId) : List.of(), listUnsentIds());
   }
 
   @Test

@@ -34,6 +34,12 @@ public record Instruction(
   /** The last millisecond of the year 9999. */
   public static final long MAX_TIME_MILLIS = 253_402_300_799_999L;
 
+  /** The caller of the instructions that a restore journals. */
+  public static final String RESTORE_CALLER = "administrator:restore";
+
+  /** Starts the id of each such instruction, and is followed by the restore's epoch. */
+  public static final String RESTORE_ID_PREFIX = "rubicell-restore-epoch-";
+
   public Instruction {
     Fields.requireIdentifier("instruction_id", instructionId);
     Fields.requireRange("startMillis", startMillis, 0, MAX_TIME_MILLIS);

@@ -8,6 +8,7 @@ import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.ClusterDirectory;
@@ -35,7 +36,7 @@ import java.util.stream.Stream;
  */
 public final class ClusterRestorer {
   /** The caller of the cease that a restore journals. */
-  public static final String CALLER = "administrator:restore";
+  public static final String CALLER = Instruction.RESTORE_CALLER;
 
   private final ClusterDirectory oldCluster;
   private final ClusterDirectory cluster;
@@ -178,7 +179,7 @@ public final class ClusterRestorer {
     for (DispatchEntry entry :
         Stream.concat(
                 FleetCease.createCease(
-                    state, "rubicell-restore-epoch-" + settings.epoch(), idleMillis)
+                    state, Instruction.RESTORE_ID_PREFIX + settings.epoch(), idleMillis)
                     .stream(),
                 restrictions.entries().stream().map(dependencies::removeUnenrolledBatteries))
             .toList()) {

@@ -209,7 +209,10 @@ final class DispatchGapEditor {
   }
 
   private String formatInstructionId(EntryHeader header) {
-    return "rubicell-restore-epoch-" + dependencies.settings().epoch() + "-entry-" + header.index();
+    return Instruction.RESTORE_ID_PREFIX
+        + dependencies.settings().epoch()
+        + "-entry-"
+        + header.index();
   }
 
   /** Stops only set the batteries' power. The cut does not depend on them. */

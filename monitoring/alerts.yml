@@ -86,12 +86,12 @@ groups:
           summary: "{{ $labels.instance }} cannot send setpoints"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellReadingsNotCommitted
-        expr: rubicell_gateway_readings_pending > 0 and rate(rubicell_gateway_readings_committed_total[2m]) == 0
+        expr: rubicell_gateway_stalled_shards > 0 or (rubicell_gateway_readings_pending > 0 and rate(rubicell_gateway_readings_committed_total[2m]) == 0)
         for: 1m
         labels:
           severity: critical
         annotations:
-          summary: "{{ $labels.instance }} commits no readings"
+          summary: "{{ $labels.instance }} commits no readings to at least one shard"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellClockWrong
         expr: abs(rubicell_journal_clock_offset_seconds) > 1 or delta(rubicell_journal_clock_steps[15m]) > 0

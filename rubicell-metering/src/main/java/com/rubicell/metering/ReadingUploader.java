@@ -142,6 +142,7 @@ public final class ReadingUploader {
     }
     return new UploadStatistics(
         pendingCount,
+        (int) shards.stream().filter(ReadingUploader::hasStalledQueue).count(),
         committedCount,
         duplicateCount,
         refusedCount,
@@ -150,9 +151,13 @@ public final class ReadingUploader {
 
   /** Each shard has an equal part of the credit. A stalled one neither offers nor uses any. */
   private int computeBacklogRoom(ShardQueues shard) {
-    return isStalled(shard.live()) || isStalled(shard.backlog())
+    return hasStalledQueue(shard)
         ? 0
         : BACKLOG_CREDIT_READINGS / shards.size() - shard.backlog().getReadingCount();
+  }
+
+  private static boolean hasStalledQueue(ShardQueues shard) {
+    return isStalled(shard.live()) || isStalled(shard.backlog());
   }
 
   private static boolean isStalled(UploadQueue queue) {

@@ -139,6 +139,22 @@ class MeteringTest {
   }
 
   @Test
+  void countsAStalledShardWhileAnotherCommits() {
+    MessageFilter noShard1 =
+        (source, destination, _) -> source.role() != NodeRole.GATEWAY || destination.shard() != 1;
+    network.addFilter(noShard1);
+    long token = fixture.submitReadings(false, List.of(new Reading(1, START_SECOND, 1)));
+    fixture.simulation.runUntil(
+        () -> fixture.uploader.getStatistics().stalledShardCount() > 0, TIMEOUT);
+    fixture.commitReadings(List.of(new Reading(0, START_SECOND, 1)));
+    assertEquals(1, fixture.uploader.getStatistics().stalledShardCount());
+
+    network.removeFilter(noShard1);
+    fixture.waitForCommit(token);
+    assertEquals(0, fixture.uploader.getStatistics().stalledShardCount());
+  }
+
+  @Test
   void stalledBacklogUsesCreditAndDelaysNoLiveReading() {
     MessageFilter noBacklog =
         (source, _, message) -> source.role() != NodeRole.GATEWAY || message.getLane() != Lane.BULK;

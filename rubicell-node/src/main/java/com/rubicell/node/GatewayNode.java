@@ -121,6 +121,7 @@ final class GatewayNode {
     registerGauge("connections", listener::getConnectionCount);
     registerGauge("has_grant", () -> hasGrant ? 1 : 0);
     registerGauge("readings_pending", () -> uploadStatistics.pendingCount());
+    registerGauge("stalled_shards", () -> uploadStatistics.stalledShardCount());
     registerCounter("readings_committed", () -> uploadStatistics.committedCount());
     registerCounter("readings_duplicate", () -> uploadStatistics.duplicateCount());
     registerCounter("readings_skewed", () -> skewedReadingCount);

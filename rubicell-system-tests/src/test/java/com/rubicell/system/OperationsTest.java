@@ -269,6 +269,30 @@ class OperationsTest {
   }
 
   @Test
+  void alertsForAStalledShardWhileAnotherCommits() throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("promtool"), "promtool is not installed");
+    Path testFile =
+        Files.writeString(
+            directory.resolve("shard-alert-test.yml"),
+            """
+            rule_files: ["%s"]
+            tests:
+              - input_series:
+                  - {series: 'rubicell_gateway_readings_pending{instance="cut"}', values: 9x5}
+                  - {series: 'rubicell_gateway_readings_committed_total{instance="cut"}', values: 0+60x5}
+                  - {series: 'rubicell_gateway_stalled_shards{instance="cut"}', values: 1x5}
+                  - {series: 'rubicell_gateway_stalled_shards{instance="healthy"}', values: 0x5}
+                promql_expr_test:
+                  - expr: count by (instance) (ALERTS{alertname="RubicellReadingsNotCommitted",alertstate="firing"})
+                    eval_time: 4m
+                    exp_samples: [{labels: '{instance="cut"}', value: 1}]
+            """
+                .formatted(ROOT.resolve("monitoring/alerts.yml")));
+    CommandResult.runProcess(new ProcessBuilder("promtool", "test", "rules", testFile.toString()))
+        .requireSuccess();
+  }
+
+  @Test
   void writesHostDirectoriesFromTheExampleTopology() throws Exception {
     Path root = directory.resolve("production");
     Object[] arguments = {

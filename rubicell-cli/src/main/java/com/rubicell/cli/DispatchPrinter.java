@@ -22,6 +22,10 @@ final class DispatchPrinter {
     if (outcome.path("unsent").asBoolean()) {
       System.out.println("  NOT sent: it ended without reaching any battery");
     }
+    printSkippedRegions(outcome);
+  }
+
+  private static void printSkippedRegions(JsonNode outcome) {
     if (outcome.has("skipped_regions")) {
       System.out.println(
           "  NOT ceased, because an instruction issued later came first: "
@@ -43,7 +47,10 @@ final class DispatchPrinter {
 
   static void printEvent(JsonNode event) {
     switch (event.path("event").asText()) {
-      case "outcome" -> printSummary(event);
+      case "outcome" -> {
+        printSummary(event);
+        printSkippedRegions(event);
+      }
       case "displaced" -> System.out.println("  " + describeDisplacement(event));
       case "at_risk" -> System.out.println("  " + describeDeficit(event));
       case "unsent" -> printInstructions(event, " ended without reaching any battery");

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,7 +80,11 @@ public final class EnergyCommand implements Callable<Integer> {
     var sums = new HashMap<Key, long[]>();
     try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
       var client = new StatementClient(apiClient);
-      List<ListedStatement> statements = selection.selectStatements(client);
+      var pendingPeriods = new TreeSet<Long>();
+      List<ListedStatement> statements =
+          selection.selectStatements(
+              client, (from, to) -> client.listStatementsUpToSeal(from, to, pendingPeriods));
+      StatementClient.requireNoPendingPeriod(pendingPeriods);
       if (statements.isEmpty()) {
         throw new IOException("no statement is published for the selected periods");
       }

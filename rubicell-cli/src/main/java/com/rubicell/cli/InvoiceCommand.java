@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.rubicell.attestation.Checkpoint;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.statement.ListedStatement;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,13 +67,17 @@ public final class InvoiceCommand implements Callable<Integer> {
     if (printsCsv && printsJson) {
       throw new IllegalArgumentException("--csv cannot be combined with --json");
     }
-    long checkpointSeal =
-        checkpointFile == null ? 0 : ExportCommand.readCheckpoint(checkpointFile).sealNumber();
+    Optional<Checkpoint> checkpoint =
+        Optional.ofNullable(checkpointFile).map(ExportCommand::readCheckpoint);
+    long checkpointSeal = checkpoint.map(Checkpoint::sealNumber).orElse(0L);
     var periods = new ArrayList<Invoice.Period>();
     try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
       var client = new StatementClient(apiClient);
       var previousByPeriod = new HashMap<Long, StatementSummary>();
       List<StatementSummary> statements = client.listCompleteStatements(from, to);
+      if (checkpoint.isPresent()) {
+        requirePublishedCheckpoint(client, statements, checkpoint.get());
+      }
       statements.stream()
           .max(Comparator.comparingLong(StatementSummary::seal))
           .ifPresent(
@@ -102,6 +108,30 @@ public final class InvoiceCommand implements Callable<Integer> {
         printsCsv ? InvoiceFormat.CSV : printsJson ? InvoiceFormat.JSON : InvoiceFormat.TABLE;
     format.printInvoice(Invoice.sumPeriods(periods), spec.commandLine().getOut());
     return 0;
+  }
+
+  /** A seal's number alone could be another cluster's, or one that a restore issued again. */
+  private void requirePublishedCheckpoint(
+      StatementClient client, List<StatementSummary> statements, Checkpoint checkpoint)
+      throws IOException {
+    Predicate<StatementSummary> isOfSeal = statement -> statement.seal() == checkpoint.sealNumber();
+    Optional<StatementSummary> statement =
+        (statements.stream().anyMatch(isOfSeal) ? statements : client.listStatements())
+            .stream().filter(isOfSeal).findFirst();
+    Optional<Checkpoint> published =
+        statement.isPresent()
+            ? client.findCheckpoint(statement.get().period(), statement.get().revision())
+            : Optional.empty();
+    if (!published.equals(Optional.of(checkpoint))) {
+      throw new IllegalArgumentException(
+          "--checkpoint "
+              + checkpointFile
+              + " holds "
+              + checkpoint
+              + ", but the cluster publishes "
+              + published.map(Checkpoint::toString).orElse("no statement of that seal")
+              + ". It is another cluster's, or a restore has replaced that seal; omit it, and compare net_pence with the earlier invoice");
+    }
   }
 
   private static Invoice.Period fetchPeriod(

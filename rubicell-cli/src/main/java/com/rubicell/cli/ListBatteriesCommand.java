@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvWriter;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -62,6 +63,7 @@ final class ListBatteriesCommand implements Callable<Integer> {
         throw new IllegalArgumentException("--where names " + column + " more than once");
       }
     }
+    valueByColumn.replaceAll(ListBatteriesCommand::normalizeValue);
     var text = new StringBuilder();
     var writer = new CsvWriter(text, COLUMNS);
     try (ApiClient client = connection.createApiClient(AccessRole.VIEWER)) {
@@ -82,6 +84,38 @@ final class ListBatteriesCommand implements Callable<Integer> {
     }
     spec.commandLine().getOut().append(text).flush();
     return 0;
+  }
+
+  /** Returns {@code value} as the API spells it, and rejects one that no battery can have. */
+  private static String normalizeValue(String column, String value) {
+    return switch (column) {
+      case "availability" -> parseChoice(column, value, RegionAvailability.LABELS);
+      case "excluded", "retired" -> parseChoice(column, value, List.of("true", "false"));
+      case "max_charge_w", "max_discharge_w", "capacity_wh", "reserve_wh", "shard" -> {
+        if (!value.matches("\\d{1,18}")) {
+          throw new IllegalArgumentException(
+              "--where " + column + " must be a whole number, but was '" + value + "'");
+        }
+        yield Long.toString(Long.parseLong(value));
+      }
+      default -> value;
+    };
+  }
+
+  private static String parseChoice(String column, String value, List<String> choices) {
+    return choices.stream()
+        .filter(value::equalsIgnoreCase)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--where "
+                        + column
+                        + " must be one of "
+                        + choices
+                        + ", but was '"
+                        + value
+                        + "'"));
   }
 
   /** An import compares {@code region_id} with the region of the next period. */

@@ -3,13 +3,24 @@ package com.rubicell.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.SignedCheckpoint;
+import com.rubicell.attestation.SigningKey;
+import com.rubicell.attestation.TrustedKey;
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.NodeId;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,5 +64,72 @@ class InvoiceCommandTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "test, 5, 1, 7, 0",
+    "test, 5, 1, 8, 0",
+    "other, 5, 1, 7, 2",
+    "test, 4, 1, 7, 2",
+    "test, 5, 2, 7, 2"
+  })
+  void acceptsOnlyACheckpointThatTheClusterPublishes(
+      String clusterId,
+      long treeSize,
+      long sealNumber,
+      long periodOfSeal,
+      int expectedStatus,
+      @TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("checkpoint.txt"), formatCheckpoint(clusterId, treeSize, sealNumber));
+    String listing = LISTING.replace("%s", "");
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String uri = exchange.getRequestURI().toString();
+            String text = "[]";
+            if (uri.equals("/v1/statements/" + periodOfSeal + "/0/bundle/checkpoint.txt")) {
+              text = formatCheckpoint("test", 5, 1);
+            } else if (uri.startsWith("/v1/statements?from=7")) {
+              text = periodOfSeal == 7 ? listing : listing.replace("\"seal\": 1", "\"seal\": 0");
+            } else if (uri.startsWith("/v1/statements?")) {
+              text = listing.replace("\"period\": 7", "\"period\": " + periodOfSeal);
+            }
+            exchange.sendResponseHeaders(200, text.getBytes(UTF_8).length);
+            exchange.getResponseBody().write(text.getBytes(UTF_8));
+          }
+        });
+    server.start();
+    try {
+      var output = new StringWriter();
+      String[] arguments = {
+        "invoice",
+        "--api=http://localhost:" + server.getAddress().getPort(),
+        "--from=7",
+        "--to=7",
+        "--checkpoint=" + file
+      };
+      assertEquals(
+          expectedStatus,
+          Main.createCommandLine(arguments).setOut(new PrintWriter(output)).execute(arguments));
+      assertEquals(expectedStatus != 0, output.toString().isEmpty());
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static String formatCheckpoint(String clusterId, long treeSize, long sealNumber) {
+    var checkpoint = new Checkpoint(clusterId, treeSize, Digest.ZERO, sealNumber);
+    SigningKey key = SigningKey.generate(new SecureRandom());
+    var signature =
+        SignedCheckpoint.NoteSignature.create(
+            TrustedKey.createUnbounded(NodeId.parse("settler-0"), key.getVerificationKey()),
+            key.signMessage(checkpoint.encodeSignedMessage()));
+    return new SignedCheckpoint(checkpoint, List.of(signature)).format();
   }
 }

@@ -39,6 +39,9 @@ class UsageErrorTest {
       dispatch regions --api=, | --api must name
       dispatch regions --api=http://127.0.0.1:70005 | port of at most 65535
       fleet list --where=region_id=a --where=region_id=b | region_id more than once
+      fleet list --where=availability=ofline | availability must be one of [offline,
+      fleet list --where=excluded=yes | excluded must be one of [true, false], but was 'yes'
+      fleet list --where=capacity_wh=13.5k | capacity_wh must be a whole number
       verify pom.xml --trust=pom.xml | unpack a zip file
       statment | Did you mean: rubicell statement
       fleet | exclude

@@ -277,15 +277,6 @@ public final class FleetRoutes {
   }
 
   private static ObjectNode formatBattery(DispatchReply.BatteryStatus battery) {
-    String availability =
-        switch (battery.availability()) {
-          case RegionAvailability.OFFLINE -> "offline";
-          case RegionAvailability.CLOCK_SKEW -> "clock_skew";
-          case RegionAvailability.IDENTITY_CONFLICT -> "identity_conflict";
-          case RegionAvailability.SLOW_LINK -> "slow_link";
-          case RegionAvailability.NOT_DELIVERING -> "not_delivering";
-          default -> "available";
-        };
     BatteryRating rating = battery.rating();
     return JsonNodeFactory.instance
         .objectNode()
@@ -299,7 +290,7 @@ public final class FleetRoutes {
         .put("reserve_wh", battery.reserveWattHours())
         .put("hub_id", rating.hubId())
         .put("enrolled_from", OutcomeFormatter.formatTime(1000 * battery.enrolledFromSecond()))
-        .put("availability", availability)
+        .put("availability", RegionAvailability.getLabel(battery.availability()))
         .put("excluded", battery.excluded())
         .put(
             "excluded_until",

@@ -219,10 +219,18 @@ public final class StatementClient {
   }
 
   private boolean isClosedBeforeEntry(long period, long entryIndex) throws IOException {
-    return findBody("/v1/statements/" + period + "/0/bundle/" + SignedCheckpoint.FILE_NAME)
-        .map(bytes -> SignedCheckpoint.parse(new String(bytes, StandardCharsets.UTF_8)))
-        .filter(signed -> signed.checkpoint().treeSize() < entryIndex)
+    return findCheckpoint(period, 0)
+        .filter(checkpoint -> checkpoint.treeSize() < entryIndex)
         .isPresent();
+  }
+
+  /** Returns the checkpoint of a revision's seal, without checking its signatures. */
+  public Optional<Checkpoint> findCheckpoint(long period, int revision) throws IOException {
+    return findBody(
+            "/v1/statements/" + period + "/" + revision + "/bundle/" + SignedCheckpoint.FILE_NAME)
+        .map(
+            bytes ->
+                SignedCheckpoint.parse(new String(bytes, StandardCharsets.UTF_8)).checkpoint());
   }
 
   private byte[] getBody(String path) throws IOException {

@@ -1,5 +1,6 @@
 package com.rubicell.model.dispatch;
 
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 
@@ -29,8 +30,17 @@ public record RegionAvailability(int regionIndex, int[] offsets, byte[] states) 
   /** A higher link class is a shorter or steadier link. */
   public static final int LINK_CLASS_COUNT = 16;
 
+  /** The names of the states from {@link #OFFLINE} on, followed by that of every other state. */
+  public static final List<String> LABELS =
+      List.of(
+          "offline", "slow_link", "not_delivering", "clock_skew", "identity_conflict", "available");
+
   public RegionAvailability {
     Fields.requireEqual("states.length", states.length, offsets.length);
+  }
+
+  public static String getLabel(int state) {
+    return state >= OFFLINE && state <= IDENTITY_CONFLICT ? LABELS.get(state) : LABELS.getLast();
   }
 
   public static RegionAvailability createFromMap(

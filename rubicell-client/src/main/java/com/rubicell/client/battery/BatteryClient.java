@@ -1,6 +1,7 @@
 package com.rubicell.client.battery;
 
 import com.rubicell.model.battery.ProtocolLimits;
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.security.AccessRole;
 import com.rubicell.transport.TimerWheel;
 import io.netty.channel.EventLoop;
@@ -192,10 +193,11 @@ public final class BatteryClient {
    * Queues a reading for the next report.
    *
    * @return false if the slot's backlog is full, so that the caller must keep the reading
-   * @throws IllegalArgumentException if the protocol cannot carry {@code second} or {@code
-   *     instructionIndex}
+   * @throws IllegalArgumentException if {@code slot} has no device, or the protocol cannot carry
+   *     {@code second} or {@code instructionIndex}
    */
   public boolean addReading(int slot, long second, int energyJoules, long instructionIndex) {
+    Fields.requireRange("slot", slot, 0, devices.size() - 1);
     boolean hasRoom = store.countBacklog(slot) < MAX_BACKLOG_READING_COUNT;
     if (hasRoom) {
       store.addLiveReading(slot, second, energyJoules, instructionIndex);
@@ -207,8 +209,17 @@ public final class BatteryClient {
    * Takes the stored readings of one slot out of {@code readings}. They are sent under credit.
    *
    * @return false, having taken none, if they do not fit the slot's backlog
+   * @throws IllegalArgumentException if {@code slot} has no device, or a reading has another slot
    */
   public boolean addBacklog(int slot, ReadingQueue readings) {
+    Fields.requireRange("slot", slot, 0, devices.size() - 1);
+    for (int row = 0; row < readings.getReadingCount(); row++) {
+      if (readings.getSlot(row) != slot) {
+        throw new IllegalArgumentException(
+            "row %d of readings must have slot %d, but had %d"
+                .formatted(row, slot, readings.getSlot(row)));
+      }
+    }
     boolean hasRoom =
         readings.getReadingCount() <= MAX_BACKLOG_READING_COUNT - store.countBacklog(slot);
     if (hasRoom) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.battery.ConfirmationResult;
@@ -672,6 +673,32 @@ class BatteryClientTest {
     sendAcknowledgement(2, 0);
     sendAcknowledgement(3, 0);
     assertEquals(List.of("acknowledged 12", "acknowledged 13"), events);
+  }
+
+  @Test
+  void refusesABacklogWithAReadingOfAnotherSlot() {
+    BatteryClient hub = connectHub();
+    var backlog = new ReadingQueue();
+    backlog.addReading(0, 10, 100, 0);
+    backlog.addReading(1, 11, 100, 0);
+
+    var error = assertThrows(IllegalArgumentException.class, () -> hub.addBacklog(0, backlog));
+
+    assertEquals("row 1 of readings must have slot 0, but had 1", error.getMessage());
+    assertEquals(2, backlog.getReadingCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void keepsReportingAfterAReadingOfAnUnknownSlot(int slot) {
+    collector = () -> client.addReading(slot, 11, 100, 0);
+    runSeconds(2);
+
+    collector = () -> client.addReading(0, 12, 100, 0);
+    runSeconds(2);
+
+    assertTrue(stream.hasSent("'second':12"));
+    assertTrue(failures.getFirst().contains("slot must be"), failures::toString);
   }
 
   /** Replaces {@link #client} with a hub of two slots. */

@@ -17,6 +17,7 @@ interface EventPage {
   outcomes: Outcome[];
   notices: Notice[];
   event_range?: [firstIndex: number, lastIndex: number];
+  expired_index?: number;
 }
 
 interface ClusterStatus extends EventPage {

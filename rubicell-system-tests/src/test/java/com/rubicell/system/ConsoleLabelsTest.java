@@ -159,6 +159,33 @@ final class ConsoleLabelsTest {
             """));
   }
 
+  @Test
+  void showsANoticeFromTheLastPageOfAGapBetweenSamples() throws Exception {
+    browser.driver.executeScript(
+        """
+        const originalFetch = fetch;
+        const createPage = (first, last, notices) => ({event_range: [first, last], outcomes: [], notices});
+        const createNotice = (index, id) =>
+          ({event: 'unsent', index, time: '2020-01-01T00:00:00Z', instructions: [{instruction_id: id}]});
+        let failureCount = 0;
+        window.fetch = async (path, options) => {
+          if (path.startsWith('/events')) {
+            const after = Number(path.split('=')[1]);
+            if (after > 2000 && failureCount++ === 0) throw new TypeError();
+            const notices = after < 4500 && after + 1000 >= 4500 ? [createNotice(4500, 'in-gap')] : [];
+            return Response.json(createPage(after + 1, after + 1000, notices));
+          }
+          const response = await originalFetch(path, options);
+          if (!path.startsWith('/overview')) return response;
+          const body = await response.json();
+          Object.assign(body.status, createPage(5000, 5099, [createNotice(5050, 'in-sample')]));
+          return Response.json(body);
+        };
+        """);
+
+    browser.waitForText("#notices", "(?s)in-sample.*in-gap");
+  }
+
   /** Runs {@code script} on the {@code body} of each later answer of the API. */
   private static void editAnswers(String script) {
     browser.driver.executeScript(

@@ -112,6 +112,7 @@ final class ConsoleOverview {
     ObjectNode page = JsonNodeFactory.instance.objectNode();
     ArrayNode outcomes = page.putArray("outcomes");
     ArrayNode notices = page.putArray("notices");
+    page.put("expired_index", reply.expiredIndex());
     page.putArray("event_range")
         .add(reply.events().isEmpty() ? 0 : reply.events().getFirst().index())
         .add(reply.events().isEmpty() ? 0 : reply.events().getLast().index());
@@ -120,7 +121,7 @@ final class ConsoleOverview {
       ObjectNode json = OutcomeFormatter.formatEvent(status, reply);
       switch (status.event()) {
         case DispatchEvent.Decision _ -> {
-          outcomes.add(json.put("unsent", unsentIndexes.contains(status.index())));
+          outcomes.add(unsentIndexes.contains(status.index()) ? json.put("unsent", true) : json);
           notices.addAll(ScheduleFormatter.formatBookingEvents(status, reply.ids()));
         }
         case DispatchEvent.InstructionsUnsent unsent -> {

@@ -15,6 +15,7 @@ import { getParameter, setParameters } from "./route.js";
 import { renderSchedule } from "./schedule.js";
 
 const MAX_SAMPLE_AGE_MILLIS = 5000;
+const MAX_GAP_FETCH_MILLIS = 1000;
 const NATURAL_ORDER = new Intl.Collator("en-GB", { numeric: true });
 
 const scopeSelect = getTypedElement("scope", HTMLSelectElement);
@@ -25,6 +26,9 @@ let clockOffsetMillis = 0;
 
 /** @type {number | undefined} */
 let lastEventIndex;
+
+/** @type {{afterIndex: number, beforeIndex: number}[]} The events that are still to be fetched. */
+let eventGaps = [];
 
 /** @type {string[]} Regions are never removed, so these outlast a loss of quorum. */
 let regionIds = [];
@@ -109,7 +113,10 @@ async function refreshOverview(signal) {
   if (nowMillis - status.time_ms > MAX_SAMPLE_AGE_MILLIS) {
     markOutOfDate("the api node has stopped sampling");
   } else {
-    showAlarms(listAlarms(status, regionId), listBookingWarnings(status.schedule.bookings));
+    showAlarms(listAlarms(status, regionId), [
+      ...listBookingWarnings(status.schedule.bookings),
+      ...(eventGaps.length > 0 ? ["Earlier notices and refusals are still loading."] : []),
+    ]);
   }
   renderedRegionId = regionId;
   renderRegions(regions);
@@ -127,26 +134,36 @@ async function refreshOverview(signal) {
 }
 
 /**
- * Returns the events between the previous sample and this one, newest first.
+ * Returns events from between the samples. Those that take too long follow with later calls.
  * @param {EventPage} sample
  * @param {AbortSignal} signal
  * @returns {Promise<EventPage>}
  */
 async function fetchMissedEvents({ event_range: range }, signal) {
-  const firstIndex = range?.[0] ?? 0;
-  /** @type {EventPage} */
-  const page =
-    lastEventIndex !== undefined && lastEventIndex < firstIndex
-      ? await fetchJson(`/events?after=${lastEventIndex}`, signal)
-      : { outcomes: [], notices: [] };
-  if (page.event_range && page.event_range[1] < firstIndex) {
-    stopWatchingRefusals();
+  const gaps = [...eventGaps];
+  if (range && lastEventIndex !== undefined && lastEventIndex < range[0]) {
+    gaps.push({ afterIndex: lastEventIndex, beforeIndex: range[0] });
   }
+  /** @type {EventPage} */
+  const missed = { outcomes: [], notices: [] };
+  const deadlineMillis = performance.now() + MAX_GAP_FETCH_MILLIS;
+  while (gaps.length > 0 && performance.now() < deadlineMillis) {
+    const [{ afterIndex, beforeIndex }] = gaps.splice(-1);
+    /** @type {EventPage} */
+    const page = await fetchJson(`/events?after=${afterIndex}`, signal);
+    if (afterIndex < (page.expired_index ?? 0)) {
+      stopWatchingRefusals();
+    }
+    missed.outcomes.unshift(...page.outcomes.filter(({ index }) => index < beforeIndex));
+    missed.notices.unshift(...page.notices.filter(({ index }) => index < beforeIndex));
+    const pageEndIndex = page.event_range?.[1] ?? 0;
+    if (pageEndIndex > afterIndex && pageEndIndex < beforeIndex) {
+      gaps.push({ afterIndex: pageEndIndex, beforeIndex });
+    }
+  }
+  eventGaps = gaps;
   lastEventIndex = range?.[1] ?? lastEventIndex;
-  return {
-    outcomes: page.outcomes.filter(({ index }) => index < firstIndex),
-    notices: page.notices.filter(({ index }) => index < firstIndex),
-  };
+  return missed;
 }
 
 /** @param {RegionStatus[]} regions @param {LatencyBucket[]} latency */

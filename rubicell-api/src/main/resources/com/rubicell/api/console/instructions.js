@@ -71,16 +71,17 @@ refusalsCheckbox.onchange = () => setParameters({ refusals: refusalsCheckbox.che
  * A restore reuses lost indexes, so journal time orders them first.
  * @template {{index: number, time: string}} FeedEvent
  * @param {FeedEvent[]} retainedEvents newest first
- * @param {FeedEvent[]} sampledEvents newest first
+ * @param {FeedEvent[]} sampledEvents in any order
  */
 export function retainEvents(retainedEvents, sampledEvents) {
-  const newest = retainedEvents[0];
+  const retainedKeys = new Set(retainedEvents.map(({ index, time }) => `${index} ${time}`));
   return sampledEvents
-    .filter(
-      ({ index, time }) =>
-        !newest || index > newest.index || Date.parse(time) > Date.parse(newest.time),
-    )
+    .filter(({ index, time }) => !retainedKeys.has(`${index} ${time}`))
     .concat(retainedEvents)
+    .toSorted(
+      (first, second) =>
+        Date.parse(second.time) - Date.parse(first.time) || second.index - first.index,
+    )
     .slice(0, MAX_RETAINED_EVENT_COUNT);
 }
 

@@ -720,6 +720,7 @@ components:
         max_shortfall_w: {type: integer, format: int64}
         regions: {type: array, items: {type: string}, description: "A refusal has those that were requested, or only * for the whole fleet. It has none if they were over 64, or if it is a cancellation."}
         delivery: {$ref: "#/components/schemas/Delivery"}
+        unsent: {type: boolean, description: Present and true if the instruction has ended without reaching any battery.}
         final: {type: boolean}
         reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints]}
         available_w: {type: integer, format: int64}

@@ -159,7 +159,7 @@ public final class UnsentInstructions {
   /**
    * Returns whether the instruction has ended, and the journal shows that no battery started it.
    */
-  boolean isUnsent(long instructionIndex) {
+  public boolean isUnsent(long instructionIndex) {
     return unsentIndexes.contains(instructionIndex);
   }
 

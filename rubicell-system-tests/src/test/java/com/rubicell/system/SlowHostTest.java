@@ -199,6 +199,10 @@ final class SlowHostTest {
                 .toString()
                 .contains(result.body().path("instruction_id").asText()));
     assertTrue(TestCluster.submitUntilFinal(new OperatorClient(client), instruction).isUnsent());
+    String status =
+        TestCluster.runCommand(cluster, "dispatch", "status", instruction.instructionId())
+            .requireSuccess();
+    assertTrue(status.contains("NOT sent"), status);
   }
 
   @Test

@@ -121,6 +121,9 @@ public final class OutcomeFormatter {
             "regions", ScheduleFormatter.formatRegions(accepted.getRegionIndexes(), reply.ids()));
         json.setAll(
             ScheduleFormatter.formatState(status.spans(), accepted.getSpan().endMillis(), reply));
+        if (reply.unsentIndexes().contains(status.index())) {
+          json.put("unsent", true);
+        }
         var delivery = status.delivery();
         json.putObject("delivery")
             .put("applied", delivery.applied())

@@ -289,7 +289,8 @@ public final class QueryProcessor {
                     status ->
                         LongStream.concat(
                             status.getChange().streamInstructionIndexes(),
-                            status.spans().stream().mapToLong(SpanInForce::cutIndex)))));
+                            status.spans().stream().mapToLong(SpanInForce::cutIndex)))),
+        page.stream().map(EventStatus::index).filter(state.getUnsent()::isUnsent).toList());
   }
 
   private static int countRows(EventStatus status) {

@@ -106,9 +106,15 @@ public sealed interface DispatchReply
    *
    * @param expiredIndex the highest index of an event that is no longer retained, or 0
    * @param lastIndex the index of the last entry, of any type, at journal time {@code timeMillis}
+   * @param unsentIndexes those of {@code events} that ended without reaching any battery
    */
   record Events(
-      List<EventStatus> events, long expiredIndex, long lastIndex, long timeMillis, IdTable ids)
+      List<EventStatus> events,
+      long expiredIndex,
+      long lastIndex,
+      long timeMillis,
+      IdTable ids,
+      @Since(4) List<Long> unsentIndexes)
       implements DispatchReply {}
 
   /**

@@ -11,4 +11,4 @@ it is in the released specification, and no program can derive the earlier span,
 
 **Cost.** None. A checkpoint with another span still gives the total as of its seal.
 
-**Test.** None, since only text changed.
+**Test.** `SpanAuditTest.countsOnlyThePeriodsOfTheEarlierInvoiceAsInvoiced` is expected to fail, in both verifiers.

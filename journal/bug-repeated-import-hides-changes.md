@@ -13,4 +13,4 @@ The journal has both prices.
 
 **Cost.** The warning also appears if the first attempt journaled nothing.
 
-**Test.** `ApiClientTest.reportsThatAnImportWasRepeated`.
+**Test.** `ApiClientTest.reportsThatAnImportWasRepeated`. `FleetImportTest.countsTheChangesOfAnAttemptWhoseAnswerWasLost` is expected to fail.

@@ -4,13 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.security.AccessRole;
+import com.rubicell.testkit.KnownIssue;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +69,53 @@ final class FleetImportTest {
               .requireSuccess();
       assertTrue(output.contains("enrolled_from applies only to new batteries, so 1 of"), output);
     }
+  }
+
+  @Test
+  void countsTheChangesOfAnAttemptWhoseAnswerWasLost(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = TestCluster.startCluster(directory);
+        var client = new RetryingApiClient(cluster, AccessRole.ADMINISTRATOR)) {
+      importAndGetHub(client, false, "\nb,north,500,500,900\n");
+      HttpServer proxy = startProxyThatDropsTheFirstAnswer(client);
+      var endpoint = URI.create("http://localhost:" + proxy.getAddress().getPort());
+      try (var importer = new ApiClient(List.of(endpoint, endpoint), Optional.empty())) {
+        JsonNode result =
+            importer.importFile(
+                "/v1/fleet?allow_changes=true",
+                (HEADER + "\nb,north,600,600,900\n").getBytes(UTF_8));
+
+        assertTrue(result.path("warnings").toString().contains("repeated"), result::toString);
+        int changedCount = result.required("changed_count").asInt();
+        KnownIssue.expectFailure(
+            "a repeated import does not list what its first attempt changed",
+            () -> assertEquals(1, changedCount));
+      } finally {
+        proxy.stop(0);
+      }
+    }
+  }
+
+  private static HttpServer startProxyThatDropsTheFirstAnswer(ApiClient client) throws IOException {
+    var isFirst = new AtomicBoolean(true);
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            ApiResponse response =
+                client.send(
+                    "POST",
+                    exchange.getRequestURI().toString(),
+                    "text/csv",
+                    exchange.getRequestBody().readAllBytes());
+            if (!isFirst.getAndSet(false)) {
+              exchange.sendResponseHeaders(response.status(), response.body().length);
+              exchange.getResponseBody().write(response.body());
+            }
+          }
+        });
+    server.start();
+    return server;
   }
 
   private static String importAndGetHub(ApiClient client, boolean allowChanges, String text)

@@ -87,6 +87,9 @@ class RestoreTest {
       JsonNode position = fixture.apiClient.getJson("/v1/events").get("next_after");
       fixture.dispatchAndWaitForDelivery();
       assertEquals(410, fixture.apiClient.get("/v1/events?after=" + lostPosition).status());
+      assertFailure(
+          "the restore to epoch",
+          TestCluster.runCommand(cluster, "dispatch", "events", "--after=" + lostPosition));
       assertTrue(fixture.apiClient.getJson("/v1/events?after=" + position).get("events").has(0));
       Path bundles = fixture.exportBundles("--all");
       fixture

@@ -18,6 +18,7 @@ import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
@@ -51,6 +52,7 @@ class SpanAuditTest {
   private final Map<String, String> receiptById = new HashMap<>();
   private Path bundles;
   private Path trustFile;
+  private SyntheticSettler settler;
   private SyntheticJournals journals;
   private EntryHeader lastHeader;
 
@@ -66,7 +68,7 @@ class SpanAuditTest {
             BundleSigner.writeTrustFile(directory),
             "signer: api-0\n" + API_KEY.getVerificationKey().toPem(),
             StandardOpenOption.APPEND);
-    var settler = new SyntheticSettler(directory.resolve("store"), 1);
+    settler = new SyntheticSettler(directory.resolve("store"), 1);
     journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, PERIOD_SECONDS, PERIOD * PERIOD_SECONDS, 1),
@@ -350,6 +352,32 @@ class SpanAuditTest {
   }
 
   @Test
+  void countsOnlyThePeriodsOfTheEarlierInvoiceAsInvoiced() throws IOException {
+    long laterIndex = appendInstruction("later", "operator:grid", 9000, 5 * PERIOD_SECONDS + 20);
+    for (int periodOffset : List.of(2, 5)) {
+      var batch = new ReadingBatchBuilder();
+      batch.addReading(0, 25, 4800, periodOffset == 5 ? laterIndex : 0);
+      journals.appendReadings(0, PERIOD + periodOffset, batch.encode());
+    }
+    journals.sealPeriods(PERIOD + 5);
+    for (SettledStatement statement : settler.settleNewSeals()) {
+      settler.writeBundle(statement, bundles);
+    }
+    Path checkpoint = getBundle(2, 3).resolve(SignedCheckpoint.FILE_NAME);
+
+    for (Verifier verifier : Verifier.values()) {
+      String invoicedPence =
+          readInvoiceField(verifier, "net_pence", getBundle(1, 0), getBundle(2, 3));
+      String previousPence =
+          readInvoiceField(verifier, "previous_pence", bundles, "--checkpoint", checkpoint);
+
+      KnownIssue.expectFailure(
+          "previous_pence counts periods that the checkpoint's invoice did not have",
+          () -> assertEquals(invoicedPence, previousPence));
+    }
+  }
+
+  @Test
   void checksEachCopyOfAFileThatRevisionsShare() throws IOException {
     for (String path :
         List.of(
@@ -439,6 +467,17 @@ class SpanAuditTest {
                         .appendLeaves(entryHashes.subList((int) node.start(), (int) node.end()))
                         .computeRootHash())
             .toList());
+  }
+
+  /** Returns a field of the first row of the invoice. */
+  private String readInvoiceField(Verifier verifier, String column, Object... options)
+      throws IOException {
+    Path invoice = directory.resolve(verifier + "-" + column + ".csv");
+    var arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("--trust", trustFile, "--invoice", invoice));
+    verifier.verifyBundles(arguments.toArray()).assertResult(0, "OK");
+    List<String> lines = Files.readAllLines(invoice);
+    return lines.get(1).split(",", -1)[List.of(lines.getFirst().split(",", -1)).indexOf(column)];
   }
 
   private Path getBundle(int periodOffset, int revision) {

@@ -13,7 +13,7 @@ No attachment waits for it. A restarted gateway still asks its peers before it u
 A stale table withholds the resends of a correct hub that has renumbered since. So a table is not stored or loaded a day after its last input,
 nor if it is dated in the future.
 
-**Cost.** A gateway writes a file, at an estimated 30 bytes for each battery behind a hub. If it cannot, it logs that and runs as before. The first
+**Cost.** A gateway writes a file, at an estimated 30 bytes for each battery behind a hub. If it cannot, it logs that and [deletes the outdated file](bug-outdated-slot-file.md). The first
 resends of a hub after a restart wait 1 s for the peers, as they did. A correct hub has resends withheld if it renumbered in the last second
 before every gateway was killed, or if only a gateway that missed its renumbering returns. A restart of every gateway no longer releases resends
 that were withheld in error.

@@ -24,4 +24,5 @@ reading is early or older than the checkpoint, or if the previous run sent no re
 **Tests.** `HubResendTest.takesTheResendsOfARestartedHubWhoseFirstConnectionFailed`. Its earlier form resent a reading from before the previous
 connection, which has the same bytes as the renumbering in `countsNoResendForTheBatteryThatTookItsSlot`. It now resends one from after the restart.
 `takesNoResendOfASurvivingLibraryForARestart` and `detectsARenumberingByARestartedHubWhoseReadingsWereAllLost` guard the other side.
+`takesAnOldOrEarlyResendOfARestartedHubWhoseFirstConnectionFailed` is expected to fail.
 With Paho 1.6 on real processes, all 22 messages counted for the right battery.

@@ -28,7 +28,7 @@ unanswered message of a connection is never skipped, because MQTT.js waits for i
 | Slow the input instead | An `attach` behind the queue would arrive after the held readings had filled the gateway. |
 
 **Cost.** The extension relies on a defect of Paho's accounting, and the probe's QoS exceeds that of the subscription. Another library gets a few
-empty replies, and the DISCONNECT after 30 s as before. A hub with
+empty replies ([libmosquitto none](bug-probes-stop-libmosquitto.md)), and the DISCONNECT after 30 s as before. A hub with
 skipped resends reconnects every 10 minutes. The withheld readings count only once the hub attaches their slot.
 
 **Tests.** In `HubResendTest`: `extendsThePahoWindowOnceForEachWithheldMessage`, `takesAMessageBehindAnyNumberOfHeldResends`,

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,11 @@ final class Device {
 
   boolean isAttaching(int slot) {
     return slot < sessions.length && sessions[slot] == null && batteryIds[slot] != null;
+  }
+
+  /** Returns whether a slot is being looked up, and none is attached. */
+  boolean isAwaitingFirstSession() {
+    return sessionCount == 0 && IntStream.range(0, sessions.length).anyMatch(this::isAttaching);
   }
 
   /** Returns the battery id of an attached slot. */
@@ -229,6 +235,7 @@ final class Device {
       formerBatteryBySlot.put(
           slot, new FormerBattery(batteryId, enrolment, lastSecond, lookupSecond));
       slotsByBatteryIndex.put(enrolment.batteryIndex(), slot);
+      gateway.uploader.trackShard(enrolment.shard());
       Objects.requireNonNull(slotHistory).recordAttachment(slot, batteryId);
     }
   }

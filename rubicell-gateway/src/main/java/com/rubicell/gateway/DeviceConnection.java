@@ -52,6 +52,9 @@ final class DeviceConnection extends MqttConnection {
 
   private static final int FAILOVER_INTERVAL_MILLIS = 5000;
 
+  /** The time after which a client with an unacknowledged message changes gateway. */
+  private static final int MAX_ATTACHING_GRANT_AGE_MILLIS = 6000;
+
   /** A client that leaves this much output unread is disconnected. */
   private static final int MAX_BATTERY_UNSENT_BYTES = 512 * 1024;
 
@@ -148,17 +151,22 @@ final class DeviceConnection extends MqttConnection {
 
   /**
    * Lets a subscribed Paho hub send up to {@code messageCount} more messages, by repeating the
-   * {@link LibraryProbe}.
+   * {@link LibraryProbe}. A client that sets Receive Maximum gets none: libmosquitto always does,
+   * counts an interrupted probe against it on every later connection, and stops at the limit.
    */
   void extendWindow(int messageCount) {
-    if (!getDevice().isHub || subscribedTopics == 0 || request == null || openProbeCount > 0) {
+    if (!getDevice().isHub
+        || subscribedTopics == 0
+        || request == null
+        || request.receiveMaximum() < 0xFFFF
+        || openProbeCount > 0) {
       return;
     }
     if (probe == LibraryProbe.NOT_SENT) {
       sendProbes(LibraryProbe.SENT, 1);
     } else if (probe != LibraryProbe.REASON_CODE_WRITTEN) {
-      int maxCount = Math.min(request.receiveMaximum(), ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT);
-      sendProbes(LibraryProbe.REPEATED, Math.min(messageCount, maxCount));
+      sendProbes(
+          LibraryProbe.REPEATED, Math.min(messageCount, ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT));
     }
   }
 
@@ -319,6 +327,7 @@ final class DeviceConnection extends MqttConnection {
     checkCertificate();
     trimBuffers();
     responder.checkBlocked(nowMillis);
+    responder.checkDroppedReadings();
     if (device != null && device.slotHistory != null) {
       device.slotHistory.checkTimer(nowMillis);
     }
@@ -334,6 +343,11 @@ final class DeviceConnection extends MqttConnection {
       } else {
         terminate(Disconnect.KEEP_ALIVE_TIMEOUT, "no packet arrived in " + timeoutMillis + " ms");
       }
+    } else if (device != null
+        && gateway.delivery.getGrantAgeMillis() >= MAX_ATTACHING_GRANT_AGE_MILLIS
+        && device.isAwaitingFirstSession()) {
+      // Such a hub sends no status and no reading, so it has no timeout of its own.
+      terminate(Disconnect.SERVER_BUSY, "the dispatch journal did not answer an attach");
     } else if (nowMillis - timeSentMillis >= TIME_INTERVAL_MILLIS && isSubscriber()) {
       correctTime();
     }

@@ -45,8 +45,10 @@ public final class HubSlotTables {
    * lastSecond}.
    *
    * @param isInherited whether it is an earlier connection's, because this one sent no reading
+   * @param isFinal whether its connection had closed, so that none of its messages is missing
    */
-  public record MessageCheckpoint(int packetId, long lastSecond, boolean isInherited) {}
+  public record MessageCheckpoint(
+      int packetId, long lastSecond, boolean isInherited, boolean isFinal) {}
 
   /**
    * The slots of the connection that began at the journal time {@code connectMillis}, and last had

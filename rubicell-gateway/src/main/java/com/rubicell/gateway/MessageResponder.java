@@ -40,8 +40,14 @@ final class MessageResponder {
   /** The most held resends of a hub that do not count against Receive Maximum. */
   private static final int MAX_EXEMPT_RESEND_COUNT = 4096;
 
-  /** After this time a connection that skips resends ends, so that they are tried again. */
+  /** After this time a connection that skips or drops resends ends, so that they are sent again. */
   private static final int SKIP_TIMEOUT_MILLIS = 600_000;
+
+  /** Lets the readings that are still held commit, so that each connection advances. */
+  private static final int RESEND_DELAY_MILLIS = 10_000;
+
+  private static final Rejection READINGS_DROPPED =
+      new Rejection(PubAck.QUOTA_EXCEEDED, "withheld messages must be sent again");
 
   private final Gateway gateway;
   private final DeviceConnection connection;
@@ -61,6 +67,11 @@ final class MessageResponder {
   private @Nullable BitSet skippedPacketIds;
 
   private int skippedCount;
+
+  /** The slots of the readings of withheld messages that are no longer held. */
+  private @Nullable BitSet droppedSlots;
+
+  private boolean isResendScheduled;
 
   MessageResponder(Gateway gateway, DeviceConnection connection) {
     this.gateway = gateway;
@@ -211,6 +222,31 @@ final class MessageResponder {
     hasWithheldWindow |= withheldRejections.size() >= CLIENT_WINDOW_SIZE;
     if (rejection.code() == PubAck.NOT_AUTHORIZED && unansweredPacketIds.size() == 1) {
       connection.probeLibrary();
+    }
+  }
+
+  /**
+   * Records that a reading was dropped for a temporary cause. If its message is withheld, only a
+   * new connection makes the client resend it.
+   */
+  void recordDroppedReading(int packetId, int slot) {
+    if (isWithheld(packetId)) {
+      if (droppedSlots == null) {
+        droppedSlots = new BitSet();
+        gateway.scheduleTask(SKIP_TIMEOUT_MILLIS, () -> disconnect(READINGS_DROPPED));
+      }
+      droppedSlots.set(slot);
+    }
+  }
+
+  /** An early resend is useful only once every slot of the dropped readings is attached. */
+  void checkDroppedReadings() {
+    if (droppedSlots != null
+        && !isResendScheduled
+        && droppedSlots.stream()
+            .allMatch(slot -> connection.getDevice().findSession(slot) != null)) {
+      isResendScheduled = true;
+      gateway.scheduleTask(RESEND_DELAY_MILLIS, () -> disconnect(READINGS_DROPPED));
     }
   }
 

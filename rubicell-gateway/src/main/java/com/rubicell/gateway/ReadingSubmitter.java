@@ -260,6 +260,7 @@ final class ReadingSubmitter implements UploadListener {
     registerMessage(message);
     if (reason == ReadingDeferral.SHARD_UNAVAILABLE) {
       message.rejection = SHARD_UNAVAILABLE;
+      message.connection.responder.recordDroppedReading(message.packetId, slotByRow.getInt(row));
       if (isBacklog) {
         gateway.credits.postponeCredit(message.connection, gateway.getTickMillis());
       }
@@ -417,6 +418,10 @@ final class ReadingSubmitter implements UploadListener {
     }
     // Overdue messages leave half of the limit to new ones.
     if (heldReadingCount + readingCount > MAX_HELD_READING_COUNT / (message.isOverdue ? 2 : 1)) {
+      for (int row = 0; row < readingCount; row++) {
+        message.connection.responder.recordDroppedReading(
+            message.packetId, message.readings.getBatteryIndex(row));
+      }
       abandonReadings(message, HOLD_LIMIT_EXCEEDED);
     } else {
       heldReadingCount += readingCount;

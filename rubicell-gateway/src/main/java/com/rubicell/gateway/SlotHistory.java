@@ -146,7 +146,7 @@ final class SlotHistory {
   void recordMessage(int packetId, boolean hasDupFlag) {
     if (lastPacketId == NO_PACKET_ID && !hasDupFlag) {
       initialPacketId = packetId;
-      if (hasLibraryRestarted(initialPacketId, previousLastPacketId)) {
+      if (hasLibraryRestarted(initialPacketId, previousLastPacketId, /* isFinal= */ false)) {
         discardPreviousSlots();
       }
     }
@@ -219,10 +219,14 @@ final class SlotHistory {
   /**
    * A library whose packet ids start again holds no message of the previous connection. A hub that
    * reads reason codes needs no such inference, because a rejection does not block it.
+   *
+   * @param isFinal whether {@code previousPacketId} is a final checkpoint's, so that no unreported
+   *     messages can have wrapped the ids
    */
-  private boolean hasLibraryRestarted(int firstPacketId, int previousPacketId) {
+  private boolean hasLibraryRestarted(int firstPacketId, int previousPacketId, boolean isFinal) {
     return firstPacketId != NO_PACKET_ID
-        && firstPacketId <= Math.min(previousPacketId, MAX_INITIAL_PACKET_ID)
+        && firstPacketId <= previousPacketId
+        && (isFinal || firstPacketId <= MAX_INITIAL_PACKET_ID)
         && previousPacketId <= MAX_UNWRAPPED_PACKET_ID
         && !connection.checksReasonCodes();
   }
@@ -235,7 +239,7 @@ final class SlotHistory {
     MessageCheckpoint checkpoint = previousCheckpoint;
     if (checkpoint == null
         || firstReportSecond <= checkpoint.lastSecond()
-        || !hasLibraryRestarted(firstReportPacketId, checkpoint.packetId())) {
+        || !hasLibraryRestarted(firstReportPacketId, checkpoint.packetId(), checkpoint.isFinal())) {
       return;
     }
     if (!checkpoint.isInherited()) {
@@ -253,7 +257,10 @@ final class SlotHistory {
     if (lastReportPacketId != NO_PACKET_ID) {
       return Optional.of(
           new MessageCheckpoint(
-              excludeWrap(lastReportPacketId), lastReportSecond, /* isInherited= */ false));
+              excludeWrap(lastReportPacketId),
+              lastReportSecond,
+              /* isInherited= */ false,
+              /* isFinal= */ connection.isClosed()));
     }
     // Marks between two connections without readings may be those of one library.
     return Optional.ofNullable(previousCheckpoint)
@@ -261,7 +268,10 @@ final class SlotHistory {
         .map(
             previous ->
                 new MessageCheckpoint(
-                    previous.packetId(), previous.lastSecond(), /* isInherited= */ true));
+                    previous.packetId(),
+                    previous.lastSecond(),
+                    /* isInherited= */ true,
+                    previous.isFinal()));
   }
 
   /**
@@ -324,7 +334,7 @@ final class SlotHistory {
     }
     SlotTable previous = gateway.slotTables.findTable(client, firstBatteryId);
     previousLastPacketId = previous == null ? NO_PACKET_ID : previous.lastPacketId();
-    if (hasLibraryRestarted(initialPacketId, previousLastPacketId)) {
+    if (hasLibraryRestarted(initialPacketId, previousLastPacketId, /* isFinal= */ false)) {
       discardPreviousSlots();
       return;
     }

@@ -80,16 +80,17 @@ public final class SlotTableFile {
     }
     isWriting = true;
     checkCount = 0;
+    boolean hasChanged = tables.getChangeCount() != writtenChangeCount;
     writtenChangeCount = tables.getChangeCount();
     List<SlotTable> allTables = tables.listAllTables();
     long nowMillis = environment.getWallClockMillis();
     disk.execute(
         Disk.Queue.BACKGROUND,
-        () -> writeTables(selectRecentTables(allTables, nowMillis)),
+        () -> writeTables(selectRecentTables(allTables, nowMillis), hasChanged),
         () -> isWriting = false);
   }
 
-  private void writeTables(List<SlotTable> recentTables) {
+  private void writeTables(List<SlotTable> recentTables, boolean hasChanged) {
     try {
       disk.delete(TEMPORARY_FILE_NAME);
       disk.write(TEMPORARY_FILE_NAME, 0, List.of(CODEC.encode(new Content(recentTables))));
@@ -98,6 +99,19 @@ public final class SlotTableFile {
       disk.syncDirectory();
     } catch (UncheckedIOException e) {
       LOGGER.warn("cannot write the file {}: {}", FILE_NAME, e.toString());
+      if (hasChanged) {
+        deleteOutdatedFile();
+      }
+    }
+  }
+
+  /** Its tables would refuse the resends of a correct hub. A full disk still allows a deletion. */
+  private void deleteOutdatedFile() {
+    try {
+      disk.delete(FILE_NAME);
+      disk.syncDirectory();
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("cannot delete the outdated file {}: {}", FILE_NAME, e.toString());
     }
   }
 

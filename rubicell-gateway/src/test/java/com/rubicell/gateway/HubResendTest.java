@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.testkit.KnownIssue;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -36,6 +37,24 @@ class HubResendTest {
 
     hub.expectPacket("PUBACK", 0, "");
     assertEquals(2, countCommittedReadings());
+  }
+
+  @Test
+  void cutOffGatewayDisconnectsOnlyAHubWithoutAnAttachedSlot() {
+    JsonClient attachedHub = connectHub();
+    attachBatteries(attachedHub, "b2");
+    fixture.simulation.getNetwork().isolateNodes(List.of(GatewayFixture.GATEWAY));
+    attachedHub.sendReport("{'type':'attach','slot':1,'battery_id':'b3'}");
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h2");
+    hub.sendAttachments("b4");
+
+    hub.runSeconds(4);
+    assertTrue(hub.isOpen());
+    hub.runSeconds(5);
+
+    assertFalse(hub.isOpen());
+    hub.expectPacket("DISCONNECT", 0x89, "did not answer an attach");
+    assertTrue(attachedHub.isOpen());
   }
 
   @Test
@@ -153,6 +172,66 @@ class HubResendTest {
     reportAndDisconnect(previous);
 
     assertEquals(Collections.nCopies(expectedAcknowledgementCount, 0), reportBeforeRenumbering());
+  }
+
+  @Test
+  void recognisesARestartAfterManyMessagesAtQos0() {
+    runConnectionUpTo(5000).disconnect();
+
+    assertEquals(List.of(0), reportAfterOfflinePeriod(/* lastPacketId= */ 600));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 5700", "65530, 600"})
+  void takesNoMessagesAtQos0OfASurvivingLibraryForARestart(int previousPacketId, int packetId) {
+    runConnectionUpTo(previousPacketId).disconnect();
+
+    assertEquals(List.of(), reportAfterOfflinePeriod(packetId));
+  }
+
+  @Test
+  void takesNoWrapAfterTheLastTableOfACrashedGatewayForARestart() {
+    gateway = fixture.startSecondGateway();
+    runConnectionUpTo(62_000).runSeconds(12);
+    fixture.getEnvironment(GatewayFixture.SECOND_GATEWAY).crash();
+    gateway = fixture.gateway;
+
+    assertEquals(List.of(), reportAfterOfflinePeriod(/* lastPacketId= */ 600));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"65530, 0, true", "5000, 600, false"})
+  void recognisesARestartThatResemblesAWrap(int previousPacketId, int packetId, boolean isClosed) {
+    JsonClient previous = runConnectionUpTo(previousPacketId);
+    previous.runSeconds(12);
+    if (isClosed) {
+      previous.disconnect();
+    } else {
+      gateway = fixture.startSecondGateway();
+    }
+
+    List<Integer> reasonCodes = reportAfterOfflinePeriod(packetId);
+
+    KnownIssue.expectFailure(
+        "a restarted Paho hub's queued readings are withheld if its packet ids may have wrapped",
+        () -> assertEquals(List.of(0), reasonCodes));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-30", "20"})
+  void takesAnOldOrEarlyResendOfARestartedHubWhoseFirstConnectionFailed(int leadSeconds) {
+    runConnection("b2", "b3");
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    report = formatReading(0, fixture.getSecond() + leadSeconds, 1);
+    connectHub().closeStream();
+
+    JsonClient hub = reconnectHub("b3", "b2");
+
+    hub.runSeconds(8);
+    List<Integer> reasonCodes = hub.takeReasonCodes();
+    KnownIssue.expectFailure(
+        "a restarted Paho hub's old or early readings are withheld if its first connection fails",
+        () -> assertEquals(List.of(0), reasonCodes));
   }
 
   @Test
@@ -301,6 +380,32 @@ class HubResendTest {
         hub.answerProbes(/* writesReasonCode= */ false).stream().mapToInt(Integer::intValue).sum());
   }
 
+  @ParameterizedTest
+  @CsvSource({"b2, 15", "b4, 600"})
+  void endsAConnectionWhoseWithheldReadingsWereDropped(String batteryId, int expectedSeconds) {
+    String readings =
+        Collections.nCopies(3000, formatReading(1, fixture.getSecond() - 9, 1)).toString();
+    JsonClient hub = connectHub();
+    hub.sendSubscribe();
+    // The oldest messages are dropped.
+    hub.resendMessage("report", report);
+    for (int count = 0; count < 180; count++) {
+      hub.resendMessage("report", readings);
+    }
+    hub.runSeconds(7);
+    hub.sendAttachments(batteryId, "b3");
+
+    int elapsedSeconds = 0;
+    while (hub.isOpen() && elapsedSeconds < 2 * expectedSeconds) {
+      hub.sendReport(formatReading(1, fixture.getSecond() - 1, 1));
+      hub.runSeconds(1);
+      elapsedSeconds++;
+    }
+
+    assertEquals(expectedSeconds, elapsedSeconds, 6);
+    hub.expectPacket("DISCONNECT", 0x97, "must be sent again");
+  }
+
   @Test
   void skipsNoResendOfALibraryThatWaitsForEachAnswer() {
     assertFalse(resendQueue(4400, "b4").isOpen());
@@ -357,6 +462,41 @@ class HubResendTest {
   }
 
   @Test
+  void takesTheResendsOfSlotsThatChangedWhileTheDiskWasFull() {
+    runConnectionAndRestartEveryGateway();
+    fixture.getDisk(GatewayFixture.SECOND_GATEWAY).setFreeBytes(0);
+    runConnection("b3", "b2");
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+
+    gateway = fixture.startSecondGateway();
+
+    JsonClient hub = reconnectHub("b3", "b2");
+    hub.runSeconds(8);
+    assertEquals(List.of(0), hub.takeReasonCodes());
+  }
+
+  @Test
+  void takesTheResendsOfSlotsThatChangedAfterTheFileWasWritten() {
+    runConnectionAndRestartEveryGateway();
+    var disk = fixture.getDisk(GatewayFixture.SECOND_GATEWAY);
+    byte[] outdatedContent = disk.read("slot-tables", 0, Integer.MAX_VALUE);
+    runConnection("b3", "b2");
+    fixture.getEnvironment(GatewayFixture.SECOND_GATEWAY).crash();
+    disk.truncate("slot-tables", 0);
+    disk.write("slot-tables", 0, List.of(outdatedContent));
+    gateway = fixture.startSecondGateway();
+
+    JsonClient hub = reconnectHub("b3", "b2");
+
+    hub.runSeconds(8);
+    assertTrue(outdatedContent.length > 0);
+    List<Integer> reasonCodes = hub.takeReasonCodes();
+    KnownIssue.expectFailure(
+        "an outdated slot-tables file that could not be deleted withholds a correct hub's resends",
+        () -> assertEquals(List.of(0), reasonCodes));
+  }
+
+  @Test
   void restartedGatewayPrefersThePreviousSlotsOfAPeerToItsFile() {
     gateway = fixture.startSecondGateway();
     runConnection("b2", "b3");
@@ -400,6 +540,19 @@ class HubResendTest {
     assertEquals(List.of(0), hub.takeReasonCodes());
     assertEquals(2, countCommittedReadings());
     assertTrue(hub.isOpen());
+  }
+
+  @Test
+  void givesCreditToAHubOfFormerBatteriesOnAGatewayThatHadNoSession() {
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    JsonClient hub = connectHub();
+    hub.sendSubscribe();
+    hub.sendAttachments("b2");
+    hub.awaitEvent("detached");
+
+    hub.sendReport("{'type':'credit_request','reading_count':10}");
+
+    assertEquals(10, hub.awaitEvent("credit").get("reading_count").asInt());
   }
 
   @Test
@@ -447,6 +600,21 @@ class HubResendTest {
       assertEquals(List.of(0), reportFirstSlot(hub, -1));
     }
     assertTrue(hub.isOpen());
+  }
+
+  @Test
+  void sendsNoProbeToASubscriberThatSetsReceiveMaximum() {
+    var properties = new MqttProperties();
+    properties.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 20));
+    var hub = new JsonClient(fixture, Optional.empty());
+    hub.sendPacket(JsonClient.createConnect("hub:h1").properties(properties).build());
+    attachBatteries(hub, "b2");
+
+    hub.sendReport(report);
+
+    hub.runSeconds(12);
+    assertEquals(List.of(), hub.takeReasonCodes());
+    assertEquals(Optional.empty(), hub.findEvent("PUBLISH QoS 2"));
   }
 
   @Test
@@ -700,6 +868,29 @@ class HubResendTest {
     JsonClient hub = connectHub();
     hub.sendReport(report);
     attachBatteries(hub, "b3", "b2");
+    hub.runSeconds(8);
+    return hub.takeReasonCodes();
+  }
+
+  /** Returns an open connection whose last reading has the packet id after {@code packetId}. */
+  private JsonClient runConnectionUpTo(int packetId) {
+    JsonClient hub = connectHub();
+    hub.setLastPacketId(packetId - 1);
+    attachBatteries(hub, "b2", "b3");
+    hub.sendReport(formatReading(0, fixture.getSecond() - 1, 1));
+    hub.expectPacket("PUBACK", 0, "");
+    return hub;
+  }
+
+  /** Queues a reading offline, and sends it after attachments that exchange the slots. */
+  private List<Integer> reportAfterOfflinePeriod(int lastPacketId) {
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    JsonClient hub = connectHub();
+    hub.setLastPacketId(lastPacketId);
+    byte[] queued =
+        hub.encodePublish("v1/json/report", formatReading(0, fixture.getSecond() - 2, 1));
+    attachBatteries(hub, "b3", "b2");
+    hub.sendBytes(queued);
     hub.runSeconds(8);
     return hub.takeReasonCodes();
   }

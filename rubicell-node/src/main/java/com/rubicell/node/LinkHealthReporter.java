@@ -4,9 +4,11 @@ import com.rubicell.consensus.LinkHealth;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.transport.NodeContext;
 import io.micrometer.core.instrument.Gauge;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -22,6 +24,7 @@ final class LinkHealthReporter {
   /** {@code source} lists each journal that the node uses, starting with the dispatch journal. */
   static void registerSource(NodeContext context, Supplier<List<LinkHealth>> source) {
     context.setLinkDetailsSource(() -> describeLinks(source.get()));
+    Set<String> registeredReplicas = new HashSet<>();
     var sample = new AtomicReference<>(source.get());
     context
         .getEnvironment()
@@ -33,6 +36,7 @@ final class LinkHealthReporter {
               Stream.concat(
                       context.getSettings().getDispatchReplicas().stream().map(NodeId::toString),
                       listUnreachableReplicas(Objects.requireNonNull(sample.get())).stream())
+                  .filter(registeredReplicas::add)
                   .forEach(
                       replica ->
                           Gauge.builder(

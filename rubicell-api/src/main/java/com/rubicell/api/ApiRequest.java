@@ -63,7 +63,8 @@ public final class ApiRequest {
         new CallerCertificate(
             certificate.identity().toString(),
             certificate.serialNumber().toString(16),
-            certificate.issueSecond()));
+            certificate.issueSecond(),
+            certificate.predecessorSuffixes().stream().mapToInt(Integer::intValue).toArray()));
   }
 
   /** Returns the caller's certificate, which only a plaintext cluster lacks. */

@@ -60,7 +60,8 @@ final class CallPreconditions {
         && revocations.isRevoked(
             certificate.identity(),
             new BigInteger(certificate.serialNumber(), 16),
-            certificate.issueSecond());
+            certificate.issueSecond(),
+            Arrays.stream(certificate.predecessorSuffixes()).boxed().toList());
   }
 
   private boolean useTicket(DispatchCall call, Ticket ticket) {

@@ -14,6 +14,8 @@ import com.rubicell.dispatch.request.DispatchRequest.BatteryAction;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.protocol.RevocationList;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,8 @@ import org.junit.jupiter.api.Test;
 
 class CallPreconditionsTest {
   private static final String CALLER = "operator:former";
-  private static final CallerCertificate CERTIFICATE = new CallerCertificate(CALLER, "a1", 100);
+  private static final CallerCertificate CERTIFICATE =
+      new CallerCertificate(CALLER, "a1", 100, new int[0]);
 
   private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
 
@@ -40,7 +43,26 @@ class CallPreconditionsTest {
     assertEquals(List.of(), fixture.listEvents());
     assertInstanceOf(
         Accepted.class,
-        fixture.awaitResult(startRequest(submission, new CallerCertificate(CALLER, "b2", 101))));
+        fixture.awaitResult(
+            startRequest(submission, new CallerCertificate(CALLER, "b2", 101, new int[0]))));
+  }
+
+  @Test
+  void refusesTheRenewalOfARevokedCertificateButNotOfItsSibling() {
+    BigInteger generationStep = BigInteger.ONE.shiftLeft(RevocationList.RENEWAL_RANDOM_BIT_COUNT);
+    BigInteger revoked = BigInteger.ONE.shiftLeft(126).add(BigInteger.TWO);
+    fixture.appendEntry(new Revocation("administrator:test", revoked.toString(16)));
+    String renewal = revoked.add(generationStep).toString(16);
+    var query = new DispatchRequest.ListRulesets();
+
+    assertInstanceOf(
+        Revoked.class,
+        fixture.awaitResult(
+            startRequest(query, new CallerCertificate(CALLER, renewal, 100, new int[] {2}))));
+    assertInstanceOf(
+        DispatchReply.Rulesets.class,
+        fixture.awaitResult(
+            startRequest(query, new CallerCertificate(CALLER, renewal, 100, new int[] {3}))));
   }
 
   @Test

@@ -81,11 +81,6 @@ public final class RevocationList {
     return true;
   }
 
-  /** As below, for a certificate that names no predecessors. */
-  public boolean isRevoked(String identity, BigInteger serialNumber, long issueSecond) {
-    return isRevoked(identity, serialNumber, issueSecond, List.of());
-  }
-
   /**
    * Returns whether a revocation covers a certificate.
    *

@@ -1,5 +1,7 @@
 # Setpoints that change every few seconds got no trim
 
+The fix below was later restricted to losses of up to 8%: see [bug-stale-trim-exceeds-level.md](bug-stale-trim-exceeds-level.md).
+
 **Found by** a model that reviewed the tests, in a simulated cluster.
 
 **Symptom.** Inverters that deliver 80% got a new instruction every 2 s. After two minutes their setpoints still summed to the level alone.
@@ -40,4 +42,5 @@ fell from 13.9% to 10.4%, and the acknowledgement's p99 was 90 ms before and 84 
 neither has a region whose instructions are all closer than that. A battery that reverses more often than every 90 s, and never settles, gives no evidence.
 One whose output never reaches its short peaks can show a false loss for 45 s.
 
-**Tests.** `ControlLoopTest.trimsALevelWhoseSetpointsChangeEveryTwoSeconds` and `holdsMeanOfRandomLevelsAtTheStressRate`. The two tests after them guard against a false trim.
+**Tests.** `ControlLoopTest.trimsALevelWhoseSetpointsChangeEveryTwoSeconds` and `holdsMeanOfRandomLevelsAtTheStressRate`. The two tests after the latter guard against a false trim.
+`trimsALevelWhoseInstructionsAreCloserThanAResplit` is expected to fail.

@@ -54,7 +54,7 @@ final class TrimController {
       trim =
           new Trim(
               assignment.instructionIndex(),
-              excess > 0 ? excess : computeInitialTrim(output, levelWatts),
+              excess > 0 ? excess : computeInitialTrim(output),
               Math.max(startMillis, assignment.timeMillis()));
     }
     int required = computeRequiredTrim(output);
@@ -74,18 +74,16 @@ final class TrimController {
   }
 
   /**
-   * Returns the trim of a new level, which may be replaced before any report describes it. Reports
-   * of the previous setpoints show a large loss only for their direction, and up to their power.
+   * Returns the trim of a new level, which may be replaced before any report describes it. A loss
+   * above the ordinary one may be a limit, which does not apply to the new setpoints.
    */
-  private static int computeInitialTrim(RegionOutput output, long levelWatts) {
-    int required = output.commandedWatts() > 0 ? computeRequiredTrim(output) : 0;
-    long reportedThousandths =
-        Long.signum(levelWatts) * output.deliveredWatts() > 0
-            ? required * output.commandedWatts() / Math.abs(levelWatts)
-            : 0;
-    return Math.abs(required) <= DEADBAND_THOUSANDTHS
-        ? 0
-        : (int) Math.min(required, Math.max(MAX_ORDINARY_THOUSANDTHS, reportedThousandths));
+  private static int computeInitialTrim(RegionOutput output) {
+    int required = computeRequiredTrim(output);
+    return output.commandedWatts() > 0
+            && Math.abs(required) > DEADBAND_THOUSANDTHS
+            && required <= MAX_ORDINARY_THOUSANDTHS
+        ? required
+        : 0;
   }
 
   private static int computeRequiredTrim(RegionOutput output) {

@@ -27,13 +27,15 @@ final class ResponseMonitor {
    * An ordinary inverter delivers at least 92%. A larger loss is a limit, which lower power
    * escapes.
    */
-  private static final int ORDINARY_RATIO = 942;
+  static final int ORDINARY_RATIO = 942;
+
+  /** An output that differs by less than the setpoint over this divisor may be noise. */
+  private static final int NOISE_DIVISOR = 16;
 
   /** A failure is reported for this long after its last evidence, which covers a failover. */
   private static final int FAILURE_REPORT_SECONDS = 5;
 
   static final int RATIO_SCALE = 1024;
-  private static final int MAX_RATIO = RATIO_SCALE * 21 / 20;
   private static final long NO_STEP = Long.MIN_VALUE;
 
   private final ResponseWindow window = new ResponseWindow();
@@ -87,10 +89,29 @@ final class ResponseMonitor {
     window.recordCommand(setpointWatts, nowMillis);
     recordResponse(second, joules, setpointWatts, sentSecond);
     if (window.recordReading(second, joules, isSettled)) {
-      ratio = (int) Math.min(MAX_RATIO, window.limitRatio(Math.max(ratio, ORDINARY_RATIO)));
-      provenWatts = 0;
-      isProvisional = false;
+      if (window.hasOrdinaryRatio(setpointWatts)) {
+        replaceEvidence(window.getRatio());
+      } else if (ratio >= ORDINARY_RATIO) {
+        replaceEvidence(RATIO_SCALE);
+      }
     }
+    if (!isSettled && disprovesLargeLoss(joules)) {
+      replaceEvidence(RATIO_SCALE);
+    }
+  }
+
+  /** Returns whether the output exceeds what the evidence predicts for every recent setpoint. */
+  private boolean disprovesLargeLoss(int joules) {
+    long peakWatts = window.getPeakCommandWatts();
+    return ratio < ORDINARY_RATIO
+        && (long) Integer.signum(commandWatts) * joules
+            > estimateOutputWatts(peakWatts) + peakWatts / NOISE_DIVISOR;
+  }
+
+  private void replaceEvidence(int newRatio) {
+    ratio = newRatio;
+    provenWatts = 0;
+    isProvisional = false;
   }
 
   private void recordResponse(long second, int joules, int setpointWatts, long sentSecond) {
@@ -134,7 +155,7 @@ final class ResponseMonitor {
       if (isSettled
           || (!isDelayKnown
               && ageSeconds >= USUAL_RESPONSE_SECONDS
-              && !window.hasBounds(setpointWatts))) {
+              && !window.hasOrdinaryRatio(setpointWatts))) {
         // The clamp bounds the effect of wrong telemetry to the battery's own share.
         provenWatts =
             Math.clamp(deliveredWatts, 0, (int) Math.min(Integer.MAX_VALUE, magnitude * 21 / 20));
@@ -176,17 +197,18 @@ final class ResponseMonitor {
    * Returns the magnitude by which the battery is expected to miss a setpoint once it has settled.
    */
   long estimateLossWatts(int setpointWatts) {
-    if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)
-        && !keepsRatioFor(setpointWatts)) {
+    if (Integer.signum(setpointWatts) != Integer.signum(commandWatts) && ratio < ORDINARY_RATIO) {
       return 0;
     }
     long magnitude = Math.abs((long) setpointWatts);
-    long expectedWatts =
-        Math.clamp(
-            provenWatts,
-            magnitude * ratio / RATIO_SCALE,
-            magnitude * Math.max(ratio, ORDINARY_RATIO) / RATIO_SCALE);
-    return magnitude - expectedWatts;
+    return magnitude - estimateOutputWatts(magnitude);
+  }
+
+  private long estimateOutputWatts(long magnitude) {
+    return Math.clamp(
+        provenWatts,
+        magnitude * ratio / RATIO_SCALE,
+        magnitude * Math.max(ratio, ORDINARY_RATIO) / RATIO_SCALE);
   }
 
   /** Returns whether the loss may still be a late response. */
@@ -199,20 +221,13 @@ final class ResponseMonitor {
     return lastSecond - failedSecond < FAILURE_REPORT_SECONDS ? failedSign : 0;
   }
 
-  /**
-   * A large loss ends with a reversal or a stop, unless the battery stops and starts frequently.
-   */
-  private boolean keepsRatioFor(int setpointWatts) {
-    return ratio >= ORDINARY_RATIO || window.hasBounds(setpointWatts);
-  }
-
   private void changeCommand(int setpointWatts, long second) {
     if (isSettled) {
       stepSecond = second;
       stepWatts = outputWatts;
     }
     if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)) {
-      ratio = keepsRatioFor(setpointWatts) ? ratio : RATIO_SCALE;
+      ratio = ratio < ORDINARY_RATIO ? RATIO_SCALE : ratio;
       provenWatts = 0;
       failedSeconds = 0;
     }

@@ -35,9 +35,8 @@ final class ResponseWindow {
   private long commandWatts;
   private long commandMillis;
   private long lastSecond;
-  private boolean hasBounds;
-  private long minRatio;
-  private long maxRatio;
+  private boolean hasRatio;
+  private int ratio;
 
   /** Records the power that the battery should have from {@code nowMillis} on. */
   void recordCommand(int watts, long nowMillis) {
@@ -53,7 +52,7 @@ final class ResponseWindow {
     current.peakCommandWatts = Math.max(current.peakCommandWatts, commandWatts);
   }
 
-  /** Records the reading that follows a command, and returns whether it gave new bounds. */
+  /** Records the reading that follows a command, and returns whether it gave a new ratio. */
   boolean recordReading(long second, int joules, boolean isSettled) {
     boolean isConsecutive = second == lastSecond + 1;
     lastSecond = second;
@@ -71,54 +70,68 @@ final class ResponseWindow {
     if (++current.readingCount < ResponseMonitor.MAX_RESPONSE_SECONDS) {
       return false;
     }
-    hasBounds =
+    hasRatio =
         previous.unsettledBalance > 0
             && current.unsettledBalance > 0
             && previous.commandMillijoules > 0;
-    if (hasBounds) {
-      computeBounds();
+    if (hasRatio) {
+      ratio = computeMaxRatio();
     }
     Interval next = previous;
     next.clear();
     previous = current;
     current = next;
-    return hasBounds;
-  }
-
-  /** Returns whether the battery has been unsettled for most of two intervals, in a direction. */
-  boolean hasBounds(int setpointWatts) {
-    return hasBounds && Integer.signum(setpointWatts) != -sign;
+    return hasRatio;
   }
 
   /**
-   * Returns the value within the bounds that is nearest to {@code ratio}, in units of 1 / {@link
-   * ResponseMonitor#RATIO_SCALE}.
+   * Returns whether the battery has been unsettled for most of two intervals in a direction, with
+   * at most an ordinary loss. A larger loss may be a limit or a gain, which the sums cannot
+   * distinguish.
    */
-  long limitRatio(long ratio) {
-    return Math.clamp(ratio, minRatio, maxRatio);
+  boolean hasOrdinaryRatio(int setpointWatts) {
+    return hasRatio
+        && ratio >= ResponseMonitor.ORDINARY_RATIO
+        && Integer.signum(setpointWatts) != -sign;
   }
 
-  /** An inverter that ramps slowly misses the peaks without a loss, which its energy shows. */
-  private void computeBounds() {
+  /** Returns the last ratio, in units of 1 / {@link ResponseMonitor#RATIO_SCALE}. */
+  int getRatio() {
+    return ratio;
+  }
+
+  /** Returns the magnitude of the largest setpoint to which the battery may still respond. */
+  long getPeakCommandWatts() {
+    return Math.max(previous.peakCommandWatts, current.peakCommandWatts);
+  }
+
+  /**
+   * Returns the largest of three estimates, so that a loss counts only if all show it. The energy
+   * covers an inverter that ramps too slowly to reach a peak, the previous peak a late one under a
+   * rising level, and the current peak a loss that has ended.
+   */
+  private int computeMaxRatio() {
     long millisPerReading =
         (previous.durationMillis + current.durationMillis)
             / (previous.readingCount + current.readingCount);
-    minRatio =
+    long energyRatio =
         ResponseMonitor.computeRatio(
-            current.peakOutputWatts, Math.max(previous.peakCommandWatts, current.peakCommandWatts));
-    maxRatio =
-        Math.max(
-            ResponseMonitor.computeRatio(
-                (previous.outputJoules + current.outputJoules) * millisPerReading,
-                previous.commandMillijoules + current.commandMillijoules),
-            ResponseMonitor.computeRatio(
-                Math.max(previous.peakOutputWatts, current.peakOutputWatts),
-                previous.peakCommandWatts));
+            (previous.outputJoules + current.outputJoules) * millisPerReading,
+            previous.commandMillijoules + current.commandMillijoules);
+    long previousPeakRatio =
+        ResponseMonitor.computeRatio(
+            Math.max(previous.peakOutputWatts, current.peakOutputWatts), previous.peakCommandWatts);
+    long currentPeakRatio =
+        ResponseMonitor.computeRatio(current.peakOutputWatts, current.peakCommandWatts);
+    return (int)
+        Math.min(
+            ResponseMonitor.RATIO_SCALE,
+            Math.max(energyRatio, Math.max(previousPeakRatio, currentPeakRatio)));
   }
 
   private void clearIntervals() {
     previous.clear();
     current.clear();
-    hasBounds = false;
+    hasRatio = false;
   }
 }

@@ -18,7 +18,7 @@ readings are refused as `after_hub_change`. The alternative was to block all its
 in format 3. A change of hub that only a snapshot of an earlier format holds is not known.
 
 If the hub never sends `attach` for the slot again, the gateway cannot tell whose the readings are. Its remembered slots
-[may be stale](bug-resumed-slots-credited-another-battery.md). They [no longer block it](bug-withheld-messages-block-paho-hub.md).
+[may be stale](bug-resumed-slots-credited-another-battery.md). They [delay its later readings](bug-withheld-messages-block-paho-hub.md).
 
 **Tests.** `HubResendTest.commitsTheResendsOfABatteryFromBeforeItLeftTheHub`, `answersAFullQueueOfResendsForABatteryThatHasMoved`, and
 `BatteryClientTest.sendsTheBacklogOfARefusedSlotUntilItIsRejected`.

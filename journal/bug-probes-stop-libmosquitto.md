@@ -6,9 +6,8 @@
 
 **Cause.** libmosquitto answers a probe as Paho does. It appears to count an unfinished one against its Receive Maximum on later connections too.
 
-**Fix.** A client that sets Receive Maximum gets no window probe. libmosquitto sets it by default, and Paho does not. One probe at a time would only
-have needed 20 failures instead of one.
+**Fix.** The window extension was undone. Omitting it only for clients that set Receive Maximum, as libmosquitto does, would have kept a breach of MQTT-3.8.4-8.
 
-**Cost.** A Paho hub that sets Receive Maximum is again blocked by 20 withheld messages, and reports at each DISCONNECT after 30 s.
+**Cost.** A Paho hub is again blocked by 20 withheld messages, and reports at each DISCONNECT after 30 s.
 
-**Tests.** `HubResendTest.sendsNoProbeToASubscriberThatSetsReceiveMaximum`.
+**Test.** `HubResendTest.keepsAHubWhoseLibraryIsBlockedByResendsForASlotThatItNeverAttaches` checks that a subscriber gets no probe.

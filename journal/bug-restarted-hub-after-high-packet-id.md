@@ -15,6 +15,6 @@ further than that from 65,535, its table names 64,511 instead. So the format is 
 failed. It is now published at once.
 
 **Cost.** None for a correct hub. Within the margin, a restart has the same bytes as a wrap, so the queued messages stay with the hub. They
-[no longer block it](bug-withheld-messages-block-paho-hub.md).
+[only delay its later readings](bug-withheld-messages-block-paho-hub.md).
 
 **Test.** `HubResendTest.recognisesARestartAfterAHighPacketIdUnlessTheNextOneMayWrap`.

@@ -19,7 +19,7 @@ on. A restart that is inferred from an inherited checkpoint removes only the mar
 
 **Cost.** A component of the slot table in format 4, so the fix needs upgraded gateways. The restart is still not recognised if the first
 reading is early or older than the checkpoint, or if the previous run sent no reading. Those messages stay with the hub, and
-[no longer block it](bug-withheld-messages-block-paho-hub.md).
+[only delay its later readings](bug-withheld-messages-block-paho-hub.md).
 
 **Tests.** `HubResendTest.takesTheResendsOfARestartedHubWhoseFirstConnectionFailed`. Its earlier form resent a reading from before the previous
 connection, which has the same bytes as the renumbering in `countsNoResendForTheBatteryThatTookItsSlot`. It now resends one from after the restart.

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * The validated content of a CONNECT packet.
  *
  * @param maxPacketBytes the largest packet that the client accepts
- * @param receiveMaximum the most unacknowledged messages that the client accepts
  * @param acceptsReasonStrings whether a PUBACK may carry a reason string
  * @param checksReasonCodes whether the client declared that it reads the reason code of a PUBACK
  */
@@ -23,7 +22,6 @@ record ConnectRequest(
     String clientId,
     int keepAliveSeconds,
     int maxPacketBytes,
-    int receiveMaximum,
     boolean acceptsReasonStrings,
     boolean checksReasonCodes) {
   private static final int MAX_KEEP_ALIVE_SECONDS = 60;
@@ -80,7 +78,6 @@ record ConnectRequest(
             ? MAX_KEEP_ALIVE_SECONDS
             : Math.min(keepAliveSeconds, MAX_KEEP_ALIVE_SECONDS),
         (int) Math.min(maxPacketBytes, ProtocolLimits.MAX_PACKET_BYTES),
-        getInteger(properties, MqttProperties.RECEIVE_MAXIMUM, 0xFFFF),
         getInteger(properties, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) != 0,
         getInteger(properties, MqttProperties.REQUEST_PROBLEM_INFORMATION, 0) != 0);
   }

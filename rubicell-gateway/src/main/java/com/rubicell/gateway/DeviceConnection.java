@@ -15,7 +15,6 @@ import com.rubicell.security.CertificateSummary;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
-import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.SubAck;
@@ -89,7 +88,6 @@ final class DeviceConnection extends MqttConnection {
   private Set<String> topicFilters = Set.of();
   private int subscribedTopics;
   private int maxCommandBytes;
-  private int openProbeCount;
   private boolean hasOutput;
   private boolean hasFailed;
   private boolean isTimeScheduled;
@@ -145,28 +143,8 @@ final class DeviceConnection extends MqttConnection {
         && isUnsubscribedHub()
         && request != null
         && !request.clientId().isEmpty()) {
-      sendProbes(LibraryProbe.SENT, 1);
-    }
-  }
-
-  /**
-   * Lets a subscribed Paho hub send up to {@code messageCount} more messages, by repeating the
-   * {@link LibraryProbe}. A client that sets Receive Maximum gets none: libmosquitto always does,
-   * counts an interrupted probe against it on every later connection, and stops at the limit.
-   */
-  void extendWindow(int messageCount) {
-    if (!getDevice().isHub
-        || subscribedTopics == 0
-        || request == null
-        || request.receiveMaximum() < 0xFFFF
-        || openProbeCount > 0) {
-      return;
-    }
-    if (probe == LibraryProbe.NOT_SENT) {
-      sendProbes(LibraryProbe.SENT, 1);
-    } else if (probe != LibraryProbe.REASON_CODE_WRITTEN) {
-      sendProbes(
-          LibraryProbe.REPEATED, Math.min(messageCount, ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT));
+      probe = LibraryProbe.SENT;
+      sendPacket(LibraryProbe.createPublish(inputFormat));
     }
   }
 
@@ -412,7 +390,7 @@ final class DeviceConnection extends MqttConnection {
       case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message, connected);
       case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
       case PINGREQ -> sendPacket(MqttMessage.PINGRESP);
-      case PUBREC, PUBCOMP -> handleProbeResponse(message);
+      case PUBREC, PUBCOMP -> probe = probe.applyResponse(message, this::sendPacket);
       case DISCONNECT -> closeConnection();
       default ->
           throw new MqttProtocolException(
@@ -448,25 +426,6 @@ final class DeviceConnection extends MqttConnection {
       gateway.stopNode(cause);
     }
     closeConnection();
-  }
-
-  private void sendProbes(LibraryProbe nextState, int probeCount) {
-    probe = nextState;
-    openProbeCount = probeCount;
-    for (int packetId = 1; packetId <= probeCount; packetId++) {
-      // The PUBREC and the PUBCOMP.
-      InputLimiter.allowConfirmation(getDevice());
-      InputLimiter.allowConfirmation(getDevice());
-      sendPacket(LibraryProbe.createPublish(inputFormat, packetId));
-    }
-  }
-
-  private void handleProbeResponse(MqttMessage message) {
-    probe = probe.applyResponse(message, this::sendPacket);
-    if (openProbeCount > 0 && message.fixedHeader().messageType() == MqttMessageType.PUBCOMP) {
-      openProbeCount--;
-      responder.handleWindowExtended();
-    }
   }
 
   private void handleConnect(MqttConnectMessage message) {

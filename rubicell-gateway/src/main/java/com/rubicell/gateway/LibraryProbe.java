@@ -24,23 +24,20 @@ import java.util.function.Consumer;
  * <p>The gateway publishes a reply without records at QoS 2, which a client must acknowledge even
  * without a subscription (MQTT 5.0, section 4.5). MQTT.js writes a reason code in its PUBREC. Paho,
  * which ignores the reason codes of acknowledgements, writes none.
- *
- * <p>Paho also subtracts each such exchange from its count of unacknowledged messages. Repeating it
- * therefore frees the window that withheld PUBACKs fill, and deletes no message.
  */
 enum LibraryProbe {
   NOT_SENT,
   SENT,
   REASON_CODE_OMITTED,
-  REASON_CODE_WRITTEN,
-  /** The reason code was omitted, and further exchanges have begun, several at a time. */
-  REPEATED;
+  REASON_CODE_WRITTEN;
 
-  static MqttMessage createPublish(PayloadFormat format, int packetId) {
+  private static final int PACKET_ID = 1;
+
+  static MqttMessage createPublish(PayloadFormat format) {
     return MqttMessageBuilders.publish()
         .topicName(Topic.ALL.get(Topic.computeIndex(format, Topic.Kind.REPLY)).getName())
         .qos(MqttQoS.EXACTLY_ONCE)
-        .messageId(packetId)
+        .messageId(PACKET_ID)
         .payload(Unpooled.copiedBuffer(format == PayloadFormat.JSON ? "[]" : "", UTF_8))
         .build();
   }
@@ -48,11 +45,10 @@ enum LibraryProbe {
   /** Returns the state after a PUBREC or a PUBCOMP, and passes a due PUBREL to {@code sender}. */
   LibraryProbe applyResponse(MqttMessage response, Consumer<MqttMessage> sender) {
     MqttMessageType type = response.fixedHeader().messageType();
-    boolean isPubrec = type == MqttMessageType.PUBREC;
-    if (this == NOT_SENT || (this != REPEATED && (this == SENT) != isPubrec)) {
+    if (this == NOT_SENT || (this == SENT) != (type == MqttMessageType.PUBREC)) {
       throw new MqttProtocolException(Disconnect.PROTOCOL_ERROR, "unexpected " + type);
     }
-    if (!isPubrec) {
+    if (this != SENT) {
       return this;
     }
     // A reason code from 0x80 ends the exchange.
@@ -61,10 +57,7 @@ enum LibraryProbe {
       sender.accept(
           new MqttMessage(
               new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 0),
-              MqttMessageIdVariableHeader.from(header.messageId())));
-    }
-    if (this == REPEATED) {
-      return this;
+              MqttMessageIdVariableHeader.from(PACKET_ID)));
     }
     return response.fixedHeader().remainingLength() > Short.BYTES
         ? REASON_CODE_WRITTEN

@@ -25,11 +25,11 @@ final class MessageResponder {
   /** A client with a withheld PUBACK that sends no QoS 1 message for this long is blocked by it. */
   private static final int BLOCKED_TIMEOUT_MILLIS = 30_000;
 
-  /** After this much of that time, the gateway tries to extend the client's window. */
-  private static final int WINDOW_EXTENSION_DELAY_MILLIS = 5000;
-
   /** The longest wait for the PUBACKs of a connection that has exceeded a limit. */
   private static final int DRAIN_TIMEOUT_MILLIS = 10_000;
+
+  /** Each message in a library's queue has its own packet id. */
+  private static final int MAX_QUEUED_MESSAGE_COUNT = 0xFFFF;
 
   /** Closing a socket with unread input resets it, which discards the PUBACKs in transit. */
   private static final int CLOSE_DELAY_MILLIS = 1000;
@@ -46,7 +46,7 @@ final class MessageResponder {
   /** Lets the readings that are still held commit, so that each connection advances. */
   private static final int RESEND_DELAY_MILLIS = 10_000;
 
-  private static final Rejection READINGS_DROPPED =
+  private static final Rejection RESEND_REQUIRED =
       new Rejection(PubAck.QUOTA_EXCEEDED, "withheld messages must be sent again");
 
   private final Gateway gateway;
@@ -58,9 +58,10 @@ final class MessageResponder {
 
   private final Int2ObjectMap<Rejection> withheldRejections = new Int2ObjectArrayMap<>();
   private @Nullable MqttProtocolException exceededLimit;
+  private long drainEndMillis;
+  private int drainExtensionCount;
   private long lastMessageMillis;
   private boolean hasWithheldWindow;
-  private int windowExtensionCount;
   private boolean hasExceededLimit;
 
   /** The resends that this connection ignores; see {@link WithheldResends}. */
@@ -136,6 +137,7 @@ final class MessageResponder {
                   + " unacknowledged messages"));
     }
     if (isDraining()) {
+      extendDrain();
       return false;
     }
     unansweredPacketIds.add(packetId);
@@ -149,11 +151,33 @@ final class MessageResponder {
    */
   void enforceLimit(MqttProtocolException violation) {
     hasExceededLimit = true;
-    if (isDraining() || !hasPendingMessages()) {
+    if (isDraining() || (!hasPendingMessages() && !isAttachmentQueued())) {
       throw violation;
     }
     exceededLimit = violation;
-    gateway.scheduleTask(DRAIN_TIMEOUT_MILLIS, () -> connection.handleFailure(violation));
+    drainEndMillis = gateway.getTickMillis() + DRAIN_TIMEOUT_MILLIS;
+    checkDrainTimeout(violation);
+  }
+
+  private void checkDrainTimeout(MqttProtocolException violation) {
+    long remainingMillis = drainEndMillis - gateway.getTickMillis();
+    if (remainingMillis > 0) {
+      gateway.scheduleTask(remainingMillis, () -> checkDrainTimeout(violation));
+    } else {
+      connection.handleFailure(violation);
+    }
+  }
+
+  /** Paho sends {@code attach} behind its whole queue, and no held message commits before that. */
+  private boolean isAttachmentQueued() {
+    return connection.getDevice().getSessionCount() == 0 && countExemptResends() > 0;
+  }
+
+  private void extendDrain() {
+    if (isAttachmentQueued() && ++drainExtensionCount <= MAX_QUEUED_MESSAGE_COUNT) {
+      lastMessageMillis = gateway.getTickMillis();
+      drainEndMillis = lastMessageMillis + DRAIN_TIMEOUT_MILLIS;
+    }
   }
 
   /** Returns whether QoS 1 messages are ignored, because the connection is about to end. */
@@ -233,7 +257,7 @@ final class MessageResponder {
     if (isWithheld(packetId)) {
       if (droppedSlots == null) {
         droppedSlots = new BitSet();
-        gateway.scheduleTask(SKIP_TIMEOUT_MILLIS, () -> disconnect(READINGS_DROPPED));
+        gateway.scheduleTask(SKIP_TIMEOUT_MILLIS, () -> disconnect(RESEND_REQUIRED));
       }
       droppedSlots.set(slot);
     }
@@ -246,7 +270,7 @@ final class MessageResponder {
         && droppedSlots.stream()
             .allMatch(slot -> connection.getDevice().findSession(slot) != null)) {
       isResendScheduled = true;
-      gateway.scheduleTask(RESEND_DELAY_MILLIS, () -> disconnect(READINGS_DROPPED));
+      gateway.scheduleTask(RESEND_DELAY_MILLIS, () -> disconnect(RESEND_REQUIRED));
     }
   }
 
@@ -265,37 +289,17 @@ final class MessageResponder {
         || (rejection.code() == PubAck.NOT_AUTHORIZED && connection.isBlockedOnResend());
   }
 
-  /** Records a completed {@link LibraryProbe}, and starts the next ones if more are needed. */
-  void handleWindowExtended() {
-    windowExtensionCount++;
-    if (countMissingExtensions() > 0) {
-      lastMessageMillis = gateway.getTickMillis();
-      connection.extendWindow(countMissingExtensions());
-    }
-  }
-
-  /**
-   * A larger window, or else a new connection, lets a library send the messages that wait behind
-   * withheld ones.
-   */
+  /** A new connection lets Paho send the messages that wait behind a window of withheld ones. */
   void checkBlocked(long nowMillis) {
-    if (countMissingExtensions() > 0
-        && (windowExtensionCount > 0
-            || nowMillis - lastMessageMillis >= WINDOW_EXTENSION_DELAY_MILLIS)) {
-      connection.extendWindow(countMissingExtensions());
-    }
-    if (withheldRejections.isEmpty() || nowMillis - lastMessageMillis < BLOCKED_TIMEOUT_MILLIS) {
+    if ((withheldRejections.isEmpty() && skippedCount == 0)
+        || nowMillis - lastMessageMillis < BLOCKED_TIMEOUT_MILLIS) {
       return;
     }
-    Rejection rejection = withheldRejections.values().iterator().next();
+    Rejection rejection = withheldRejections.values().stream().findFirst().orElse(RESEND_REQUIRED);
     disconnect(
         new Rejection(
             rejection.code(),
             rejection.reason() + "; set Request Problem Information to get this in a PUBACK"));
-  }
-
-  private int countMissingExtensions() {
-    return withheldRejections.size() + skippedCount - windowExtensionCount;
   }
 
   /** Paho resends its whole queue in order, so resends that stay held would exclude all others. */

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.testkit.KnownIssue;
-import io.netty.handler.codec.mqtt.MqttProperties;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -375,9 +374,6 @@ class HubResendTest {
     JsonClient hub = resendQueue(resendCount, "b4");
 
     assertEquals(List.of(0), hub.takeReasonCodes());
-    assertEquals(
-        resendCount,
-        hub.answerProbes(/* writesReasonCode= */ false).stream().mapToInt(Integer::intValue).sum());
   }
 
   @ParameterizedTest
@@ -407,6 +403,22 @@ class HubResendTest {
   }
 
   @Test
+  void waitsForAnAttachmentBehindAQueueThatArrivesSlowly() {
+    JsonClient hub = connectHub();
+    hub.sendSubscribe();
+    for (int count = 1; count <= 9000; count++) {
+      hub.resendMessage("report", report);
+      hub.runSeconds(count % 120 == 0 ? 1 : 0);
+    }
+
+    hub.sendAttachments("b2", "b3");
+
+    hub.runSeconds(12);
+    assertEquals(Collections.nCopies(4352, 0), hub.takeReasonCodes());
+    assertFalse(hub.isOpen());
+  }
+
+  @Test
   void skipsNoResendOfALibraryThatWaitsForEachAnswer() {
     assertFalse(resendQueue(4400, "b4").isOpen());
     JsonClient hub = connectHub();
@@ -423,7 +435,7 @@ class HubResendTest {
     JsonClient skipping = resendQueue(4400, "b2");
     assertEquals(Collections.nCopies(50, 0), skipping.takeReasonCodes());
 
-    skipping.runSeconds(600);
+    skipping.runSeconds(30);
 
     assertFalse(skipping.isOpen());
     assertEquals(Collections.nCopies(4352, 0), resendQueue(4400, "b2").takeReasonCodes());
@@ -582,39 +594,17 @@ class HubResendTest {
     assertResendIsWithheld("b3", "b2");
   }
 
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void extendsThePahoWindowOnceForEachWithheldMessage(boolean writesReasonCode) {
-    JsonClient hub = connectHub();
-    for (int count = 0; count < 25; count++) {
-      hub.resendMessage("report", report);
-    }
-    attachBatteries(hub, "b2");
-    hub.runSeconds(12);
-
-    assertEquals(
-        writesReasonCode ? List.of(1) : List.of(1, 24), hub.answerProbes(writesReasonCode));
-    assertEquals(List.of(), hub.takeReasonCodes());
-    // This exceeds the 30 s after which a blocked hub is disconnected.
-    for (int count = 0; count < 14; count++) {
-      assertEquals(List.of(0), reportFirstSlot(hub, -1));
-    }
-    assertTrue(hub.isOpen());
-  }
-
   @Test
-  void sendsNoProbeToASubscriberThatSetsReceiveMaximum() {
-    var properties = new MqttProperties();
-    properties.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 20));
-    var hub = new JsonClient(fixture, Optional.empty());
-    hub.sendPacket(JsonClient.createConnect("hub:h1").properties(properties).build());
-    attachBatteries(hub, "b2");
+  void keepsAHubWhoseLibraryIsBlockedByResendsForASlotThatItNeverAttaches() {
+    JsonClient hub = reconnectHub("b2");
 
-    hub.sendReport(report);
+    hub.runSeconds(40);
 
-    hub.runSeconds(12);
     assertEquals(List.of(), hub.takeReasonCodes());
     assertEquals(Optional.empty(), hub.findEvent("PUBLISH QoS 2"));
+    KnownIssue.expectFailure(
+        "a hub whose window is full of resends for a slot that it never attaches is disconnected every 30 s",
+        () -> assertTrue(hub.isOpen()));
   }
 
   @Test

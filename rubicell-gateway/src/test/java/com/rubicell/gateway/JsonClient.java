@@ -141,24 +141,6 @@ final class JsonClient {
     sendBytes(HexFormat.of().parseHex(writesReasonCode ? "700400010000" : "70020001"));
   }
 
-  /** Answers probes until none follows within a second, and returns their number in each round. */
-  List<Integer> answerProbes(boolean writesReasonCode) {
-    List<Integer> probeCounts = new ArrayList<>();
-    while (fixture.simulation.tryRunUntil(
-        () -> findEvent("PUBLISH QoS 2").isPresent(), Duration.ofSeconds(1))) {
-      int probeCount =
-          (int)
-              events.stream()
-                  .filter(event -> event.get("type").asText().equals("PUBLISH QoS 2"))
-                  .count();
-      for (int count = 0; count < probeCount; count++) {
-        answerProbe(writesReasonCode);
-      }
-      probeCounts.add(probeCount);
-    }
-    return probeCounts;
-  }
-
   /** Continues the packet ids of {@code previous}, as a library does when it reconnects. */
   void continuePacketIds(JsonClient previous) {
     lastPacketId = previous.lastPacketId;

@@ -197,11 +197,6 @@ final class MeteringSystemTest {
     runHub("paho", findPython(), "/test_paho_hub.py", /* options= */ "");
   }
 
-  @Test
-  void pahoHubReportsBehindAWindowOfWithheldMessages() throws Exception {
-    runHub("paho-blocked", findPython(), "/test_blocked_paho_hub.py", /* options= */ "");
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

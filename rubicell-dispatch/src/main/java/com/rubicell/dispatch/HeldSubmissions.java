@@ -7,8 +7,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Holds each submission until its predecessors are released. Its own timeout bounds the wait for
@@ -25,9 +27,20 @@ final class HeldSubmissions {
   private static final class Item {
     private final Submit submission;
     private final Set<String> awaitedIds;
+    private final Supplier<Optional<String>> windowFinder;
     private final Runnable releaseHandler;
 
-    Item(Submit submission, Set<String> awaitedIds, Runnable releaseHandler) {
+    /**
+     * Cleared once it or a predecessor has timed out or awaited a window, so waits do not add up.
+     */
+    private boolean mayAwaitWindow = true;
+
+    Item(
+        Submit submission,
+        Set<String> awaitedIds,
+        Supplier<Optional<String>> windowFinder,
+        Runnable releaseHandler) {
+      this.windowFinder = windowFinder;
       this.submission = submission;
       this.awaitedIds = awaitedIds;
       this.releaseHandler = releaseHandler;
@@ -51,29 +64,52 @@ final class HeldSubmissions {
 
   /**
    * Runs {@code releaseHandler} once none of {@code awaitedIds} is awaited, which may be now. Takes
-   * ownership of that set.
+   * ownership of that set. When the last predecessor is released, {@code windowFinder} may give one
+   * more id to await, which {@link #stopAwaiting} must end.
    */
-  void addSubmission(Submit submission, Set<String> awaitedIds, Runnable releaseHandler) {
-    var item = new Item(submission, awaitedIds, releaseHandler);
+  void addSubmission(
+      Submit submission,
+      Set<String> awaitedIds,
+      Supplier<Optional<String>> windowFinder,
+      Runnable releaseHandler) {
+    var item = new Item(submission, awaitedIds, windowFinder, releaseHandler);
     if (awaitedIds.isEmpty()) {
       releaseItem(item);
       return;
     }
     heldById.putIfAbsent(item.getId(), item);
-    awaitedIds.forEach(
-        id -> itemsByAwaitedId.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(item));
+    awaitedIds.forEach(id -> indexWait(item, id));
     scheduleTimeout(
         submission.afterTimeoutMillis(),
-        () -> stopWaiting(item, id -> hasTimedOut(submission, id)));
+        () -> {
+          item.mayAwaitWindow = false;
+          stopWaiting(item, id -> hasTimedOut(submission, id));
+        });
     scheduleTimeout(Submit.MAX_AFTER_TIMEOUT_MILLIS, () -> releaseWithBatch(item));
   }
 
   /** Ends every wait for {@code awaitedId}. */
   void stopAwaiting(String awaitedId) {
     for (Item item : List.copyOf(itemsByAwaitedId.getOrDefault(awaitedId, Set.of()))) {
+      item.mayAwaitWindow = false;
       stopWaiting(item, awaitedId::equals);
     }
     timeoutListener.run();
+  }
+
+  private void indexWait(Item item, String awaitedId) {
+    itemsByAwaitedId.computeIfAbsent(awaitedId, _ -> new LinkedHashSet<>()).add(item);
+  }
+
+  /** Returns whether an item whose predecessors are released must now wait for a window. */
+  private boolean startWindowWait(Item item) {
+    Optional<String> windowId = item.windowFinder.get().filter(_ -> item.mayAwaitWindow);
+    windowId.ifPresent(
+        id -> {
+          item.awaitedIds.add(id);
+          indexWait(item, id);
+        });
+    return windowId.isPresent();
   }
 
   private void scheduleTimeout(int timeoutMillis, Runnable task) {
@@ -128,7 +164,8 @@ final class HeldSubmissions {
       for (Item successor :
           Objects.requireNonNullElse(itemsByAwaitedId.remove(item.getId()), Set.<Item>of())) {
         successor.awaitedIds.remove(item.getId());
-        if (successor.awaitedIds.isEmpty()) {
+        successor.mayAwaitWindow &= item.mayAwaitWindow;
+        if (successor.awaitedIds.isEmpty() && !startWindowWait(successor)) {
           released.add(successor);
         }
       }

@@ -55,8 +55,34 @@ final class ResubmissionWindows {
       awaitedNumberById.put(id, extendChain(key, submission, namesDecidedId));
       log.schedule(WINDOW_NANOS, () -> removeRequest(key, id));
     }
+    return findAwaitedWindow(id, closedCount);
+  }
+
+  long getOpenedCount() {
+    return openedCount;
+  }
+
+  /**
+   * As {@link #addSubmission}, for a submission that has been held since {@link #getOpenedCount}
+   * was {@code arrivalCount}. It waits only for a window that has opened meanwhile.
+   */
+  Optional<String> findLaterWindow(Submit submission, long arrivalCount) {
+    String id = submission.instruction().instructionId();
+    var key = new Key(submission.caller(), submission.instruction().issuedAtMillis());
+    if (openedCount == arrivalCount || !chainsByLastIdByKey.containsKey(key)) {
+      return Optional.empty();
+    }
+    long number = extendChain(key, submission, /* namesDecidedId= */ false);
+    if (number > arrivalCount) {
+      awaitedNumberById.put(id, number);
+    }
+    log.schedule(WINDOW_NANOS, () -> removeRequest(key, id));
+    return findAwaitedWindow(id, Math.max(closedCount, arrivalCount));
+  }
+
+  private Optional<String> findAwaitedWindow(String id, long ignoredCount) {
     return Optional.ofNullable(awaitedNumberById.get(id))
-        .filter(number -> number > closedCount)
+        .filter(number -> number > ignoredCount)
         .map(ResubmissionWindows::formatWindowId);
   }
 
@@ -67,8 +93,10 @@ final class ResubmissionWindows {
     Set<String> ownRegionIds = collectRegionIds(submission);
     Set<String> regionIds = new TreeSet<>(ownRegionIds);
     long windowNumber = namesDecidedId ? openWindow() : 0;
-    for (String predecessorId : submission.collectPredecessorIds()) {
-      Chain chain = chains.remove(predecessorId);
+    Set<String> chainIds = submission.collectPredecessorIds();
+    chainIds.add(submission.instruction().instructionId());
+    for (String chainId : chainIds) {
+      Chain chain = chains.remove(chainId);
       if (chain != null && chain.windowNumber() > closedCount) {
         windowNumber = Math.max(windowNumber, chain.windowNumber());
         regionIds.addAll(chain.regionIds());

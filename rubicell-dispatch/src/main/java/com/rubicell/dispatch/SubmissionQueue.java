@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -140,13 +141,13 @@ final class SubmissionQueue {
       history.recordResubmission(instructionId, undecidedIds);
       if (!undecidedIds.isEmpty() && log.canAppend()) {
         successors
-            .removeSuccessors(instructionId)
+            .removeSuccessors(instructionId, id -> history.recordResubmission(id, undecidedIds))
             .forEach(successor -> processor.journalLateOvertakes(successor, undecidedIds));
       }
       successors.recordSubmission(submission, /* isResubmission= */ true);
       awaitedIds.removeIf(isAbandoned.or(this::isOrdered));
       if (!awaitedIds.isEmpty()) {
-        held.addSubmission(submission, awaitedIds, () -> {});
+        held.addSubmission(submission, awaitedIds, Optional::empty, () -> {});
       }
       return;
     }
@@ -155,8 +156,12 @@ final class SubmissionQueue {
     if (!readyIds.contains(instructionId)) {
       windows.addSubmission(submission, namesDecidedId(submission)).ifPresent(awaitedIds::add);
     }
+    long windowCount = windows.getOpenedCount();
     held.addSubmission(
-        submission, awaitedIds, () -> addReadyItem(new Item(submission, precondition, responder)));
+        submission,
+        awaitedIds,
+        () -> windows.findLaterWindow(submission, windowCount),
+        () -> addReadyItem(new Item(submission, precondition, responder)));
     processItems();
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Remembers which recently decided requests follow an id. A resubmission of that id that arrives
@@ -45,15 +46,20 @@ final class SuccessorHistory {
     }
   }
 
-  /** Returns and forgets the decided requests that follow {@code firstId}, directly or not. */
-  List<Submit> removeSuccessors(String firstId) {
+  /**
+   * Forgets the decided requests that follow {@code firstId}, directly or not, and returns them.
+   * {@code resubmissionConsumer} instead receives the ids of those that were only resubmitted.
+   */
+  List<Submit> removeSuccessors(String firstId, Consumer<String> resubmissionConsumer) {
     List<Submit> submissions = new ArrayList<>();
     var ids = new ArrayDeque<>(List.of(firstId));
     while (!ids.isEmpty()) {
       Map<String, Optional<Submit>> successors =
           Objects.requireNonNullElse(successorsById.remove(ids.removeFirst()), Map.of());
       ids.addAll(successors.keySet());
-      successors.values().forEach(successor -> successor.ifPresent(submissions::add));
+      successors.forEach(
+          (id, successor) ->
+              successor.ifPresentOrElse(submissions::add, () -> resubmissionConsumer.accept(id)));
     }
     return submissions;
   }

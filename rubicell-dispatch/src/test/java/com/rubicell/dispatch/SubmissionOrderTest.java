@@ -258,6 +258,64 @@ class SubmissionOrderTest {
   }
 
   @Test
+  void keepsAChainInOrderWhoseResubmissionsArriveFirstAndInReverse() {
+    cluster.requireAccepted(createInstruction("b1", "south"));
+    cluster.requireAccepted(createInstruction("b2", "south"));
+    awaitIndex(startSubmission(createInstruction("b2", "south"), "b1", 3_000));
+    awaitIndex(startSubmission(createInstruction("b1", "south"), "first", 3_000));
+    awaitIndex(startSubmission(createInstruction("last", "north"), "b2", 3_000));
+
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("first", "north"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void heldRequestWaitsForAResubmissionWindowThatOpenedAfterItsArrival(int copyCount) {
+    cluster.requireAccepted(createInstruction("decided", "south"));
+    var copies =
+        IntStream.range(0, copyCount)
+            .mapToObj(_ -> startSubmission(createInstruction("first", "north"), "head", 3_000))
+            .toList();
+    awaitIndex(startSubmission(createInstruction("last", "north"), "decided", 3_000));
+    awaitIndex(startSubmission(createInstruction("head", "south"), "", 100));
+    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 3_000));
+
+    copies.forEach(
+        copy -> assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(copy)));
+  }
+
+  @Test
+  void heldChainDoesNotWaitForTheWindowOfItsOwnHead() {
+    cluster.requireAccepted(createInstruction("i0", "north"));
+    long startMillis = fixture.getNowMillis();
+    var last = startSubmission(createInstruction("i3", "north"), "i2", 3_000);
+    var _ = startSubmission(createInstruction("i2", "north"), "i1", 3_000);
+    var _ = startSubmission(createInstruction("i2", "north"), "i1", 3_000);
+    var _ = startSubmission(createInstruction("i1", "north"), "i0", 3_000);
+
+    awaitIndex(last);
+    assertTrue(fixture.getNowMillis() - startMillis < 100);
+  }
+
+  @Test
+  void heldChainDoesNotWaitForSuccessiveWindows() {
+    cluster.requireAccepted(createInstruction("other0", "north"));
+    var chain =
+        IntStream.rangeClosed(1, 10)
+            .mapToObj(
+                i -> startSubmission(createInstruction("i" + i, "north"), "i" + (i - 1), 3_000))
+            .toList();
+    for (int i = 1; i <= 5; i++) {
+      awaitIndex(startSubmission(createInstruction("other" + i, "north"), "other" + (i - 1), 100));
+      var _ = startSubmission(createInstruction("i0", "south"), "", 100);
+      cluster.runForMillis(30);
+    }
+
+    assertTrue(chain.getLast().isDone());
+    awaitIndex(chain.getLast());
+  }
+
+  @Test
   void keepsAChainInOrderWhoseResubmissionArrivesLastAndLate() {
     cluster.requireAccepted(createInstruction("decided", "south"));
     long lastIndex =

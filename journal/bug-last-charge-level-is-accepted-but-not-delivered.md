@@ -11,5 +11,7 @@
   taken for a loss, and a lossless fleet ran 2% above its level.
 - **Rejected.** Letting a battery run on at level 0 breaks the promise that it exports nothing there. A finer journaled state would halve the average cost, but needs
   another entry format and many more entries, and offers just as little at exactly half charge.
-- **Remains.** Read in the code, and not reproduced: the projection of a booked charge takes a battery at level 0 for one at level 1, so a later booked export can count up to 1/16 too much.
-- **Test.** `UsableEnergyTest.deliversAllTheEnergyThatItAccepts`.
+- **Second case.** A model that reviewed these tests booked a charge of 19 Wh for an empty battery of 160 Wh, and then all the export on offer, 17 Wh. The battery stopped at level 0, before the end.
+  The projection took level 0 for level 1, and level 15 for 14. It now counts the first 1/16 that such a battery moves as unusable in the other direction.
+  In a mixed region it assumes that these batteries move first, which can offer up to that much too little.
+- **Test.** `UsableEnergyTest.deliversAllTheEnergyThatItAccepts` and `deliversAllTheEnergyThatAnEarlierBookingProvides`.

@@ -30,7 +30,7 @@ and the benchmarks under faults. A stall of over 5 s can still fail a test, beca
 It reproduced in each of five runs that moved the test and its cluster to one CPU with six busy loops, once with curl too, whose handshake took 19 s.
 The api node's HTTP thread was runnable all the time and got a tenth of that CPU, so each step of a handshake waited for the viewer's 250 requests.
 The viewer also opened about 200 more connections than the five intended, because the JDK's client opens one for each request until it has one; without them it still failed.
-No handshake hung in 8,290 connections to a node with CPU time. The test now opens all six connections before the load, and no longer checks a new connection under it.
+No handshake hung in 8,290 connections to a node with CPU time. The test now opens the viewer's five connections before the load. The operator still connects under it, so the test needs some idle CPU.
 
 `dispatchesWithCurlAsDocumented` once timed out waiting for its battery, at a load average of 190, and left no log. A 503 for the
 documented script's import would have that effect, so the script is then started again. Any other early end fails with its output.

@@ -1,6 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.split.Direction;
 import com.rubicell.dispatch.split.Proportions;
 
@@ -9,9 +8,13 @@ import com.rubicell.dispatch.split.Proportions;
  *
  * @param storedJoules what they can export
  * @param freeJoules what they can import
+ * @param exportThresholdJoules what those at the lowest charge level may have to import before they
+ *     can export
+ * @param importThresholdJoules what those at the highest may have to export before they can import
  */
-public record Storage(long storedJoules, long freeJoules) {
-  public static final Storage ZERO = new Storage(0, 0);
+public record Storage(
+    long storedJoules, long freeJoules, long exportThresholdJoules, long importThresholdJoules) {
+  public static final Storage ZERO = new Storage(0, 0, 0, 0);
 
   /**
    * How far each battery of a group has moved from its present charge. The projection assumes that
@@ -30,33 +33,30 @@ public record Storage(long storedJoules, long freeJoules) {
     }
   }
 
-  public static Storage ofRegion(Region region) {
-    return new Storage(
-        region.sumUsableJoules(Direction.EXPORT), region.sumUsableJoules(Direction.IMPORT));
-  }
-
-  public static Storage ofBattery(Region region, int offset) {
-    return new Storage(
-        region.getUsableJoules(offset, Direction.EXPORT),
-        region.getUsableJoules(offset, Direction.IMPORT));
-  }
-
   public long getUsableJoules(Direction direction) {
     return direction == Direction.EXPORT ? storedJoules : freeJoules;
   }
 
   public Storage add(Storage other) {
-    return new Storage(storedJoules + other.storedJoules, freeJoules + other.freeJoules);
+    return new Storage(
+        storedJoules + other.storedJoules,
+        freeJoules + other.freeJoules,
+        exportThresholdJoules + other.exportThresholdJoules,
+        importThresholdJoules + other.importThresholdJoules);
   }
 
   public Storage subtract(Storage other) {
     return new Storage(
-        Math.max(0, storedJoules - other.storedJoules), Math.max(0, freeJoules - other.freeJoules));
+        Math.max(0, storedJoules - other.storedJoules),
+        Math.max(0, freeJoules - other.freeJoules),
+        exportThresholdJoules - other.exportThresholdJoules,
+        importThresholdJoules - other.importThresholdJoules);
   }
 
   /** Returns this storage after charging {@code joules}, or discharging if they are negative. */
   public Storage addStored(long joules) {
-    return new Storage(storedJoules + joules, freeJoules - joules);
+    return new Storage(
+        storedJoules + joules, freeJoules - joules, exportThresholdJoules, importThresholdJoules);
   }
 
   /** Returns as much of a change of the stored energy as fits. */

@@ -50,10 +50,7 @@ public final class PlannedTransfers {
     public Storage getStorage() {
       if (timeMillis >= sumExpiryMillis) {
         Region source = state.getFleet().getRegion(sourceIndex);
-        storage =
-            offsets.stream()
-                .mapToObj(offset -> Storage.ofBattery(source, offset))
-                .reduce(Storage.ZERO, Storage::add);
+        storage = offsets.stream().mapToObj(source::getStorage).reduce(Storage.ZERO, Storage::add);
         sumExpiryMillis = timeMillis + MAX_SUM_AGE_MILLIS;
       }
       return storage;

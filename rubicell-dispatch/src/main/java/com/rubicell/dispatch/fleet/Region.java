@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.fleet;
 
+import com.rubicell.dispatch.Storage;
 import com.rubicell.dispatch.schedule.PowerProjection;
 import com.rubicell.dispatch.split.BatteryClasses;
 import com.rubicell.dispatch.split.Capacity;
@@ -138,9 +139,13 @@ public final class Region {
     return classes.sumProjectedWatts(projection);
   }
 
-  /** Returns the sum of {@link #getUsableJoules} over all offsets, in constant time. */
-  public long sumUsableJoules(Direction direction) {
-    return classes.sumUsableJoules(direction);
+  public Storage getStorage(int offset) {
+    return classes.getStorage(offset);
+  }
+
+  /** Returns the sum of {@link #getStorage} over all offsets, in constant time. */
+  public Storage sumStorage() {
+    return classes.sumStorage();
   }
 
   /** Returns the battery's rated energy, or 0 if it has no capacity. */

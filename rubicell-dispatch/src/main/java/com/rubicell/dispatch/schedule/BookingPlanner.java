@@ -215,7 +215,7 @@ public final class BookingPlanner {
       int regionIndex, Direction direction, Span span, long durationMillis) {
     Region region = fleet.getRegion(regionIndex);
     long transferMillis = transfers.getEffectiveMillis();
-    Storage members = Storage.ofRegion(region);
+    Storage members = region.sumStorage();
     List<Transfer> arrivals = List.of();
     if (transferMillis <= span.startMillis()) {
       arrivals = transfers.listArrivals(regionIndex);

@@ -39,6 +39,10 @@ public final class EnergyProjection {
      */
     private long pendingLossJoules;
 
+    // The energy moved so far, which is assumed to go to the thresholds of the storage first.
+    private long importedJoules;
+    private long exportedJoules;
+
     Balance(Storage storage) {
       this.storage = storage;
     }
@@ -48,10 +52,29 @@ public final class EnergyProjection {
       if (joules > 0) {
         deductLosses();
       }
-      long movedJoules = -storage.limitChange(-joules);
+      long movedJoules =
+          -deductThreshold(joules > 0 ? Direction.EXPORT : Direction.IMPORT).limitChange(-joules);
       storage = storage.addStored(-movedJoules);
+      importedJoules += Math.max(0, -movedJoules);
+      exportedJoules += Math.max(0, movedJoules);
       pendingLossJoules += Math.max(0, -movedJoules) * LOSS_PERCENT / 100;
       return Math.abs(joules - movedJoules);
+    }
+
+    /** Returns the storage without the energy that only took batteries out of their last level. */
+    Storage deductThreshold(Direction direction) {
+      return storage.addStored(
+          storage.limitChange(
+              direction == Direction.EXPORT
+                  ? -Math.min(importedJoules, storage.exportThresholdJoules())
+                  : Math.min(exportedJoules, storage.importThresholdJoules())));
+    }
+
+    /** Adds batteries that have followed {@code source} until now. */
+    void addArrival(Storage arrival, Balance source) {
+      storage = storage.add(arrival);
+      importedJoules += Math.min(source.importedJoules, arrival.exportThresholdJoules());
+      exportedJoules += Math.min(source.exportedJoules, arrival.importThresholdJoules());
     }
 
     void deductLosses() {
@@ -113,18 +136,22 @@ public final class EnergyProjection {
 
   /** Returns the region's storage at {@code untilMillis}, for a flow in {@code direction}. */
   Storage projectStorage(int regionIndex, long untilMillis, Direction direction) {
+    return projectSchedule(regionIndex, untilMillis, direction).deductThreshold(direction);
+  }
+
+  private Balance projectSchedule(int regionIndex, long untilMillis, Direction direction) {
     List<Level> levels = schedule.getLevels(regionIndex);
     Balance balance = projectBalance(regionIndex, levels, untilMillis, new long[levels.size()]);
     if (direction == Direction.EXPORT) {
       balance.deductLosses();
     }
-    return balance.storage;
+    return balance;
   }
 
   private Balance projectBalance(
       int regionIndex, List<Level> levels, long untilMillis, long[] missingJoules) {
     projectedLevelCount += levels.size();
-    Storage present = Storage.ofRegion(fleet.getRegion(regionIndex));
+    Storage present = fleet.getRegion(regionIndex).sumStorage();
     var balance = new Balance(present);
     long transferMillis = Math.max(timeMillis, transfers.getEffectiveMillis());
     followLevels(balance, levels, timeMillis, Math.min(untilMillis, transferMillis), missingJoules);
@@ -143,10 +170,10 @@ public final class EnergyProjection {
       followLevels(balance, levels, transferMillis, arrivalMillis, missingJoules);
       for (PlannedTransfers.Transfer arrival : transfers.listArrivals(regionIndex)) {
         int sourceIndex = arrival.getSourceIndex();
+        Balance source = projectSchedule(sourceIndex, transferMillis - 1, Direction.EXPORT);
         Storage.ChargeShift sourceShift =
-            Storage.ofRegion(fleet.getRegion(sourceIndex))
-                .computeShiftTo(projectStorage(sourceIndex, transferMillis - 1, Direction.EXPORT));
-        balance.storage = balance.storage.add(sourceShift.applyTo(arrival.getStorage()));
+            fleet.getRegion(sourceIndex).sumStorage().computeShiftTo(source.storage);
+        balance.addArrival(sourceShift.applyTo(arrival.getStorage()), source);
       }
       followLevels(balance, levels, arrivalMillis, untilMillis, missingJoules);
     }

@@ -12,6 +12,6 @@ public record PowerProjection(Storage.ChargeShift shift, Direction direction, lo
   }
 
   long computeWatts(Region region, int offset) {
-    return computeWatts(region.getLimitWatts(offset, direction), Storage.ofBattery(region, offset));
+    return computeWatts(region.getLimitWatts(offset, direction), region.getStorage(offset));
   }
 }

@@ -47,10 +47,8 @@ public final class BatteryClasses {
   private final IntArrayList capacityWattHours = IntArrayList.of(0);
   private final IntArrayList linkClasses = IntArrayList.of(0);
 
-  /** The sums of {@link #getUsableJoules} over all offsets. */
-  private long exportableJoules;
-
-  private long importableJoules;
+  /** The sum of {@link #getStorage} over all offsets. */
+  private Storage totalStorage = Storage.ZERO;
 
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
   public void extendTo(int offsetCount) {
@@ -93,9 +91,9 @@ public final class BatteryClasses {
                 ((long) ratingIndex << Short.SIZE)
                     | (Byte.toUnsignedLong(limits) << Byte.SIZE)
                     | Byte.toUnsignedLong(state));
-    addToEnergySums(offset, -1);
+    totalStorage = totalStorage.subtract(getStorage(offset));
     int previousClass = classByOffset.set(offset, classIndex);
-    addToEnergySums(offset, 1);
+    totalStorage = totalStorage.add(getStorage(offset));
     membersByLinkClass[linkClasses.getInt(previousClass)][offset / Long.SIZE] &= ~(1L << offset);
     membersByLinkClass[linkClasses.getInt(classIndex)][offset / Long.SIZE] |= 1L << offset;
     if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
@@ -169,8 +167,7 @@ public final class BatteryClasses {
   public long sumProjectedWatts(PowerProjection projection) {
     long totalWatts = 0;
     for (int i = 0; i < memberCounts.size(); i++) {
-      var storage =
-          new Storage(getClassJoules(i, Direction.EXPORT), getClassJoules(i, Direction.IMPORT));
+      Storage storage = getClassStorage(i);
       totalWatts +=
           memberCounts.getInt(i)
               * projection.computeWatts(getClassLimitWatts(i, projection.direction()), storage);
@@ -207,13 +204,24 @@ public final class BatteryClasses {
     return direction == Direction.EXPORT ? rating.exportLimitWatts() : rating.importLimitWatts();
   }
 
-  public long sumUsableJoules(Direction direction) {
-    return direction == Direction.EXPORT ? exportableJoules : importableJoules;
+  public Storage getStorage(int offset) {
+    return getClassStorage(classByOffset.getInt(offset));
   }
 
-  private void addToEnergySums(int offset, int sign) {
-    exportableJoules += sign * getUsableJoules(offset, Direction.EXPORT);
-    importableJoules += sign * getUsableJoules(offset, Direction.IMPORT);
+  public Storage sumStorage() {
+    return totalStorage;
+  }
+
+  private Storage getClassStorage(int classIndex) {
+    int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
+    long storedJoules = getClassJoules(classIndex, Direction.EXPORT);
+    long freeJoules = getClassJoules(classIndex, Direction.IMPORT);
+    long levelJoules = capacityWattHours.getInt(classIndex) * 3600L / LEVEL_COUNT;
+    return new Storage(
+        storedJoules,
+        freeJoules,
+        level == 0 && freeJoules > 0 ? levelJoules : 0,
+        level == LEVEL_COUNT - 1 && storedJoules > 0 ? levelJoules : 0);
   }
 
   private int addMember(long key) {

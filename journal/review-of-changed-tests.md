@@ -49,21 +49,64 @@ Another model that wrote none of them compared `b484b2c`, `73edddb`, and the cha
 
 That model [changed the hub](bug-restarted-hub-is-blocked.md) of one test in `HubResendTest` itself, which this table does not cover.
 
+## Changes up to format version 4
+
+A third such model compared the changes from `c58124f4` to `9a90841d`. No Spin model or stored fixture was modified, and no golden vector after its release.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `ReadingChecker` lets an altered copy replace an early reading that is in no batch | It follows the changed rule, but a copy that was itself early could count too. | Every value that is committed as early must be the metered one. |
+| `QueryFairnessTest` connects before the load | Looser. It no longer checked a new connection under load. | The operator connects under load again. The viewer keeps its five connections and 250 requests. |
+| `HubResendTest` waits 6 s before every gateway restarts | Looser. Without the wait, the renumbering is still undetected. | It waits 2 s, and the former case is an expected failure. |
+| `HubResendTest` gives a restarted hub a later reading | Looser. The former case still fails. | It is an expected failure again. |
+| `HubResendTest` takes a message behind 4,400 resends on the next connection | It follows the changed protocol. | None |
+| The tests of the window probes are deleted | They went with the probes, and the former expected failure is back. | None |
+| `RenewalServerTest` gets its 403 at the 17th renewal | As strict, but what remains of the bug had no expected failure. | `RevocationsTest` has one. |
+| `MeteringTest` exceeds the limit of early readings with a lead of an hour | Looser. Nothing checked the limit for short leads. | A test checks it. |
+| `EarlyReadingTest` waits for a seal | As strict. Backlog is now a plain test, and a value after the seal an expected failure. | None |
+| `BookedEnergyTest`, `ResplitTest`, `MinimumSetpointTest` and `BookingScheduleTest` use other energies | As strict: each is moved by one charge level, with the same tolerances. | None |
+| `UsableEnergyTest` is a plain test | Stricter, but the bug remained after a booked charge of an empty battery. | [Fixed](bug-last-charge-level-is-accepted-but-not-delivered.md) |
+| `ControlLoopTest.holdsMeanOfRandomLevelsAtTheStressRate` expects measured means within 1% | Too loose. It admitted a lossless fleet at 2% above its level, as in a failed attempt. | The tolerance is 0.3%. Instructions under 250 ms apart have an expected failure. |
+| `ControlLoopTest` trims frequent levels for a loss of 5%, not 20% | The fix for larger losses was undone, and their test is an expected failure again. | None |
+| `MissedStopTest` retires after the disconnection | As strict. The former order is a plain test at another gateway, and two remaining cases are expected failures. | None |
+| `StopStreamTest` waits 100 ms before it reads an index | As strict. The wait cannot change the order that it asserts. | None |
+| `BatteryClientTest` answers PINGREQ in three tests | As strict. A gateway that does not answer has its own test. | None |
+| `RestoreOutcomeTest` replaces a test of `RestoreArchiveTest` | As strict, and it also replays the log. Its older test had begun to accept gaps. | That one accepts none again. |
+| `SettlerReadinessTest` replaces an expected failure of `ArchiveErrorTest` | Stricter: it checks the answers of real processes. | None |
+| The expected failures of `SpanSettlementTest`, `MarketCsvTest`, `SubmissionOrderTest` and `ClusterInitializerTest` name narrower cases | The fixed parts have plain tests. The bid-offer file has no records, so its test is weak. | None |
+| `SpanSettlementTest` and `bundles-3.zip` in `44b18185` | As exact, for a rule that changed before its release | None |
+| The benchmark's `ReadingCheck`, `StoredFormatTest`, `RevocationsTest`, `EventsCommandTest` and `InvoiceCommandTest` | Stricter | None |
+| Two seeded bugs, `ConnectQueue`, fixtures and changed signatures | The same faults and assertions | None |
+
+That model wrote the fix and the new cases in `UsableEnergyTest` itself, which this table does not cover.
+
 ## Promises that became narrower
 
 - Without Request Problem Information, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.
   Such a client is not told to resend an undecided reading after 5 s.
-- A live value [replaces](bug-blocking-early-reading-displaced-true-one.md) an acknowledged early one of its second.
+- A value that is not early, live or backlog, [replaces](bug-blocking-early-reading-displaced-true-one.md) an acknowledged early one of its second until the seal.
 - A former hub may upload a battery's readings up to the change of hub. Later ones can be refused as `after_hub_change`.
 - Immediate power is refused once no gateway has been able to send for 2 s.
 - An identity's own flood of ceases or cancellations can get one refused `overloaded`.
 - A price that a fixed period refuses still applies to later periods. `gb-balancing/2` needs the prices of empty regions too.
-- A listing answers 503 while only a stopped settler has a statement, and `invoice` fails while a correction is outstanding.
+- A listing answers 503 while only a stopped settler has a statement, or while one is down and another has yet to read the dispatch journal.
+  `invoice` fails while a correction is outstanding, and `energy` does after 60 s.
 - An archive directory must be prepared with `manifests`, and `certificate renew` needs the cluster or `--no-revocation-check`.
 - Importing `fleet list` changes nothing only if the list omits retired batteries.
 - An id is remembered for "normally" 24 hours after its last span, not "at least". The 1.7 GB limit already existed.
 - Journal time tolerates one wrong host, and follows a step only of most hosts, not of most replicas.
 - After 100 ms in the queue, a cease may pass earlier instructions.
+- A battery offers 1/16 of its capacity less in each direction. Below 2/16 it takes no new export, and from 14/16 no new import.
+- The dispatch leader, not only an administrator, publishes a ruleset: `pay-as-instructed/3` after `/2`. It can be replaced but not withdrawn, and fails an older verifier or a pinned `--ruleset`.
+- After a restore that may have lost entries, earlier feed positions get 410, and `next_after` is no longer an index. Format version 3 then refuses the `cluster.toml`.
+- A batch element is refused `out_of_order` if a later cease or cancellation of its batch has passed it.
+- An instruction may wait 100 ms for another request's resubmission, if they share an identity, a region and an `issued_at`.
+- A cease that is ahead of journal time refuses instructions that were issued after its entry only while it is at most 60 s ahead, and a trusted clock agrees with it.
+- A node's 4,096 unanswered instructions can be exceeded, by 200 for each identity.
+- `previous_pence` equals an earlier invoice only for that invoice's periods.
+- A hub that exceeds a limit with 256 withheld PUBACKs has those resends ignored for up to 10 minutes, and is then disconnected.
+- A moved or retired battery that is disconnected may run until its lease ends.
+- Revoking a renewal's serial number also covers its siblings' renewals, from the 17th on.
 - `net_pence` saturates at 64 bits.
 - Three contradictions were settled for the narrower statement: a final refusal binds the content rather than the id, an acceptance
   stops only what it displaced, and a reading may be journaled twice after every replica has lost an interval file.

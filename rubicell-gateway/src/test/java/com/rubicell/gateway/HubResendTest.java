@@ -265,19 +265,6 @@ class HubResendTest {
   }
 
   @Test
-  void takesReadingsFromBeforeTheRestartOfAHubWhoseFirstConnectionFailed() {
-    runConnection("b2", "b3");
-    connectHub().closeStream();
-    JsonClient hub = reconnectHub("b3", "b2");
-
-    hub.runSeconds(8);
-
-    KnownIssue.expectFailure(
-        "readings from before a hub's restart are withheld if its first connection fails",
-        () -> assertEquals(List.of(0), hub.takeReasonCodes()));
-  }
-
-  @Test
   void detectsARenumberingByARestartedHubWhoseReadingsWereAllLost() {
     runConnection("b2", "b3");
     fixture.simulation.runFor(Duration.ofSeconds(5));

@@ -6,8 +6,11 @@
 
 **Cause.** The search stopped at the first bundle, and took what it could not list for a plain file.
 
-**Fix.** It continues inside a bundle, except in `seals`. An unreadable directory or a broken link counts as a bundle, and so fails. `lost+found` is exempt, and so are a bundle's own unused files.
+**Fix.** It continues inside a bundle. An unreadable directory or a broken link counts as a bundle, and so fails. `lost+found` is exempt, and so are a bundle's own unused files and names that start with a dot.
 
-**Cost.** An unrelated broken link or unreadable directory in the tree fails the run.
+The first fix still skipped `seals` and every directory whose name starts with a dot, as a model that tested settlement saw. Both are now searched.
+Only the known names of snapshots, trash and attributes are not, because they hold outdated or partial copies of the same bundles.
 
-**Test.** `VerifierCommandsTest.examinesABundleInsideAnother` and `failsOnALinkWhoseTargetIsMissing`. The unreadable directory was checked only with the finder's script, since tests may run as root.
+**Cost.** An unrelated broken link or unreadable directory in the tree fails the run. So does a damaged copy of a bundle that another tool keeps in a dot directory.
+
+**Test.** `VerifierCommandsTest.examinesABundleInsideAnother`, `examinesABundleBelowSealsOrADotDirectory`, `skipsSnapshotsTrashAndInaccessibleDotFiles` and `failsOnALinkWhoseTargetIsMissing`. The unreadable directory was checked only with the finder's script, since tests may run as root.

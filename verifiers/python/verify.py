@@ -26,6 +26,7 @@ from receipts import read_signed_receipts
 from trust import MAX_TRUST_FILE_BYTES, parse_trust_file
 
 T = TypeVar("T")
+METADATA_NAME = re.compile(r"\.(snap|snapshots?|zfs|AppleDouble|Trash.*)|__MACOSX|lost\+found", re.DOTALL)
 
 
 def parse_digest(text: str) -> str:
@@ -80,13 +81,15 @@ def is_cycle(directory: Path, depth: int) -> bool:
     return any(map(directory.samefile, list(directory.parents)[:depth]))
 
 
-def find_bundles(directory: Path, depth: int = 0, is_in_bundle: bool = False) -> list[Path]:
+def find_bundles(directory: Path, depth: int = 0, allows_inaccessible: bool = False) -> list[Path]:
     """An incomplete or empty bundle counts, so that it fails and is not skipped.
 
-    So does a path that could hide one, unless it is among a bundle's unused files. File systems and zip tools keep snapshots,
-    attributes and data that only root can read in metadata directories.
+    So does a path that could hide one, unless it is among a bundle's unused files, or is or is below a dot file. File systems
+    and zip tools keep snapshots, trash, attributes and data that only root can read in metadata directories.
     """
-    is_metadata = depth > 0 and (directory.name.startswith(".") or directory.name in ("__MACOSX", "lost+found"))
+    name = directory.name if depth > 0 else ""
+    is_metadata = bool(METADATA_NAME.fullmatch(name))
+    may_be_inaccessible = allows_inaccessible or is_metadata or name.startswith(".")
     with prefix_errors(directory):
         has_content = has_bundle_content(directory)
         is_directory = os.path.isdir(directory)
@@ -94,10 +97,9 @@ def find_bundles(directory: Path, depth: int = 0, is_in_bundle: bool = False) ->
         bundles = [directory] if has_content and not is_cycle(directory, depth) else []
         children = sorted(directory.iterdir()) if is_listable and not is_metadata and not is_cycle(directory, depth) else []
     for child in children:
-        if not has_content or child.name != "seals":
-            bundles += find_bundles(child, depth + 1, has_content or is_in_bundle)
+        bundles += find_bundles(child, depth + 1, has_content or may_be_inaccessible)
     is_inaccessible = not is_listable if is_directory else not os.path.exists(directory)
-    may_hide_bundles = is_inaccessible and not is_metadata and not is_in_bundle
+    may_hide_bundles = is_inaccessible and not may_be_inaccessible
     return bundles or ([directory] if may_hide_bundles or depth == 0 or parse_bundle_name(directory) else [])
 
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifierCommandsTest {
   @TempDir private Path directory;
@@ -87,6 +88,39 @@ class VerifierCommandsTest {
 
     Files.delete(bundle.resolve("statement.json"));
     verifier.verifyBundles(root, "--trust", trustFile).assertResult(1, "statement.json");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"911698-r0/seals", "911698-r0/seals/1", ".downloads"})
+  void examinesABundleBelowSealsOrADotDirectory(String parentPath) throws IOException {
+    Path root = correction.getParent();
+    Path parent = Files.createDirectories(root.resolve(parentPath));
+    Path bundle = Files.move(correction, parent.resolve(correction.getFileName()));
+    for (Verifier verifier : Verifier.values()) {
+      verifier
+          .verifyBundles(root, "--trust", trustFile)
+          .assertResult(0, "3 statements of 2 periods");
+    }
+
+    Files.delete(bundle.resolve("statement.json"));
+    for (Verifier verifier : Verifier.values()) {
+      verifier.verifyBundles(root, "--trust", trustFile).assertResult(1, "statement.json");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Verifier.class)
+  void skipsSnapshotsTrashAndInaccessibleDotFiles(Verifier verifier) throws IOException {
+    Path root = correction.getParent();
+    for (String name : List.of(".snapshot", ".snapshots", ".snap", ".zfs", ".Trash-1000")) {
+      Files.createDirectories(root.resolve(name).resolve("911698-r0/seals"));
+    }
+    Files.createSymbolicLink(root.resolve(".#notes.txt"), root.resolve("absent"));
+    Files.createSymbolicLink(
+        Files.createDirectories(root.resolve(".venv/bin")).resolve("python"),
+        root.resolve("absent"));
+
+    verifier.verifyBundles(root, "--trust", trustFile).assertResult(0, "3 statements of 2 periods");
   }
 
   @ParameterizedTest

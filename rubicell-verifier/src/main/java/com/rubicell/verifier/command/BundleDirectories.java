@@ -19,11 +19,12 @@ final class BundleDirectories {
   private static final Pattern BUNDLE_NAME = Pattern.compile("([0-9]{1,18})-r([0-9]{1,18})");
 
   /**
-   * File systems and zip tools keep snapshots and attributes of the bundles under these names, or
-   * data that only root can read.
+   * File systems and zip tools keep snapshots, trash and attributes of the bundles under these
+   * names, or data that only root can read.
    */
   private static final Pattern METADATA_NAME =
-      Pattern.compile("\\..*|__MACOSX|lost\\+found", Pattern.DOTALL);
+      Pattern.compile(
+          "\\.(snap|snapshots?|zfs|AppleDouble|Trash.*)|__MACOSX|lost\\+found", Pattern.DOTALL);
 
   private BundleDirectories() {}
 
@@ -31,7 +32,7 @@ final class BundleDirectories {
   static List<Path> listBundles(List<Path> directories) throws IOException {
     var bundles = new ArrayList<Path>();
     for (Path directory : directories) {
-      addBundles(directory, 0, /* isInBundle= */ false, bundles);
+      addBundles(directory, 0, /* allowsInaccessible= */ false, bundles);
     }
     if (bundles.size() > 1) {
       bundles.sort(Comparator.comparing(BundleDirectories::parseName, Arrays::compare));
@@ -41,31 +42,31 @@ final class BundleDirectories {
 
   /**
    * An incomplete or empty bundle counts, so that it fails and is not skipped. So does a path that
-   * could hide one, unless it is among a bundle's unused files.
+   * could hide one, unless it is among a bundle's unused files, or is or is below a dot file.
    */
-  private static void addBundles(Path directory, int depth, boolean isInBundle, List<Path> bundles)
+  private static void addBundles(
+      Path directory, int depth, boolean allowsInaccessible, List<Path> bundles)
       throws IOException {
     int previousCount = bundles.size();
     boolean hasContent = hasBundleContent(directory);
     if (hasContent && !isCycle(directory, depth)) {
       bundles.add(directory);
     }
-    boolean isMetadata =
-        depth > 0 && METADATA_NAME.matcher(String.valueOf(directory.getFileName())).matches();
+    String name = depth > 0 ? String.valueOf(directory.getFileName()) : "";
+    boolean isMetadata = METADATA_NAME.matcher(name).matches();
+    boolean mayBeInaccessible = allowsInaccessible || isMetadata || name.startsWith(".");
     boolean isDirectory = Files.isDirectory(directory);
     boolean isListable =
         isDirectory && Files.isReadable(directory) && Files.isExecutable(directory);
     if (isListable && !isMetadata && !isCycle(directory, depth)) {
       try (Stream<Path> paths = Files.list(directory)) {
         for (Path child : paths.sorted().toList()) {
-          if (!hasContent || !child.endsWith(SealFiles.DIRECTORY)) {
-            addBundles(child, depth + 1, hasContent || isInBundle, bundles);
-          }
+          addBundles(child, depth + 1, hasContent || mayBeInaccessible, bundles);
         }
       }
     }
     boolean mayHideBundles =
-        !isMetadata && !isInBundle && (isDirectory ? !isListable : !Files.exists(directory));
+        !mayBeInaccessible && (isDirectory ? !isListable : !Files.exists(directory));
     if (bundles.size() == previousCount
         && (mayHideBundles || depth == 0 || parseName(directory).length > 0)) {
       bundles.add(directory);

@@ -22,3 +22,7 @@ except 0, is answered 410.
 release has no `feed_epoch`, so its positions stay as they are.
 
 **Test.** `RestoreTest`, `FeedPositionsTest`, `ClusterRestorerTest.billsOnlyWhileTheDispatchJournalIsKnownToBeComplete` and `EventsCommandTest`.
+
+The first 410 and the manual told callers to resume with `after=0`. A model that tested settlement read that this gets 410 too once any event has expired.
+That refusal is right, because the caller would miss events without notice, so both now say to omit `after`
+(`FeedPositionsTest.tellsACallerWithAnEarlierPositionToOmitAfter`).

@@ -31,9 +31,9 @@ public record FeedPositions(int epoch, int feedEpoch) {
           "events_expired",
           "the restore to epoch "
               + feedEpoch
-              + " may have lost events and reused their indexes, so after must be 0 or "
+              + " may have lost events and reused their indexes, so omit after, or pass "
               + firstPosition
-              + " plus an index of the restored journal, but was "
+              + " plus an index of the restored journal; after was "
               + position);
     }
     return Math.max(0, position - firstPosition);

@@ -18,6 +18,14 @@ class FeedPositionsTest {
     assertEquals(14, positions.toIndex(14));
   }
 
+  /** Position 0 is refused too once any event has expired. */
+  @Test
+  void tellsACallerWithAnEarlierPositionToOmitAfter() {
+    var error = assertThrows(ApiException.class, () -> new FeedPositions(2, 2).toIndex(14));
+
+    assertTrue(String.valueOf(error.getMessage()).contains("omit after"), error.getMessage());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 9000, 65535})
   void acceptsOnlyZeroAndThePositionsOfTheLastRestore(int feedEpoch) {

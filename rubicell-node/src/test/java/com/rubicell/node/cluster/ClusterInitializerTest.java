@@ -255,6 +255,23 @@ class ClusterInitializerTest {
     assertTrue(ArchiveSetup.findRequiredStep(configuration).isEmpty());
   }
 
+  /** The kernel lists an active mount by its real path. */
+  @ParameterizedTest
+  @ValueSource(strings = {"link/volume/archive", "target/volume/archive"})
+  void resolvesLinksInAConfiguredMountPoint(String path, @TempDir Path root) throws IOException {
+    Path target = Files.createDirectory(root.resolve("target")).toRealPath();
+    Files.createSymbolicLink(root.resolve("link"), target);
+    var mounts =
+        new MountTable(
+            Files.writeString(root.resolve("fstab"), "disk " + root + "/link/volume xfs\n"),
+            Files.writeString(root.resolve("mounts"), "disk / ext4\n"));
+    assertTrue(mounts.isUnmounted(root.resolve(path)));
+    assertFalse(mounts.isUnmounted(target.resolve("archive")));
+
+    Files.writeString(mounts.activeFile(), "disk " + target + "/volume xfs\n");
+    assertFalse(mounts.isUnmounted(root.resolve(path)));
+  }
+
   private NodeId[] listAddedReplicas() {
     return cluster.configuration().getSettings().getMeteringReplicas(1).toArray(NodeId[]::new);
   }

@@ -175,14 +175,21 @@ public final class Registry {
         .orElse(0L);
   }
 
+  /** Returns whether a settler has reported an archived seal, in any epoch. */
+  public boolean hasArchivedSeals() {
+    return !progressBySettler.isEmpty();
+  }
+
   /**
-   * The archive of a restore may be an old copy, so each settler must report its progress again.
+   * The archive of a restore may be an old copy, so each settler must report its progress again. An
+   * empty report remains, for {@link #hasArchivedSeals}.
    */
   private void discardArchiveProgress() {
     progressBySettler
         .values()
         .forEach(progress -> factBySubject.remove(findSubject(progress).orElseThrow()));
-    progressBySettler.clear();
+    progressBySettler.replaceAll(
+        (settlerIndex, _) -> new ArchiveProgress(settlerIndex, 0, new long[0]));
   }
 
   public List<String> getRevocationKeys() {

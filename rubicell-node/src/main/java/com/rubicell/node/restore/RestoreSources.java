@@ -3,7 +3,6 @@ package com.rubicell.node.restore;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.dispatch.fleet.Registry;
-import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.Digest;
@@ -94,7 +93,7 @@ final class RestoreSources {
 
   /** An archive that is not mounted looks empty, but may hold later seals than any disk. */
   void requireArchive(Registry registry) throws IOException {
-    if (lastArchivedSeal == 0 && registry.getArchivedIndex(JournalIds.DISPATCH, 1) > 0) {
+    if (lastArchivedSeal == 0 && registry.hasArchivedSeals()) {
       throw createArchiveError("settlers have archived seals, but none is in " + archives);
     }
   }

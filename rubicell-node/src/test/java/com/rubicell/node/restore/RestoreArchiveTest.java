@@ -9,6 +9,7 @@ import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.VerificationKey;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.SigningKeyRetirement;
 import com.rubicell.node.cluster.ClusterDirectory;
@@ -235,6 +236,26 @@ class RestoreArchiveTest extends RestoreFixture {
     assertEquals(
         List.of(cluster.getDataDirectory(NodeId.parse("settler-0")).toString()),
         createRestorer(true).checkRestore().journals().getFirst().sources());
+  }
+
+  @Test
+  void refusesAnEmptyArchiveToWhichSettlersWroteInAnEarlierEpoch() throws IOException {
+    appendEntry(dispatchLog, 1, new ArchiveProgress(0, 1, new long[] {2, 1}));
+    appendEntry(dispatchLog, 1, new EpochChange(2));
+    publishSeals(cluster.getDataDirectory(NodeId.parse("settler-0")));
+
+    assertFailure(
+        "settlers have archived seals",
+        () -> new ClusterRestorer(cluster, 3, getArchive(), List.of(), false).checkRestore());
+  }
+
+  @Test
+  void acceptsAnEmptyArchiveToWhichNoSettlerWroteInAnyEpoch() throws IOException {
+    appendEntry(dispatchLog, 1, new EpochChange(2));
+    publishSeals(cluster.getDataDirectory(NodeId.parse("settler-0")));
+
+    assertEquals(
+        3, new ClusterRestorer(cluster, 3, getArchive(), List.of(), false).checkRestore().epoch());
   }
 
   @Test

@@ -33,4 +33,5 @@ a restore may still be unable to read its spool.
 
 ## Test
 
-`RestoreSpoolTest`.
+`RestoreSpoolTest`. Its `readsTheSpoolOfASettlerWithABacklogOfSeals` and `keepsTheSpooledEntriesOnALowDiskWhileAReplicaLags` show the two limits above,
+and are expected to fail.

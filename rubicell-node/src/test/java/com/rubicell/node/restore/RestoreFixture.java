@@ -244,13 +244,19 @@ abstract class RestoreFixture {
 
   /** Writes the files and the signed manifest of each seal in the logs to {@code store}. */
   void publishSeals(Path store) throws IOException {
+    publishSeals(store, Long.MAX_VALUE);
+  }
+
+  /** Leaves the seals after {@code lastSealNumber} pending in the spool. */
+  void publishSeals(Path store, long lastSealNumber) throws IOException {
     var spool = new RangeSpool(store, 0, List.of());
     for (Entry entry : Stream.concat(dispatchLog.stream(), shardLog.stream()).toList()) {
       spool.appendEntry(entry);
     }
     var catalog = new Catalog(store);
     for (Entry entry : dispatchLog) {
-      if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
+      if (entry.header().type() == DispatchEntryType.SEAL.getNumber()
+          && spool.getLastSealNumber() < lastSealNumber) {
         SealManifest manifest =
             signManifest(
                 store, spool.completeNextSeal().orElseThrow(), entry.header().computeHash());

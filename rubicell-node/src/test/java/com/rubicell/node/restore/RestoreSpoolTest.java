@@ -6,8 +6,11 @@ import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.verifier.store.RangeSpool;
+import com.rubicell.verifier.store.SpoolPaths;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -84,23 +87,61 @@ class RestoreSpoolTest extends RestoreFixture {
     assertEquals(expectedFiles, listSpoolFiles());
   }
 
-  /** The seal takes the smaller part of the headers, and the larger part of the payloads. */
   @Test
   void readsTheSpoolOfASettlerThatHasCaughtUp() throws IOException {
-    appendReadings(0);
-    enrolBattery(1, List.of());
-    enrolBattery(2, List.of());
-    enrolBattery(3, List.of());
-    enrolBattery(4, List.of());
-    enrolBattery(5, List.of());
-    appendSeal(1);
-    IntStream.range(0, 8)
-        .forEach(_ -> appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of())));
+    appendSealAndSmallEntries();
 
     publishSeals(getStore());
 
+    assertEquals(dispatchLog.size(), checkRestore().getFirst().lastIndex());
+  }
+
+  @Test
+  void readsTheSpoolOfASettlerWithABacklogOfSeals() throws IOException {
+    appendSealAndSmallEntries();
+    appendSeal(2);
+
+    publishSeals(getStore(), 1);
+
+    long lastIndex = checkRestore().getFirst().lastIndex();
+    KnownIssue.expectFailure(
+        "a restore cannot read the spool of a settler with a backlog of seals",
+        () -> assertEquals(dispatchLog.size(), lastIndex));
+  }
+
+  @Test
+  void keepsTheEarlierCopyOnALowDiskUntilAReplicaDelivers() throws IOException {
+    startSpoolLargerThanDisk();
+
+    startSpool(List.of(), List.of());
+
+    assertBothLogsAreRestored();
+  }
+
+  @Test
+  void deletesOnlyTheEarlierCopyForWhichTheDiskHasNoSpace() throws IOException {
+    startSpoolLargerThanDisk();
+
+    startSpool(dispatchLog.subList(0, 1), shardLog.subList(0, 1));
+
     assertEquals(
-        dispatchLog.size(), createRestorer(false).checkRestore().journals().getFirst().lastIndex());
+        List.of("retained.0.headers"),
+        listSpoolFiles().stream()
+            .map(file -> file.getFileName().toString())
+            .filter(name -> name.matches("retained\\.(0\\.headers|" + SHARD + "\\..*)"))
+            .toList());
+  }
+
+  @Test
+  void keepsTheSpooledEntriesOnALowDiskWhileAReplicaLags() throws IOException {
+    startSpoolLargerThanDisk();
+
+    startSpool(dispatchLog, shardLog.subList(0, 1));
+
+    long lastIndex = checkRestore().get(SHARD).lastIndex();
+    KnownIssue.expectFailure(
+        "a restarted settler deletes its earlier spool if the disk has no space for two",
+        () -> assertEquals(shardLog.size(), lastIndex));
   }
 
   @Test
@@ -108,6 +149,29 @@ class RestoreSpoolTest extends RestoreFixture {
     appendEntry(dispatchLog, 1, new ShardAddition("test", 1));
 
     assertEquals(3, startSpool(dispatchLog, List.of()).getJournalCount());
+  }
+
+  /** The seal takes the smaller part of the headers, and the larger part of the payloads. */
+  private void appendSealAndSmallEntries() {
+    appendReadings(0);
+    IntStream.rangeClosed(1, 5).forEach(batteryIndex -> enrolBattery(batteryIndex, List.of()));
+    appendSeal(1);
+    IntStream.range(0, 8)
+        .forEach(_ -> appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of())));
+  }
+
+  /** Adds a sparse file to the shard's spool, for a period that no entry has. */
+  private void startSpoolLargerThanDisk() throws IOException {
+    IntStream.range(0, 3).forEach(_ -> appendReadings(0));
+    startSpool(dispatchLog, shardLog);
+    Path sparseFile = getStore().resolve(SpoolPaths.getPayloadsPath(SHARD, 1));
+    try (var file = new RandomAccessFile(sparseFile.toFile(), "rw")) {
+      file.setLength(getStore().toFile().getTotalSpace());
+    }
+  }
+
+  private List<RestoreReport.Journal> checkRestore() throws IOException {
+    return createRestorer(false).checkRestore().journals();
   }
 
   private void assertBothLogsAreRestored() throws IOException {

@@ -7,8 +7,11 @@ import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.VersionedCodec;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +65,7 @@ public final class SlotTableFile {
     try {
       byte[] bytes = disk.read(FILE_NAME, 0, Integer.MAX_VALUE);
       if (bytes.length > 0) {
-        selectRecentTables(CODEC.decode(bytes).tables(), environment.getWallClockMillis())
+        selectRecentTables(decodeContent(bytes).tables(), environment.getWallClockMillis())
             .forEach(tables::restoreTable);
       }
     } catch (UncheckedIOException | FormatException e) {
@@ -93,7 +96,8 @@ public final class SlotTableFile {
   private void writeTables(List<SlotTable> recentTables, boolean hasChanged) {
     try {
       disk.delete(TEMPORARY_FILE_NAME);
-      disk.write(TEMPORARY_FILE_NAME, 0, List.of(CODEC.encode(new Content(recentTables))));
+      byte[] content = CODEC.encode(new Content(recentTables));
+      disk.write(TEMPORARY_FILE_NAME, 0, List.of(computeChecksum(content), content));
       disk.sync(TEMPORARY_FILE_NAME);
       disk.rename(TEMPORARY_FILE_NAME, FILE_NAME);
       disk.syncDirectory();
@@ -113,6 +117,21 @@ public final class SlotTableFile {
     } catch (UncheckedIOException e) {
       LOGGER.warn("cannot delete the outdated file {}: {}", FILE_NAME, e.toString());
     }
+  }
+
+  /** A damaged battery id or slot would refuse the resends of a correct hub. */
+  private static Content decodeContent(byte[] bytes) {
+    byte[] content = Arrays.copyOfRange(bytes, Math.min(Integer.BYTES, bytes.length), bytes.length);
+    if (!Arrays.equals(Arrays.copyOf(bytes, Integer.BYTES), computeChecksum(content))) {
+      throw new FormatException("its checksum does not match");
+    }
+    return CODEC.decode(content);
+  }
+
+  private static byte[] computeChecksum(byte[] content) {
+    var checksum = new CRC32C();
+    checksum.update(content);
+    return ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array();
   }
 
   private static List<SlotTable> selectRecentTables(List<SlotTable> allTables, long nowMillis) {

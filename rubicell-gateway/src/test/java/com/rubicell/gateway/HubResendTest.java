@@ -1,6 +1,7 @@
 package com.rubicell.gateway;
 
 import static com.rubicell.gateway.JsonClient.formatReading;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -416,13 +417,19 @@ class HubResendTest {
     hub.expectPacket("PUBACK", 0x87, "not attached");
   }
 
-  @Test
-  void triesSkippedResendsAgainOnALaterConnection() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void triesSkippedResendsAgainOnALaterConnection(boolean keepsSending) {
     assertFalse(resendQueue(4400, "b4").isOpen());
     JsonClient skipping = resendQueue(4400, "b2");
     assertEquals(Collections.nCopies(50, 0), skipping.takeReasonCodes());
 
-    skipping.runSeconds(30);
+    for (int second = 0; keepsSending && second < 570; second += 10) {
+      assertTrue(skipping.isOpen());
+      skipping.sendReport("[]");
+      skipping.runSeconds(10);
+    }
+    skipping.runSeconds(keepsSending ? 17 : 30);
 
     assertFalse(skipping.isOpen());
     assertEquals(Collections.nCopies(4352, 0), resendQueue(4400, "b2").takeReasonCodes());
@@ -493,6 +500,20 @@ class HubResendTest {
     KnownIssue.expectFailure(
         "an outdated slot-tables file that could not be deleted withholds a correct hub's resends",
         () -> assertEquals(List.of(0), reasonCodes));
+  }
+
+  @Test
+  void ignoresASlotFileWithADamagedBatteryId() {
+    runConnectionAndRestartEveryGateway();
+    var disk = fixture.getDisk(GatewayFixture.SECOND_GATEWAY);
+    String content = new String(disk.read("slot-tables", 0, Integer.MAX_VALUE), ISO_8859_1);
+    disk.write("slot-tables", content.indexOf("b2"), List.of("b6".getBytes(ISO_8859_1)));
+    gateway = fixture.startSecondGateway();
+
+    JsonClient hub = reconnectHub("b2", "b3");
+
+    hub.runSeconds(8);
+    assertEquals(List.of(0), hub.takeReasonCodes());
   }
 
   @Test

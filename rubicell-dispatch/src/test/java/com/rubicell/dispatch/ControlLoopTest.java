@@ -258,6 +258,31 @@ class ControlLoopTest {
     assertEquals(0, instructFrequentLevels(1_200, 150), 0.01);
   }
 
+  @Test
+  void coversUndeclaredLimitsWithIdleBatteriesUnderFrequentLevels() {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.response = watts -> Math.min(2_000, watts));
+    instructFrequentLevels(6_000, 100);
+    int outputWatts = inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum();
+    KnownIssue.expectFailure(
+        "frequent instructions load batteries beyond their undeclared limits while others are idle",
+        () -> assertEquals(6_000, outputWatts, 600.0));
+  }
+
+  /** The limit is 5% below the first level, so it looks like an ordinary loss. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 80})
+  void smallLossEndsWhenReadingsDisproveIt(int highLevelCount) {
+    connectFleet(1);
+    inverters.getFirst().response = watts -> Math.min(3_000, watts);
+    inverters.getFirst().delaySeconds = 2;
+    instructPower(3_150);
+    fixture.runForMillis(8_000);
+    instructFrequentLevels(3_150, highLevelCount);
+    instructFrequentLevels(1_500, 25);
+    assertEquals(0, instructFrequentLevels(1_500, 150), 0.01);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "4, 4", "8, 2", "12, 2"})
   void lossThatEndedIsNotCarriedToFrequentLevels(int batteryCount, int deratedCount) {

@@ -29,9 +29,6 @@ final class ResponseMonitor {
    */
   static final int ORDINARY_RATIO = 942;
 
-  /** An output that differs by less than the setpoint over this divisor may be noise. */
-  private static final int NOISE_DIVISOR = 16;
-
   /** A failure is reported for this long after its last evidence, which covers a failover. */
   private static final int FAILURE_REPORT_SECONDS = 5;
 
@@ -39,6 +36,7 @@ final class ResponseMonitor {
   private static final long NO_STEP = Long.MIN_VALUE;
 
   private final ResponseWindow window = new ResponseWindow();
+  private final RecentPeak recentPeak = new RecentPeak();
   private long lastSecond;
   private int outputWatts;
   private int commandWatts;
@@ -51,6 +49,7 @@ final class ResponseMonitor {
   private int delaySeconds = MAX_RESPONSE_SECONDS;
   private boolean isSettled = true;
   private boolean isInterrupted;
+  private int unsettledSeconds;
 
   /** Whether the battery had settled to the previous command. */
   private boolean wasSettled = true;
@@ -87,7 +86,12 @@ final class ResponseMonitor {
       return;
     }
     window.recordCommand(setpointWatts, nowMillis);
+    boolean isFalling = Math.abs((long) joules) < Math.abs((long) outputWatts);
     recordResponse(second, joules, setpointWatts, sentSecond);
+    recentPeak.advanceTo(
+        second, Math.min(delaySeconds, USUAL_RESPONSE_SECONDS) + DELAY_TOLERANCE_SECONDS);
+    recentPeak.recordSetpoint(setpointWatts);
+    unsettledSeconds = isSettled ? 0 : unsettledSeconds + 1;
     if (window.recordReading(second, joules, isSettled)) {
       if (window.hasOrdinaryRatio(setpointWatts)) {
         replaceEvidence(window.getRatio());
@@ -95,17 +99,46 @@ final class ResponseMonitor {
         replaceEvidence(RATIO_SCALE);
       }
     }
-    if (!isSettled && disprovesLargeLoss(joules)) {
+    if (ratio < ORDINARY_RATIO
+        && !isSettled
+        && disprovesLoss(joules, window.getPeakCommandWatts())) {
       replaceEvidence(RATIO_SCALE);
+    }
+    if (Boolean.getBoolean("x")
+        || (ratio > 900 && ratio < 1024 && Math.abs(setpointWatts) < 1800 && setpointWatts > 1300))
+      System.out.println(
+          +second
+              + " d="
+              + delaySeconds
+              + " u="
+              + unsettledSeconds
+              + " r="
+              + ratio
+              + " j="
+              + joules
+              + " sp="
+              + setpointWatts
+              + " pk="
+              + recentPeak.getWatts());
+    // A battery that does not settle renews no evidence, so its loss is tested against fewer
+    // setpoints. A falling output may still be the ramp from an older one.
+    if (unsettledSeconds > delaySeconds + DELAY_TOLERANCE_SECONDS && !isFalling) {
+      window.recordRecentPeak(joules, recentPeak.getWatts());
+      if (disprovesLoss(joules, recentPeak.getWatts())) {
+        replaceEvidence(RATIO_SCALE);
+      }
     }
   }
 
-  /** Returns whether the output exceeds what the evidence predicts for every recent setpoint. */
-  private boolean disprovesLargeLoss(int joules) {
-    long peakWatts = window.getPeakCommandWatts();
-    return ratio < ORDINARY_RATIO
-        && (long) Integer.signum(commandWatts) * joules
-            > estimateOutputWatts(peakWatts) + peakWatts / NOISE_DIVISOR;
+  /**
+   * Returns whether the output exceeds what the evidence predicts for {@code peakWatts}. The margin
+   * for noise is a quarter of the loss plus 1/128 of {@code peakWatts}, and at most 1/16 of it.
+   */
+  private boolean disprovesLoss(int joules, long peakWatts) {
+    long expectedWatts = estimateOutputWatts(peakWatts);
+    long marginWatts = Math.min((peakWatts - expectedWatts) / 4 + peakWatts / 128, peakWatts / 16);
+    return ratio < RATIO_SCALE
+        && (long) Integer.signum(commandWatts) * joules > expectedWatts + marginWatts;
   }
 
   private void replaceEvidence(int newRatio) {
@@ -170,6 +203,7 @@ final class ResponseMonitor {
    */
   void recordSetpoint(int setpointWatts, long nowMillis) {
     window.recordCommand(setpointWatts, nowMillis);
+    recentPeak.recordSetpoint(setpointWatts);
     isInterrupted |= setpointWatts != commandWatts;
     if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)) {
       failedSeconds = 0;

@@ -15,6 +15,9 @@ final class ResponseWindow {
     private long peakOutputWatts;
     private int readingCount;
 
+    /** The largest ratio of an output to the peak of the setpoints just before it. */
+    private long recentPeakRatio;
+
     /** The readings under a setpoint to which the battery had not settled, less the others. */
     private int unsettledBalance;
 
@@ -25,6 +28,7 @@ final class ResponseWindow {
       peakCommandWatts = 0;
       peakOutputWatts = 0;
       readingCount = 0;
+      recentPeakRatio = 0;
       unsettledBalance = 0;
     }
   }
@@ -105,10 +109,20 @@ final class ResponseWindow {
     return Math.max(previous.peakCommandWatts, current.peakCommandWatts);
   }
 
+  /** Records a reading with the magnitude of the largest setpoint just before it. */
+  void recordRecentPeak(int joules, long peakWatts) {
+    if (peakWatts > 0) {
+      current.recentPeakRatio =
+          Math.max(
+              current.recentPeakRatio,
+              ResponseMonitor.computeRatio((long) sign * joules, peakWatts));
+    }
+  }
+
   /**
    * Returns the largest of three estimates, so that a loss counts only if all show it. The energy
    * covers an inverter that ramps too slowly to reach a peak, the previous peak a late one under a
-   * rising level, and the current peak a loss that has ended.
+   * rising level, and the current interval a loss that has ended.
    */
   private int computeMaxRatio() {
     long millisPerReading =
@@ -122,7 +136,9 @@ final class ResponseWindow {
         ResponseMonitor.computeRatio(
             Math.max(previous.peakOutputWatts, current.peakOutputWatts), previous.peakCommandWatts);
     long currentPeakRatio =
-        ResponseMonitor.computeRatio(current.peakOutputWatts, current.peakCommandWatts);
+        Math.max(
+            current.recentPeakRatio,
+            ResponseMonitor.computeRatio(current.peakOutputWatts, current.peakCommandWatts));
     return (int)
         Math.min(
             ResponseMonitor.RATIO_SCALE,

@@ -3,6 +3,7 @@ package com.rubicell.node.restore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.protocol.NodeId;
@@ -124,12 +125,20 @@ class RestoreSpoolTest extends RestoreFixture {
 
     startSpool(dispatchLog.subList(0, 1), shardLog.subList(0, 1));
 
-    assertEquals(
-        List.of("retained.0.headers"),
-        listSpoolFiles().stream()
-            .map(file -> file.getFileName().toString())
-            .filter(name -> name.matches("retained\\.(0\\.headers|" + SHARD + "\\..*)"))
-            .toList());
+    assertEquals(List.of("retained.0.headers"), listRetainedHeaders());
+  }
+
+  @Test
+  void countsTheEarlierCopiesOfAllJournalsAgainstHalfTheFreeSpace() throws IOException {
+    IntStream.range(0, 3).forEach(_ -> appendReadings(0));
+    startSpool(dispatchLog, shardLog);
+    long byteCount = getStore().toFile().getUsableSpace() / 3;
+    addSparseFile(JournalIds.DISPATCH, byteCount);
+    addSparseFile(SHARD, byteCount);
+
+    startSpool(dispatchLog.subList(0, 1), shardLog.subList(0, 1));
+
+    assertEquals(List.of("retained.0.headers"), listRetainedHeaders());
   }
 
   @Test
@@ -160,14 +169,25 @@ class RestoreSpoolTest extends RestoreFixture {
         .forEach(_ -> appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of())));
   }
 
-  /** Adds a sparse file to the shard's spool, for a period that no entry has. */
   private void startSpoolLargerThanDisk() throws IOException {
     IntStream.range(0, 3).forEach(_ -> appendReadings(0));
     startSpool(dispatchLog, shardLog);
-    Path sparseFile = getStore().resolve(SpoolPaths.getPayloadsPath(SHARD, 1));
+    addSparseFile(SHARD, getStore().toFile().getTotalSpace());
+  }
+
+  /** Enlarges the journal's spool with the payloads of a period that no entry has. */
+  private void addSparseFile(int journalId, long byteCount) throws IOException {
+    Path sparseFile = getStore().resolve(SpoolPaths.getPayloadsPath(journalId, 1));
     try (var file = new RandomAccessFile(sparseFile.toFile(), "rw")) {
-      file.setLength(getStore().toFile().getTotalSpace());
+      file.setLength(byteCount);
     }
+  }
+
+  private List<String> listRetainedHeaders() throws IOException {
+    return listSpoolFiles().stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.startsWith("retained.") && name.endsWith(".headers"))
+        .toList();
   }
 
   private List<RestoreReport.Journal> checkRestore() throws IOException {

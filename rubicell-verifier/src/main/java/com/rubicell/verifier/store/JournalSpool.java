@@ -50,7 +50,7 @@ final class JournalSpool {
     return new BufferedInputStream(input);
   }
 
-  void appendEntry(Entry entry) throws IOException {
+  void appendEntry(Entry entry, SpoolBudget budget) throws IOException {
     if (entry.header().index() != lastIndex + 1) {
       throw new IllegalArgumentException(
           "expected index "
@@ -60,7 +60,7 @@ final class JournalSpool {
               + ", but got "
               + entry.header().index());
     }
-    retained.ensureSpace();
+    retained.ensureSpace(budget);
     headers.appendBytes(entry.header().encode());
     if (entry.payload().length > 0) {
       getPayloads(entry.header().period()).appendBytes(entry.payload());

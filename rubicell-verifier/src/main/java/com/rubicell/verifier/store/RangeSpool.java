@@ -29,6 +29,7 @@ public final class RangeSpool {
   private record PendingSeal(Seal seal, long entryIndex) {}
 
   private final Path storeDirectory;
+  private final SpoolBudget budget;
   private final List<JournalSpool> journals = new ArrayList<>();
   private final Map<Long, PendingSeal> pendingSeals = new TreeMap<>();
   private long lastSealNumber;
@@ -40,6 +41,7 @@ public final class RangeSpool {
   public RangeSpool(Path storeDirectory, long lastSealNumber, List<Long> cutIndexes)
       throws IOException {
     this.storeDirectory = storeDirectory;
+    this.budget = new SpoolBudget(storeDirectory);
     Files.createDirectories(storeDirectory.resolve(SpoolPaths.DIRECTORY));
     this.lastSealNumber = lastSealNumber;
     for (long cutIndex : cutIndexes) {
@@ -68,7 +70,7 @@ public final class RangeSpool {
 
   /** Adds the next entry of its journal. Journals may be interleaved in any way. */
   public void appendEntry(Entry entry) throws IOException {
-    getJournal(entry.header().journalId()).appendEntry(entry);
+    getJournal(entry.header().journalId()).appendEntry(entry, budget);
     if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
       Seal seal = RecordCodec.of(Seal.class).decode(entry.payload());
       if (seal.number() > lastSealNumber) {

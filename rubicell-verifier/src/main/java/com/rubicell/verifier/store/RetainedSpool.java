@@ -66,15 +66,17 @@ final class RetainedSpool {
     }
   }
 
-  /** Deletes the files if the disk cannot hold a second copy, which would stop the replay. */
-  void ensureSpace() throws IOException {
+  /**
+   * Deletes the files if {@code budget} lacks a second copy, since a full disk stops the replay.
+   */
+  void ensureSpace(SpoolBudget budget) throws IOException {
     if (entryCount > 0 && !hasCheckedSpace) {
       hasCheckedSpace = true;
       long byteCount = 0;
       for (Path file : listRetainedFiles()) {
         byteCount += Files.size(file);
       }
-      if (storeDirectory.toFile().getUsableSpace() < byteCount) {
+      if (!budget.reserveBytes(byteCount)) {
         deleteFiles();
       }
     }

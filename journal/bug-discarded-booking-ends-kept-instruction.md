@@ -24,3 +24,15 @@ with the span rule was lost too, the replacement ends everything from its start,
 ## Test
 
 `RestoreGapSpansTest`.
+
+## A regression under gb-balancing
+
+A model that tested the restore then saw a cancelled booking, 10 kW from a baseline of -1 MW, paid the spread on the whole megawatt.
+`gb-balancing` ignores an instruction's price and measures it against the baseline, so it took the 0 W for an acceptance.
+
+If the span overlaps a period of `gb-balancing`, the replacement is now a cease at the original's start, which is no accepted span
+(`replacesADiscardedInstructionWithACeaseAtItsStartUnderGbBalancing`). An instruction that was running keeps its true end.
+
+Still open: that cease also ends the kept bookings after the original's end (`keepsALaterBookingUnderGbBalancing`, expected to fail).
+Only a cease is unpaid, and the released algorithm makes its cut infinite. Keeping the original's levels was not tried: it needs invented setpoints,
+and would bill an instruction that the report lists as lost. A `gb-balancing` ruleset that is published after the discarded entry is not considered.

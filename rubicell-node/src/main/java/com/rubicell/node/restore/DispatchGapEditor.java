@@ -179,7 +179,11 @@ final class DispatchGapEditor {
     return substitutePayload(entry, cease);
   }
 
-  /** The replacement has the span of {@code payload}, so it makes the same cuts in other spans. */
+  /**
+   * The replacement has the span of {@code payload}, so it makes the same cuts in other spans. But
+   * {@code gb-balancing} would pay that span for its difference from the baseline, so it gets a
+   * cease at the same start.
+   */
   private Entry replaceInstruction(Entry entry, DispatchEntry payload) {
     if (!needsCease) {
       return substitutePayload(entry, Optional.empty());
@@ -187,7 +191,8 @@ final class DispatchGapEditor {
     EntryHeader header = entry.header();
     Instruction original = payload.findInstruction().orElseThrow();
     boolean isCease =
-        (payload instanceof SpanInstruction span ? span : SpanInstruction.of(original)).isCease();
+        (payload instanceof SpanInstruction span ? span : SpanInstruction.of(original)).isCease()
+            || dependencies.usesMarketInputs(original);
     boolean usesSpanRule =
         payload instanceof SpanInstruction && dependencies.hasSpanRule(header.timeMillis());
     return substitutePayload(

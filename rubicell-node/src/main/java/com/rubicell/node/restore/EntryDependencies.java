@@ -111,6 +111,16 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
         >= state.copyRulesets().getFirstSpanRulePeriod();
   }
 
+  /** Returns whether a period that {@code instruction} overlaps has {@code gb-balancing}. */
+  boolean usesMarketInputs(Instruction instruction) {
+    long periodMillis = settings.periodSeconds() * 1000L;
+    return state
+        .copyRulesets()
+        .usesMarketInputs(
+            instruction.startMillis() / periodMillis,
+            (instruction.getEndMillis() - 1) / periodMillis);
+  }
+
   private boolean leavesValidRulesets(DispatchEntry entry) {
     RulesetTimeline rulesets = state.copyRulesets();
     try {

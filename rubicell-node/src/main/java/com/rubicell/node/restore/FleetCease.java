@@ -19,14 +19,16 @@ final class FleetCease {
   /** Returns a cease that ends every instruction and booking, unless the fleet has no region. */
   static Optional<DispatchEntry> createCease(
       DispatchReplica state, String instructionId, long timeMillis) {
-    var points =
-        new ProfilePoints(new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS}, new long[2]);
+    ProfilePoints points = createCeasePoints();
     return createIdleInstruction(
             state, instructionId, timeMillis, timeMillis, Optional.empty(), points, _ -> true)
         .map(DispatchEntry.class::cast);
   }
 
-  /** Returns {@code original} at 0 W, in those of its regions that exist, if there are any. */
+  /**
+   * Returns {@code original} at 0 W, or a cease at its start, in those of its regions that exist,
+   * if there are any.
+   */
   static Optional<Instruction> createReplacement(
       DispatchReplica state, String instructionId, Instruction original, boolean isCease) {
     int durationMillis = (int) (original.getEndMillis() - original.startMillis());
@@ -36,10 +38,12 @@ final class FleetCease {
         original.issuedAtMillis(),
         original.startMillis(),
         original.requestedStartMillis().filter(millis -> millis == original.startMillis()),
-        isCease
-            ? new ProfilePoints(original.pointOffsetsMillis(), original.totalWatts())
-            : ProfilePoints.createConstant(0, durationMillis),
+        isCease ? createCeasePoints() : ProfilePoints.createConstant(0, durationMillis),
         region -> IntStream.of(original.getRegionIndexes()).anyMatch(index -> index == region));
+  }
+
+  private static ProfilePoints createCeasePoints() {
+    return new ProfilePoints(new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS}, new long[2]);
   }
 
   private static Optional<Instruction> createIdleInstruction(

@@ -1,6 +1,7 @@
 package com.rubicell.node.restore;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.journal.Entry;
@@ -14,6 +15,7 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An entry that depends on a lost enrolment must cut a kept instruction as it did before. */
 class RestoreGapSpansTest extends RestoreFixture {
@@ -73,6 +76,27 @@ class RestoreGapSpansTest extends RestoreFixture {
     assertEquals(0, Arrays.stream(replacement.totalWatts()).filter(level -> level != 0).count());
   }
 
+  /** Any instruction but a cease would be paid for its difference from the baseline. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000, 3_600_000})
+  void replacesADiscardedInstructionWithACeaseAtItsStartUnderGbBalancing(long leadMillis)
+      throws IOException {
+    List<Entry> restoredLog = restoreUnderGbBalancing(/* keptLeadMillis= */ 0, leadMillis);
+
+    assertTrue(
+        ((SpanInstruction) DispatchEntry.decode(restoredLog.getLast()).orElseThrow()).isCease());
+    assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog));
+  }
+
+  @Test
+  void keepsALaterBookingUnderGbBalancing() throws IOException {
+    List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
+
+    KnownIssue.expectFailure(
+        "under gb-balancing/2, an instruction that a restore discards ends later bookings",
+        () -> assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog)));
+  }
+
   @Test
   void keepsACancellationWhoseStopsIncludeALostBattery() throws IOException {
     appendEntry(
@@ -95,6 +119,28 @@ class RestoreGapSpansTest extends RestoreFixture {
     assertEquals(
         List.of(), listKeptRemainders(readLog("dispatch-1").subList(0, dispatchLog.size())));
     assertEquals(List.of(), report.lostInstructionIds());
+  }
+
+  /** Returns the restored log, up to the replacement of the discarded instruction. */
+  private List<Entry> restoreUnderGbBalancing(long keptLeadMillis, long leadMillis)
+      throws IOException {
+    appendEntry(
+        dispatchLog,
+        1,
+        SpanInstruction.of(createInstruction("kept", keptLeadMillis, 60_000, 1000)));
+    appendEntry(
+        dispatchLog,
+        1,
+        new RulesetEntry(
+            "test",
+            settings.settlementStartSecond() / settings.periodSeconds(),
+            new Ruleset.GbBalancing(2, 0, 30).toCanonicalJson()));
+    appendEntry(
+        dispatchLog,
+        1,
+        SpanInstruction.of(createInstruction("dependent", leadMillis, 60_000, 1000, 1000)));
+    assertEquals(List.of("dependent"), restoreWithGap().lostInstructionIds());
+    return readLog("dispatch-1").subList(0, dispatchLog.size());
   }
 
   private RestoreReport restoreWithGap() throws IOException {

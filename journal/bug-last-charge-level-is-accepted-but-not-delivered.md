@@ -14,4 +14,5 @@
 - **Second case.** A model that reviewed these tests booked a charge of 19 Wh for an empty battery of 160 Wh, and then all the export on offer, 17 Wh. The battery stopped at level 0, before the end.
   The projection took level 0 for level 1, and level 15 for 14. It now counts the first 1/16 that such a battery moves as unusable in the other direction.
   In a mixed region it assumes that these batteries move first, which can offer up to that much too little.
+  On real processes, an empty battery of 40 kWh now offers 6.5 kWh after a booked charge of 10 kWh.
 - **Test.** `UsableEnergyTest.deliversAllTheEnergyThatItAccepts` and `deliversAllTheEnergyThatAnEarlierBookingProvides`.

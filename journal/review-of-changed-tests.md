@@ -51,7 +51,7 @@ That model [changed the hub](bug-restarted-hub-is-blocked.md) of one test in `Hu
 
 ## Changes up to format version 4
 
-A third such model compared the changes from `c58124f4` to `9a90841d`. No Spin model or stored fixture was modified, and no golden vector after its release.
+A third such model compared the changes from `c58124f4` to `8b3be9cb`. No Spin model or stored fixture was modified, and no golden vector after its release.
 
 | Change | Verdict | Action |
 |---|---|---|
@@ -76,6 +76,7 @@ A third such model compared the changes from `c58124f4` to `9a90841d`. No Spin m
 | The expected failures of `SpanSettlementTest`, `MarketCsvTest`, `SubmissionOrderTest` and `ClusterInitializerTest` name narrower cases | The fixed parts have plain tests. The bid-offer file has no records, so its test is weak. | None |
 | `SpanSettlementTest` and `bundles-3.zip` in `44b18185` | As exact, for a rule that changed before its release | None |
 | The benchmark's `ReadingCheck`, `StoredFormatTest`, `RevocationsTest`, `EventsCommandTest` and `InvoiceCommandTest` | Stricter | None |
+| `RestoreSpoolTest`, and `HubResendTest` for skipped resends | Stricter | None |
 | Two seeded bugs, `ConnectQueue`, fixtures and changed signatures | The same faults and assertions | None |
 
 That model wrote the fix and the new cases in `UsableEnergyTest` itself, which this table does not cover.
@@ -107,6 +108,7 @@ That model wrote the fix and the new cases in `UsableEnergyTest` itself, which t
 - A hub that exceeds a limit with 256 withheld PUBACKs has those resends ignored for up to 10 minutes, and is then disconnected.
 - A moved or retired battery that is disconnected may run until its lease ends.
 - Revoking a renewal's serial number also covers its siblings' renewals, from the 17th on.
+- The verifiers do not search snapshot and trash directories, such as `.snapshots` and `lost+found`, for bundles.
 - `net_pence` saturates at 64 bits.
 - Three contradictions were settled for the narrower statement: a final refusal binds the content rather than the id, an acceptance
   stops only what it displaced, and a reading may be journaled twice after every replica has lost an interval file.

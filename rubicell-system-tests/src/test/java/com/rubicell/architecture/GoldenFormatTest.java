@@ -34,12 +34,20 @@ class GoldenFormatTest {
   /** The file name of each stored record, by its class name without the package. */
   private static final Map<String, String> STORED_RECORDS =
       Map.of(
-          "DispatchReplica$Snapshot", "dispatch-snapshot",
-          "SealCoordinator$Snapshot", "seal-snapshot",
-          "DispatchEvent", "dispatch-event",
-          "MeteringStateMachine$Snapshot", "metering-snapshot",
-          "PeriodIndex$Snapshot", "period-index",
-          "ReplicaMetadata", "replica-metadata");
+          "DispatchReplica$Snapshot",
+          "dispatch-snapshot",
+          "SealCoordinator$Snapshot",
+          "seal-snapshot",
+          "DispatchEvent",
+          "dispatch-event",
+          "MeteringStateMachine$Snapshot",
+          "metering-snapshot",
+          "PeriodIndex$Snapshot",
+          "period-index",
+          "ReplicaMetadata",
+          "replica-metadata",
+          "SlotTableFile$Content",
+          "slot-tables");
 
   private static final Map<String, Class<?>> TYPES_BY_FILE_NAME = findTypes();
 

@@ -1,4 +1,4 @@
-# What the fixes of format version 3 cost
+# What the fixes of format versions 3 and 4 cost
 
 `bin/rubicell bench --workload stress --duration-s 30 --seed 11`, with 180,000 TLS connections on an idle 32-core AMD EPYC machine.
 The commits ran alternately. No run had a violation or a refusal, and every acknowledged reading was counted.
@@ -31,3 +31,19 @@ A fourth has the final rule of `pay-as-instructed/3`. No run had a violation or 
 | Delivery p99, ms | 508, 263, 282 | 383, 462, 305 |
 | Server cores | 8.1, 7.3, 7.7 | 7.9, 8.2, 7.6 |
 | Non-delivery charge, % | 5.8, 4.5, 5.1 | 4.8, 5.0, 5.3 |
+
+## Format version 4
+
+The same method. No run had a violation, a refusal or an election, and every acknowledged reading was counted.
+
+| Measure | `da58602` | `1567a26` |
+|---|---|---|
+| Acknowledgement p50, ms | 7.5, 8.2, 7.0 | 10.8, 9.0, 9.4 |
+| Acknowledgement p99, ms | 26, 37, 19 | 44, 38, 31 |
+| Acknowledgement maximum, ms | 39, 119, 87 | 101, 71, 73 |
+| Delivery p99, ms | 292, 398, 421 | 311, 264, 342 |
+| Server cores | 7.8, 7.6, 7.4 | 8.7, 8.3, 8.2 |
+| Non-delivery charge, % | 5.0, 6.2, 6.3 | 6.1, 6.5, 3.8 |
+| Stolen cores | 0.10, 0.02, 0.01 | 0.45, 0.02, 0.01 |
+
+The median acknowledgement is about 2 ms slower, and the servers use about 0.7 cores more. Neither was traced to one fix.

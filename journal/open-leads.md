@@ -4,33 +4,31 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Dispatch and delivery
 
-- Frequent instructions that put 950 fleet-wide bookings at risk write over 2 GB of entries in a period. Its seal, export and verification are untried.
-- After a failover, the trim is inferred from magnitudes, which may be wrong on a limited ramp with losses (`TrimController`).
-- A battery whose `hub_id` changes is not stopped. It still ran 4 s later. Seen once.
-- The cease dialog can stay amber after a re-split although every battery has stopped.
-- At a load average of 100, an operator's first connection to a saturated api node took over 5 s (`QueryFairnessTest`). Seen once.
+- After a failover, the trim is inferred from magnitudes, which may be wrong for 2 s on a limited ramp with losses (`TrimController`).
+- A gateway that is paused through a whole instruction may still report a half-open session's battery as idle.
+- A change of hub sends no revocation to a battery that is disconnected, or among over 50,000 changed ones. `GatewayDelivery.detach` forgets the indexes of a
+  battery's earlier ended session.
+- After an outage across a booking's start, regions beyond the first 200,000 batteries, or with a due move, start a tick after the first grant.
+- A batch element that was `overloaded`, and is repeated with a new `issued_at` within 1 s of the stop that passed it, may get a final `out_of_order`.
+- With one of three dispatch replicas down, a cut between a settler and the leader causes no handover.
+- In one run under faults, an instruction reached no battery and had no `unsent` event. It was not traced.
 
 ## Readings
 
-- With Request Problem Information, a reading of a slot that was never enrolled may hold the later readings of its message.
-- A gateway looks up each battery that has left a hub once a second, so a large replaced hub may fill the lookup queue.
+- libmosquitto's `mosquitto_loop_forever` returned when a DISCONNECT for withheld messages was due, and the hub did not reconnect. Seen once.
+- The slot file's packet ids are up to 60 s old, so a gateway that restarts together with a hub may miss the hub's restart.
+- A Paho hub that keeps withheld messages until its packet ids wrap gets `MQTT_ERR_QUEUE_SIZE` for those ids.
+- A hub with a withheld PUBACK gets one QoS 2 probe, although it was granted QoS 0 (MQTT-3.8.4-8).
+- After a standby replaces a stalled session, a late attachment of the stalled one may make `BatteryClient` return to it.
 
-## Journal, archive and restore
+## Settlement and restore
 
-- Two full metering disks of three may never be archived. A low disk's snapshot may leave only 64 MiB.
-- Repeating a finished `restore` before any start changes `complete` to false, and adds a second cease. Seen once.
-- After a gap that held a move, a later enrolment takes its offset, so a kept availability entry may name another battery.
-- A restore lowers the archived index only in the snapshot, so a replica that replays its log may regain the higher one.
-- `restore` may refuse for good if a key was replaced while its settler was down, and its first seal has passed.
-- A listing may omit a statement whose digest no answering settler has received, which raises a false `fork` alarm.
-- After a minority's mistyped host is reverted, `certificate list` may hide the expiry of the certificates that those hosts run.
+- A payload file above 2 GiB has not been through a cluster's export or archive.
+- A restore trusts a settler's spool whatever its epoch. A second one before the next signed seal may take an old machine's entries.
+- After one failed replay, a settler stayed not ready although it had its spool again. Seen twice; by the code it lasts a minute.
+- The automatic `pay-as-instructed/3` keeps its period when the booking that postponed it is cancelled.
 
 ## Clients and certificates
 
-- An abandoned administrative change may still undo a later one if a proxy delivers it late and keeps the connection open.
-- A market import that the client repeats on another api node counts its own earlier values as unchanged.
+- A market import takes 10 ms a period when idle and 90 ms on a busy machine, so a year of half hours can exceed the command's 5 minutes.
 - A renewal always lasts 397 days. No command rotates a receipt key or the renewal authority.
-- `fleet import --enrolled-from` is ignored for an enrolled battery, without a warning. Seen once.
-- The verifiers disagree below a directory whose name is not UTF-8. Seen once.
-- A revocation without `issued_until` needs a query, which overload may refuse.
-- One failed download may leave the console's later statements unchecked for provisional prices.

@@ -22,8 +22,9 @@
 
 **Failed attempts.** Looking back by the measured delay alone: a battery at its limit does not move, so its delay is measured as 45 s. Only clearing the estimate at a disproof:
 the window's next result, from sums that still held the loss, brought it back.
+Another model kept large losses and dropped them when disproved. It passed the finder's script, but overshot by up to 26% for 10 to 20 s after a loss ended, and was not kept.
 
-**Rejected without trying.** Keeping large losses and dropping them when disproved. Under levels on both sides of a limit, the output never exceeds the limit, so nothing disproves the loss.
+**Why large losses are not kept.** Under levels on both sides of a limit, the output never exceeds the limit, so nothing disproves the loss.
 The trim is also one ratio for a region, from reports of the previous setpoints, so a low level would still get the trim of the high one before it.
 
 **Results.** Output over level on real processes, under an instruction every 1.2 s. The first four rows are from 20 s after the loss ended.

@@ -360,3 +360,13 @@ every statement was verified, and no answer or span differed from its lookup or 
 acknowledgements take seconds, that differs from the span in the journal: 22 of the 30 had spans under 3 s there, the shortest
 451 ms. The other 8 fail by either measure. The check is unchanged. The feed's report of unsent instructions uses the journal's
 spans, and whole instructions rather than regions, so it need not name every instruction that this check does.
+
+## A run with format version 4
+
+An independent checker ran 9 faults against `c39f2222`, with 5,077 accepted requests and 52,633 readings. It found nothing lost, reordered or wrongly paid, and reported three kinds of violation.
+
+| Report | Reading |
+|---|---|
+| 13 instructions reached no battery | The three that it printed were under CPU starvation and had their `unsent` events. That is a known issue. The others were not examined. |
+| An outcome in the feed later had `"unsent": true` | The checker predates that member, which changes as `state` and `delivery` do. |
+| Three batteries were journaled as `idle` for an entry that lasted 13 ms | Each received an earlier entry's 0 W about 25 ms after that entry's time, which fits a gateway that saw the entry only then. The checker allows no such delay. |

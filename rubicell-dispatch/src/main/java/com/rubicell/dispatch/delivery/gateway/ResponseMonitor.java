@@ -104,22 +104,6 @@ final class ResponseMonitor {
         && disprovesLoss(joules, window.getPeakCommandWatts())) {
       replaceEvidence(RATIO_SCALE);
     }
-    if (Boolean.getBoolean("x")
-        || (ratio > 900 && ratio < 1024 && Math.abs(setpointWatts) < 1800 && setpointWatts > 1300))
-      System.out.println(
-          +second
-              + " d="
-              + delaySeconds
-              + " u="
-              + unsettledSeconds
-              + " r="
-              + ratio
-              + " j="
-              + joules
-              + " sp="
-              + setpointWatts
-              + " pk="
-              + recentPeak.getWatts());
     // A battery that does not settle renews no evidence, so its loss is tested against fewer
     // setpoints. A falling output may still be the ramp from an older one.
     if (unsettledSeconds > delaySeconds + DELAY_TOLERANCE_SECONDS && !isFalling) {

@@ -4,7 +4,6 @@ import com.rubicell.gateway.HubSlotTables.SlotTable;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.FormatException;
-import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.VersionedCodec;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -34,9 +33,11 @@ public final class SlotTableFile {
   /** A table from a journal time that was ahead would take precedence over all later ones. */
   private static final long MAX_LEAD_MILLIS = TimeUnit.SECONDS.toMillis(5);
 
-  /** No other node reads the file, so it has the latest version. */
+  /** The last version that changed the file, so that it survives a downgrade to that release. */
+  private static final int FORMAT_VERSION = 4;
+
   private static final VersionedCodec<Content> CODEC =
-      VersionedCodec.of(Content.class, FormatVersion.LATEST);
+      VersionedCodec.of(Content.class, FORMAT_VERSION);
 
   /** The tables, from the least to the most recently stored. */
   public record Content(List<SlotTable> tables) {}

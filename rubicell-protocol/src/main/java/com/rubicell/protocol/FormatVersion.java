@@ -12,7 +12,7 @@ public final class FormatVersion {
   public static final int COMMON = 3;
 
   /** The newest version that this release can read, and offers to its peers. */
-  public static final int LATEST = 4;
+  public static final int LATEST = 5;
 
   private FormatVersion() {}
 }

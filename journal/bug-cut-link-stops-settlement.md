@@ -16,3 +16,13 @@ depends on who leads, so handovers form no cycle. No message changed.
 **Cost.** A lasting cut of one settler or metering follower causes a handover that settlement did not need.
 
 **Test.** `LeaderPlacementTest.leaderThatIsCutOffFromSettlementHandsOver` and `leaderThatIsCutOffFromDispatchHandsOverUnlessAllReplicasAre`.
+
+## In a bare majority (fixed)
+
+**Found by** a model that read that fix. A test in the simulated cluster confirmed it.
+
+**Cause.** A client reported only while it reached a majority. With one of three replicas down, a cut from the leader left it a minority, so nothing handed over.
+
+**Fix.** A settler or metering replica reports while it reaches any replica. One that reaches only an isolated follower causes no handover, because that follower's own service time is worse.
+
+**Tests.** `LeaderPlacementTest.leaderThatIsCutOffFromSettlementHandsOverInABareMajority` and `settlerThatReachesOnlyAnIsolatedFollowerCausesNoHandover`.

@@ -121,16 +121,17 @@ public final class LeaderTracker {
       journal.leader = null;
     }
     long probeNanos = journal.links.recordProbe();
-    journal.connectedNanos =
-        journal.links.reachesMajority() ? journal.connectedNanos + intervalNanos : 0;
+    boolean isConnected = journal.links.reachesMajority();
     if (!LeaderPlacement.isLatencySensitive(environment.getNodeId())) {
-      // Settlement can wait, so only a lasting cut may cost dispatch a handover.
+      // Settlement can wait, so only a lasting cut may cost dispatch a handover. In a bare
+      // majority, a cut from the leader leaves a minority reachable.
       List<NodeId> unreachableReplicas = journal.links.getHealth().unreachableReplicas();
-      if (!unreachableReplicas.equals(journal.unreachableReplicas)) {
-        journal.unreachableReplicas = unreachableReplicas;
-        journal.connectedNanos = 0;
-      }
+      isConnected =
+          unreachableReplicas.equals(journal.unreachableReplicas)
+              && unreachableReplicas.size() < journal.replicas.size();
+      journal.unreachableReplicas = unreachableReplicas;
     }
+    journal.connectedNanos = isConnected ? journal.connectedNanos + intervalNanos : 0;
     var watch =
         new LeaderWatch(
             journalId,

@@ -73,6 +73,29 @@ class LeaderPlacementTest {
     assertSingleHandover(cluster.getPeer(leader, 1), 4_500);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SETTLER", "METERING"})
+  void leaderThatIsCutOffFromSettlementHandsOverInABareMajority(NodeRole role) {
+    NodeId client = startSettlementClient(role);
+    cluster.getPeer(leader, 3).losePower();
+    cluster.getPeer(leader, 4).losePower();
+    cluster.network.blockLink(client, leader.nodeId);
+    assertSingleHandover(cluster.getPeer(leader, 1), 4_500);
+  }
+
+  @Test
+  void settlerThatReachesOnlyAnIsolatedFollowerCausesNoHandover() {
+    NodeId settler = startSettlementClient(NodeRole.SETTLER);
+    List<NodeId> minority = List.of(settler, cluster.getPeer(leader, 1).nodeId);
+    for (NodeId other : nodes.stream().filter(node -> !minority.contains(node)).toList()) {
+      for (NodeId isolated : minority) {
+        cluster.network.blockLink(isolated, other);
+        cluster.network.blockLink(other, isolated);
+      }
+    }
+    assertTermStays(1);
+  }
+
   @Test
   void slowOrBrieflyCutSettlerCausesNoHandover() {
     NodeId settler = startSettlementClient(NodeRole.SETTLER);

@@ -198,10 +198,9 @@ public final class InstructionProcessor {
   /**
    * Journals the overtakes of a decided submission that turns out to follow {@code undecidedIds}.
    */
-  void journalLateOvertakes(Submit submission, Set<String> undecidedIds) {
+  void journalLateOvertakes(Submit submission, Set<String> undecidedIds, long timeMillis) {
     long index = appended.findIndex(submission.instruction().instructionId());
-    journalOvertakes(
-        submission, undecidedIds, appended.listRegionIndexes(index), log.getTimeMillis());
+    journalOvertakes(submission, undecidedIds, appended.listRegionIndexes(index), timeMillis);
   }
 
   /** A stop does not wait for the missing elements of its batch, which must then never run. */

@@ -142,7 +142,9 @@ final class SubmissionQueue {
       if (!undecidedIds.isEmpty() && log.canAppend()) {
         successors
             .removeSuccessors(instructionId, id -> history.recordResubmission(id, undecidedIds))
-            .forEach(successor -> processor.journalLateOvertakes(successor, undecidedIds));
+            .forEach(
+                successor ->
+                    processor.journalLateOvertakes(successor, undecidedIds, log.getTimeMillis()));
       }
       successors.recordSubmission(submission, /* isResubmission= */ true);
       awaitedIds.removeIf(isAbandoned.or(this::isOrdered));
@@ -295,8 +297,11 @@ final class SubmissionQueue {
   private void processItem(Item item, Set<String> predecessorIds, long timeMillis) {
     item.isProcessed = true;
     readyIds.remove(item.getId());
-    if (!processor.hasEntry(item.getId()) && !item.precondition.getAsBoolean()) {
-      return;
+    if (!processor.hasEntry(item.getId())) {
+      if (!item.precondition.getAsBoolean()) {
+        return;
+      }
+      journalUninheritedOvertakes(item, timeMillis);
     }
     InstructionProcessor.Cost cost =
         processor.processSubmission(item.submission, predecessorIds, timeMillis, item.responder);
@@ -308,6 +313,22 @@ final class SubmissionQueue {
       log.schedule(
           Submit.MAX_AFTER_TIMEOUT_MILLIS * 1_000_000L,
           () -> unknownOutcomeIds.remove(item.getId()));
+    }
+  }
+
+  /**
+   * A request passes no overtake to a successor that was issued later. This journals the overtakes
+   * of an undecided item by the successors of its own issue time that follow such a request.
+   */
+  private void journalUninheritedOvertakes(Item item, long timeMillis) {
+    long issuedAtMillis = item.submission.instruction().issuedAtMillis();
+    List<Submit> overtakers = successors.listSuccessors(item.getId());
+    if (overtakers.stream()
+        .anyMatch(other -> other.instruction().issuedAtMillis() < issuedAtMillis)) {
+      overtakers.stream()
+          .filter(other -> other.instruction().issuedAtMillis() == issuedAtMillis)
+          .forEach(
+              other -> processor.journalLateOvertakes(other, Set.of(item.getId()), timeMillis));
     }
   }
 

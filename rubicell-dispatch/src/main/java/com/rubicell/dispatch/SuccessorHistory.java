@@ -4,10 +4,12 @@ import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -44,6 +46,25 @@ final class SuccessorHistory {
             });
       }
     }
+  }
+
+  /** Returns the decided requests that follow {@code firstId}, directly or not. */
+  List<Submit> listSuccessors(String firstId) {
+    List<Submit> submissions = new ArrayList<>();
+    Set<String> visitedIds = new LinkedHashSet<>();
+    var ids = new ArrayDeque<>(List.of(firstId));
+    while (!ids.isEmpty()) {
+      successorsById
+          .getOrDefault(ids.removeFirst(), Map.of())
+          .forEach(
+              (id, successor) -> {
+                if (visitedIds.add(id)) {
+                  ids.add(id);
+                  successor.ifPresent(submissions::add);
+                }
+              });
+    }
+    return submissions;
   }
 
   /**

@@ -72,10 +72,34 @@ class SubmissionOrderTest {
     InstructionRequest last = cluster.createRequest("last", 1_000, "north");
     awaitIndex(startSubmission(createInstruction("between", "south"), "first", 100));
     awaitIndex(startSubmission(last, "between", 100));
+
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, first);
+  }
+
+  @Test
+  void acceptsAnOvertakenRequestWhoseSuccessorsWereIssuedEarlierOrForOtherRegions() {
+    cluster.runForMillis(1);
+    InstructionRequest unrelated = cluster.createRequest("unrelated", 1_000, "north");
+    InstructionRequest first = cluster.createRequest("first", 1_000, "north");
+    InstructionRequest last = cluster.createRequest("last", 1_000, "south");
+    awaitIndex(startSubmission(createInstruction("between", "north"), "first", 100));
+    awaitIndex(startSubmission(last, "between", 100));
+
+    cluster.requireAccepted(unrelated);
+    cluster.requireAccepted(first);
+  }
+
+  @Test
+  void keepsAChainInOrderWhoseFirstTwoRequestsAreMissingBeforeOneThatWasIssuedEarlier() {
+    cluster.runForMillis(1);
+    InstructionRequest first = cluster.createRequest("first", 1_000, "north");
+    InstructionRequest last = cluster.createRequest("last", 1_000, "north");
+    awaitIndex(startSubmission(createInstruction("between", "south"), "second", 100));
+    awaitIndex(startSubmission(last, "between", 100));
     DispatchReply.Outcome outcome = cluster.submitRequest(first);
 
     KnownIssue.expectFailure(
-        "a request that timed out passes no overtake to a successor that was issued later",
+        "nothing that has arrived names the first of two missing requests",
         () -> assertInstanceOf(DispatchReply.Refused.class, outcome));
   }
 
@@ -130,6 +154,15 @@ class SubmissionOrderTest {
     fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("passed", "south"));
     cluster.requireAccepted(fixture.createCease("other-stop", issuedAtMillis, "south"));
     cluster.requireAccepted(createInstruction("unrelated", "south"));
+  }
+
+  @Test
+  void refusesAPassedElementThatMayHaveBeenIssuedAheadOfJournalTime() {
+    InstructionRequest passed =
+        InstructionRequest.createConstant(
+            "passed", issuedAtMillis + 900, List.of("north"), 0, 1_000, 60);
+    awaitIndex(startSubmission(createCease("stop"), "", 100, "passed"));
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, passed);
   }
 
   @Test

@@ -40,6 +40,10 @@ final class DispatchLeader {
   private static final int MAX_OPEN_CALL_COUNT = 16_384;
   private static final long TICK_INTERVAL_NANOS = 20_000_000;
   private static final long MAX_FEED_SUSPENSION_NANOS = 60_000_000;
+  private static final long START_POLL_NANOS = 5_000_000;
+
+  /** A start that cannot be journaled, as on a full disk, must not stop the other regions. */
+  private static final long MAX_START_WAIT_NANOS = 500_000_000;
 
   private final Environment environment;
   private final ReplicatedJournal journal;
@@ -175,7 +179,9 @@ final class DispatchLeader {
    */
   void handleEarlyCalls(EarlyCallBuffer earlyCalls, long term) {
     delivery.setFeedsSuspended(true);
-    Runnable resumption = () -> delivery.setFeedsSuspended(false);
+    long electionIndex = log.getAppliedIndex();
+    long deadlineNanos = environment.getMonotonicNanos() + MAX_START_WAIT_NANOS;
+    Runnable resumption = () -> resumeFeeds(electionIndex, deadlineNanos);
     resplits.planResplits();
     long lastStartIndex = journal.getNextIndex() - 1;
     log.schedule(MAX_FEED_SUSPENSION_NANOS, () -> log.awaitApplied(lastStartIndex, resumption));
@@ -194,6 +200,16 @@ final class DispatchLeader {
 
   void stop() {
     log.stop();
+  }
+
+  /** The starts of a large fleet, or of a region with a due move, take several ticks. */
+  private void resumeFeeds(long electionIndex, long deadlineNanos) {
+    if (environment.getMonotonicNanos() < deadlineNanos
+        && state.getSchedule().hasDisplacedSetpoints(electionIndex, log.getTimeMillis())) {
+      log.schedule(START_POLL_NANOS, () -> resumeFeeds(electionIndex, deadlineNanos));
+    } else {
+      delivery.setFeedsSuspended(false);
+    }
   }
 
   private Consumer<DispatchReply> confirmRejections(Consumer<DispatchReply> responder) {

@@ -225,7 +225,7 @@ public final class DispatchReplica implements StateMachine {
     state.getWear().sampleNextRegion(state.getFleet(), state.getSchedule(), header.timeMillis());
     delivery.invalidateBatteries(
         state.getFleet().applyDueChanges(state.getPeriod(header.timeMillis()), header.index()),
-        /* leavesRegion= */ true);
+        /* endsSession= */ true);
     DispatchEntry.decode(entry)
         .ifPresent(
             payload -> {
@@ -350,7 +350,7 @@ public final class DispatchReplica implements StateMachine {
       case ReserveChange change -> {
         fleet.applyReserveChange(change);
         state.getImports().countReserveChange(change, fleet.getBatteryCount());
-        delivery.invalidateBatteries(change.batteryIndexes(), /* leavesRegion= */ false);
+        delivery.invalidateBatteries(change.batteryIndexes(), /* endsSession= */ false);
       }
       case ExclusionExpiry expiry -> fleet.getExclusionTimers().applyExpiry(expiry);
       case FleetImportEnd end -> state.getImports().applyEnd(end);
@@ -359,8 +359,11 @@ public final class DispatchReplica implements StateMachine {
         state.getImports().addProgress(0, enrolment.batteries().size(), 0, 0);
       }
       case RatingChange change -> {
+        int[] sameHubIndexes = fleet.selectBatteries(change, /* changesHub= */ false);
+        int[] otherHubIndexes = fleet.selectBatteries(change, /* changesHub= */ true);
         state.applyRatingChange(header.timeMillis(), change);
-        delivery.invalidateBatteries(change.batteryIndexes(), /* leavesRegion= */ false);
+        delivery.invalidateBatteries(sameHubIndexes, /* endsSession= */ false);
+        delivery.invalidateBatteries(otherHubIndexes, /* endsSession= */ true);
         state.getImports().countRatingChange(change);
       }
       case BatteryMove move -> {
@@ -369,7 +372,7 @@ public final class DispatchReplica implements StateMachine {
       }
       case BatteryRetirement retirement -> {
         fleet.planRetirement(retirement);
-        delivery.invalidateBatteries(retirement.batteryIndexes(), /* leavesRegion= */ false);
+        delivery.invalidateBatteries(retirement.batteryIndexes(), /* endsSession= */ false);
       }
       case FleetChangeBatching _ -> fleet.enableBatching();
       case BatteryExclusion exclusion -> fleet.applyExclusion(exclusion);

@@ -60,15 +60,28 @@ class BookingStartTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 6, 9, 12, 15, 18})
   void doesNotRestartAnInstructionThatACeaseEndedDuringAnOutage(int extraOutageMillis) {
+    assertStaysStoppedAfterOutage(extraOutageMillis, "north");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 15})
+  void doesNotRestartAnInstructionBeyondTheBatteriesOfOneTurn(int extraOutageMillis) {
+    fixture.cluster.importRegion("north", 200_000, DispatchFixture.RATING);
+    assertStaysStoppedAfterOutage(extraOutageMillis, "north", "south");
+  }
+
+  private void assertStaysStoppedAfterOutage(int extraOutageMillis, String... regionIds) {
     DispatchFixture cluster = fixture.cluster;
-    fixture.dispatchNow("displaced", 600, 8_000, "north");
+    int startSecond = (int) ((fixture.getNowMillis() - fixture.originMillis) / 1000);
+    fixture.dispatchNow("displaced", 600, 8_000, regionIds);
     cluster.requireAccepted(
-        fixture.createRequest("stop", 5, fixture.createCease("c", 1).getPoints(), "north"));
-    fixture.runUntil(3);
-    assertEquals(8_000, cluster.sumPowerWatts("north"));
+        fixture.createRequest(
+            "stop", startSecond + 5, fixture.createCease("c", 1).getPoints(), regionIds));
+    fixture.runUntil(startSecond + 3);
+    assertEquals(8_000, cluster.sumPowerWatts(""));
     cluster.getReplicas().forEach(replica -> replica.environment().crash());
     cluster.runForMillis(20_000 + extraOutageMillis);
-    assertEquals(0, cluster.sumPowerWatts("north"));
+    assertEquals(0, cluster.sumPowerWatts(""));
 
     cluster
         .getReplicas()
@@ -77,7 +90,7 @@ class BookingStartTest {
 
     assertFalse(
         cluster.simulation.tryRunUntil(
-            () -> cluster.sumPowerWatts("north") != 0, Duration.ofSeconds(5)));
+            () -> cluster.sumPowerWatts("") != 0, Duration.ofSeconds(5)));
     fixture.dispatchNow("next", 600, 1_000, "north");
   }
 

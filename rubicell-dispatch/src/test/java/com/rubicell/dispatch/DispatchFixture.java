@@ -73,6 +73,7 @@ public final class DispatchFixture implements BatterySink {
   final Simulation simulation;
   final DispatchClient client;
   int confirmationDelayMillis = 1;
+  boolean dropsSetpoints;
 
   /** Applies to the replicas that start from now on. */
   int firstAlgorithmVersion;
@@ -268,6 +269,17 @@ public final class DispatchFixture implements BatterySink {
             rows));
   }
 
+  /** Enrols or changes {@code batteryCount} batteries, which may exceed one part of an import. */
+  void importRegion(String regionId, int batteryCount, BatteryRating rating) {
+    for (int first = 0; first < batteryCount; first += FleetImportPart.MAX_ROW_COUNT) {
+      List<FleetImportPart.Row> rows =
+          IntStream.range(first, Math.min(batteryCount, first + FleetImportPart.MAX_ROW_COUNT))
+              .mapToObj(i -> new FleetImportPart.Row(regionId + "-" + i, regionId, rating))
+              .toList();
+      assertInstanceOf(DispatchReply.Imported.class, importRows(rows, true));
+    }
+  }
+
   <R extends DispatchReply> R runQuery(DispatchRequest.Query query, Class<R> replyType) {
     var reply = new CompletableFuture<Optional<R>>();
     client.sendQuery(query, replyType, reply::complete);
@@ -367,6 +379,9 @@ public final class DispatchFixture implements BatterySink {
 
   @Override
   public boolean sendSetpoint(BatterySession session, SetpointView view) {
+    if (dropsSetpoints) {
+      return true;
+    }
     var setpoint = new MutableSetpoint();
     setpoint.copyFrom(view);
     ConfirmationResult result =

@@ -1,14 +1,17 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.testkit.KnownIssue;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,19 +133,85 @@ class MissedStopTest {
     disconnectAcrossPeriodStart();
     fixture.restartGateway();
     reconnectBattery();
-    KnownIssue.expectFailure(
-        "a battery that moves into a region without setpoints runs on at another gateway",
-        () -> assertEquals(0, fixture.sumPowerWatts("north")));
+    assertEquals(0, fixture.sumPowerWatts("north"));
+
+    var hasNewSetpoints = new AtomicBoolean();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof GatewayUpdate update && !update.regions().isEmpty()) {
+                hasNewSetpoints.set(true);
+              }
+              return true;
+            });
+    fixture.runForMillis(8_000);
+    assertFalse(hasNewSetpoints.get(), "the stop recurs");
+    fixture.requireAccepted(fixture.createRequest("first", 2_000, "south"));
+    fixture.runForMillis(500);
+    assertEquals(2_000, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void revokesTheLeaseOfAnEarlierSessionWhenTheLastOneConfirmedNothing() {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
+    fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 4_000);
+    fixture.disconnectBattery("north-0");
+    fixture.dropsSetpoints = true;
+    fixture.connectInverter("north-0", inverter);
+    fixture.runForMillis(3_000);
+    disconnectBeforePeriodStart();
+    retireBattery();
+    fixture.runForMillis(500);
+    reconnectBattery();
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void stopsBatteryWhoseHubChangedWhileItWasDisconnected() {
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.runForMillis(1_000);
+    fixture.disconnectBattery("north-0");
+    changeHub();
+    instructForOneSecond(0);
+    fixture.runForMillis(2_000);
+    fixture.restartGateway();
+    reconnectBattery();
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void stopsBatteryWhoseHubChangesAfterMoreChangesThanAnUpdateHolds() {
+    fixture.importRegion("south", 50_000, DispatchFixture.RATING);
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    fixture.runForMillis(1_000);
+    var isBlocked = new AtomicBoolean(true);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(isBlocked.get() && message instanceof GatewayUpdate));
+    fixture.importRegion("south", 50_000, new BatteryRating(4_001, 5_000, 16_000, ""));
+    changeHub();
+    assertEquals(3_000, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
+    isBlocked.set(false);
+    fixture.runForMillis(500);
+    assertEquals(0, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
   }
 
   @Test
   void stopsBatteryWhoseHubChanges() {
     fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
     fixture.runForMillis(1_000);
-    var rating = new BatteryRating(4_000, 5_000, 16_000, "other-hub");
-    fixture.importRows(List.of(new FleetImportPart.Row("north-0", "north", rating)), true);
+    changeHub();
     fixture.runForMillis(500);
     assertEquals(0, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
+  }
+
+  private void changeHub() {
+    var rating = new BatteryRating(4_000, 5_000, 16_000, "other-hub");
+    fixture.importRows(List.of(new FleetImportPart.Row("north-0", "north", rating)), true);
   }
 
   private void retireBattery() {

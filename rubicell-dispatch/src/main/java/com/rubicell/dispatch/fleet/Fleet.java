@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The committed batteries and regions. */
@@ -168,6 +169,17 @@ public final class Fleet {
       Optional.ofNullable(pendingExclusionById.remove(battery.batteryId()))
           .ifPresent(this::applyExclusion);
     }
+  }
+
+  /** Returns the batteries of an unapplied {@code change} whose hub it changes, or the others. */
+  public int[] selectBatteries(RatingChange change, boolean changesHub) {
+    int[] indexes = change.batteryIndexes();
+    IntPredicate keepsHub =
+        i -> getBattery(indexes[i]).rating().hubId().equals(change.ratings().get(i).hubId());
+    return IntStream.range(0, indexes.length)
+        .filter(changesHub ? keepsHub.negate() : keepsHub)
+        .map(i -> indexes[i])
+        .toArray();
   }
 
   public void applyRatingChange(RatingChange change) {

@@ -44,7 +44,9 @@ public final class BookingStarter {
     Level level = appendedSchedule.findLevelInForce(regionIndex, timeMillis).orElse(null);
     Assignment assignment = state.getSchedule().findAssignment(regionIndex).orElse(null);
     if (level == null) {
-      return assignment != null && stopAssignment(assignment, timeMillis);
+      return assignment == null
+          ? stopArrivals(regionIndex, timeMillis)
+          : stopAssignment(assignment, timeMillis);
     }
     long endMillis = computeSetpointEndMillis(level);
     if (assignment == null || assignment.instructionIndex() != level.instructionIndex()) {
@@ -78,18 +80,33 @@ public final class BookingStarter {
             new DeliveryKey(assignment.split().regionIndex(), assignment.setpointIndex()))) {
       return false;
     }
-    Profile stop = Profile.createStop(timeMillis);
-    resplits.appendResplit(
-        new Level(
-            assignment.split().regionIndex(),
-            assignment.instructionIndex(),
-            0,
-            stop,
-            stop.getSpan(),
-            0),
+    appendStop(
+        assignment.split().regionIndex(),
+        assignment.instructionIndex(),
         assignment.startIndex(),
         timeMillis);
     return true;
+  }
+
+  /**
+   * Gives a region that has never had setpoints a stop of no instruction once a battery has moved
+   * into it. That battery may hold a lease of its former region, which only a setpoint can replace.
+   */
+  private boolean stopArrivals(int regionIndex, long timeMillis) {
+    boolean hasArrival = state.getFleet().getRegion(regionIndex).hasArrivalFrom(0);
+    if (hasArrival) {
+      appendStop(regionIndex, /* instructionIndex= */ 0, Long.MAX_VALUE, timeMillis);
+    }
+    return hasArrival;
+  }
+
+  private void appendStop(
+      int regionIndex, long instructionIndex, long startIndex, long timeMillis) {
+    Profile stop = Profile.createStop(timeMillis);
+    resplits.appendResplit(
+        new Level(regionIndex, instructionIndex, 0, stop, stop.getSpan(), 0),
+        startIndex,
+        timeMillis);
   }
 
   private long computeSetpointEndMillis(Level level) {

@@ -47,6 +47,40 @@ final class SparseDeliveryTest {
   }
 
   @Test
+  void gatewayThatMissedAnInstructionDoesNotReportARunningBatteryAsIdle() {
+    cluster.submitInstruction(0, 0);
+    cluster.runForMillis(4000);
+    battery.session = null;
+    battery.connectTo(cluster.gateways.get(1));
+    cluster.runForMillis(6000);
+    cluster.gateways.getFirst().environment.pause();
+    cluster.runForMillis(2000);
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(3000);
+    battery.disconnect();
+    cluster.runForMillis(3000);
+    long index = cluster.submitInstruction(0, 0);
+    cluster.gateways.getFirst().environment.resume();
+    cluster.runForMillis(3000);
+
+    assertEquals(1000, battery.getPowerWatts());
+    assertEquals(0, cluster.awaitLeader().getDelivery(index).idle());
+  }
+
+  @Test
+  void idleBatteryGetsNothingAfterAnOutageOfAllReplicas() {
+    cluster.submitInstruction(0, 0);
+    cluster.runForMillis(4000);
+    cluster.replicas.forEach(replica -> replica.environment.pause());
+    cluster.runForMillis(2000);
+    cluster.replicas.forEach(replica -> replica.environment.resume());
+    cluster.submitInstruction(0, 0);
+    cluster.runForMillis(3000);
+
+    assertEquals(0, battery.receivedSetpointCount);
+  }
+
+  @Test
   void stopsBatteryThatArrivesWithTheLeaseOfAnotherGateway() {
     cluster.submitInstruction(0, 1000);
     cluster.runForMillis(1000);

@@ -151,7 +151,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
       }
       case Move(int batteryIndex) -> {
         movedBatteryIndex = batteryIndex;
-        coordinator.invalidateBatteries(new int[] {batteryIndex}, /* leavesRegion= */ true);
+        coordinator.invalidateBatteries(new int[] {batteryIndex}, /* endsSession= */ true);
       }
     }
   }

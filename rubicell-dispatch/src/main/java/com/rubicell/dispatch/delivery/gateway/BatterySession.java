@@ -305,6 +305,22 @@ public final class BatterySession {
     return appliedIndex != 0 || unconfirmedIndexes != null;
   }
 
+  /** Returns every setpoint of this session that the battery may follow, or be about to. */
+  EndedSessionLeases.Lease describeLease() {
+    var indexes = new LongArraySet(replacedIndexes);
+    indexes.add(appliedIndex);
+    indexes.add(sent.getTimes().setpointIndex());
+    if (unconfirmedIndexes != null) {
+      indexes.addAll(unconfirmedIndexes);
+    }
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      indexes.add(attempt.setpointIndex);
+    }
+    indexes.remove(0L);
+    return new EndedSessionLeases.Lease(
+        enrolment.batteryIndex(), region.regionIndex, link.getBootId(), indexes.toLongArray());
+  }
+
   /** Removes and returns the unconfirmed setpoints below {@code endIndex}. */
   long[] drainUnconfirmedIndexes(long endIndex) {
     if (unconfirmedIndexes == null) {

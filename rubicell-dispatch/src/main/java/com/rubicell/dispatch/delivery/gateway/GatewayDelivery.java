@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery.gateway;
 
 import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.delivery.gateway.EndedSessionLeases.Lease;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
@@ -18,7 +19,6 @@ import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -52,10 +52,8 @@ public final class GatewayDelivery implements EnrolmentView {
   private final GatewayReporter reporter;
   private final SetpointSender sender;
   private final BatteryLookupClient lookupClient;
+  private final EndedSessionLeases endedLeases;
   private @Nullable BatterySession[] sessionsByBattery = new BatterySession[0];
-
-  /** By battery, in the order of their ends, the ended sessions whose leases may still run. */
-  private final LinkedHashMap<Integer, BatterySession> endedSessions = new LinkedHashMap<>();
 
   private long appliedIndex;
   private long feedId = -1;
@@ -80,6 +78,7 @@ public final class GatewayDelivery implements EnrolmentView {
             environment, settings, clock, regions, incarnation, this::getAppliedIndex);
     sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
+    endedLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
     environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
     environment.registerHandler(
         InstructionAnnouncement.class,
@@ -99,7 +98,7 @@ public final class GatewayDelivery implements EnrolmentView {
         TimeUnit.MILLISECONDS.toNanos(GatewayReporter.TICK_MILLIS),
         () -> {
           reporter.handleTick();
-          removeExpiredSessions();
+          endedLeases.removeExpiredLeases(clock.getNowMillis());
           barrierReporter.broadcastReport();
         });
     leaderTracker.track(JournalIds.DISPATCH, this::requestGrant);
@@ -224,7 +223,7 @@ public final class GatewayDelivery implements EnrolmentView {
       session.abandonAttempts(Long.MAX_VALUE);
       session.region.removeSession(session);
       if (session.mayHoldLease() || !session.replacedIndexes.isEmpty() || session.sent.hasPower()) {
-        endedSessions.putLast(session.getEnrolment().batteryIndex(), session);
+        endedLeases.addLease(session.describeLease(), clock.getNowMillis());
       }
       if (clock.getNowMillis() < handoverEndMillis) {
         session.region.startHandover(session.offset, clock.getNowMillis());
@@ -328,9 +327,13 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     update.enrolmentChanges().ifPresent(this::applyEnrolmentChanges);
 
+    boolean hasGrantExpired = clock.getGrantAgeMillis() > settings.deliveryWindowMillis();
     for (RegionFeed feed : update.regions()) {
-      getRegion(feed.key().regionIndex())
-          .applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis());
+      GatewayRegion region = getRegion(feed.key().regionIndex());
+      if (hasGrantExpired && feed.key().setpointIndex() > appliedIndex + 1) {
+        region.recordSkippedEntries(clock.getNowMillis() - clock.getInputLagMillis());
+      }
+      region.applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis());
     }
     hasGap = false;
     updateSequence = update.sequence();
@@ -380,38 +383,28 @@ public final class GatewayDelivery implements EnrolmentView {
   private void endLease(int batteryIndex) {
     BatterySession session = findSession(batteryIndex);
     if (session != null) {
-      revokeLeases(session, session);
+      Lease lease = session.describeLease();
+      LongStream.of(lease.setpointIndexes()).forEach(session.replacedIndexes::add);
+      revokeLease(lease, session);
+      // The session may not have sent the setpoint that the battery follows.
+      endedLeases.listLeases(batteryIndex).forEach(earlier -> revokeLease(earlier, session));
     }
   }
 
   /** Stops a battery that was moved or retired while this gateway could not reach it. */
   private void endLeaseOfFormerOffset(BatterySession session) {
     BatteryEnrolment enrolment = session.getEnrolment();
-    BatterySession ended = endedSessions.get(enrolment.batteryIndex());
-    if (ended != null
-        && (enrolment.isRetired() || ended.region.regionIndex != enrolment.regionIndex())) {
-      revokeLeases(ended, session);
+    for (Lease lease : endedLeases.listLeases(enrolment.batteryIndex())) {
+      if (enrolment.isRetired() || lease.regionIndex() != enrolment.regionIndex()) {
+        revokeLease(lease, session);
+      }
     }
   }
 
-  private void revokeLeases(BatterySession holder, BatterySession recipient) {
-    holder.recordAttemptsAsUnconfirmed();
-    LongStream.concat(
-            LongStream.of(holder.appliedIndex, holder.sent.getTimes().setpointIndex()),
-            LongStream.of(holder.drainUnconfirmedIndexes(Long.MAX_VALUE)))
-        .filter(index -> index != 0)
-        .forEach(holder.replacedIndexes::add);
-    for (long index : holder.replacedIndexes.toLongArray()) {
+  private void revokeLease(Lease lease, BatterySession recipient) {
+    for (long index : lease.setpointIndexes()) {
       sink.sendRenewal(
-          recipient, new LeaseRenewal(holder.link.getBootId(), settings.epoch(), index, 0), false);
-    }
-  }
-
-  private void removeExpiredSessions() {
-    long oldestLeaseMillis = clock.getNowMillis() - settings.holdTimeoutSeconds() * 1000L;
-    while (!endedSessions.isEmpty()
-        && endedSessions.firstEntry().getValue().leaseMillis < oldestLeaseMillis) {
-      endedSessions.pollFirstEntry();
+          recipient, new LeaseRenewal(lease.bootId(), settings.epoch(), index, 0), false);
     }
   }
 

@@ -153,6 +153,14 @@ final class GatewayRegion {
     }
   }
 
+  /** Allows for entries that this gateway never saw, which may have given any battery power. */
+  void recordSkippedEntries(long inputMillis) {
+    assignedOffsets.or(idleOffsets);
+    attachedOffsets.stream()
+        .filter(offset -> isStatusOverdue(offset, inputMillis))
+        .forEach(idleOffsets::clear);
+  }
+
   int getLinkClass(int offset) {
     return offset < stateByOffset.length
         ? RegionAvailability.getLinkClass(stateByOffset[offset])

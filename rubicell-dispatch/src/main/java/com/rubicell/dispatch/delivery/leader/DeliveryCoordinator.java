@@ -81,12 +81,12 @@ public final class DeliveryCoordinator {
   }
 
   /**
-   * Sends gateways the batteries' changed enrolments. With {@code leavesRegion}, they instead end
+   * Sends gateways the batteries' changed enrolments. With {@code endsSession}, they instead end
    * the batteries' leases and sessions.
    */
-  public void invalidateBatteries(int[] batteryIndexes, boolean leavesRegion) {
+  public void invalidateBatteries(int[] batteryIndexes, boolean endsSession) {
     if (batteryIndexes.length > 0) {
-      feedState.recordFleetChange(batteryIndexes, leavesRegion);
+      feedState.recordFleetChange(batteryIndexes, endsSession);
       scheduleUpdates();
     }
   }

@@ -18,7 +18,7 @@ public final class FeedState {
   /** Bounds an update to a few megabytes. A gateway drops the sessions of further batteries. */
   private static final int MAX_ENROLMENT_COUNT = 50_000;
 
-  private record BatteryChange(long index, int[] batteryIndexes, boolean leavesRegion) {}
+  private record BatteryChange(long index, int[] batteryIndexes, boolean endsSession) {}
 
   private final NavigableMap<Integer, RegionSetpoints> setpointsByRegion = new TreeMap<>();
   private final ArrayDeque<BatteryChange> fleetChanges = new ArrayDeque<>();
@@ -67,8 +67,8 @@ public final class FeedState {
     return fleetChanges.isEmpty() ? discardedChangeIndex : fleetChanges.getLast().index();
   }
 
-  void recordFleetChange(int[] batteryIndexes, boolean leavesRegion) {
-    fleetChanges.addLast(new BatteryChange(appliedIndex, batteryIndexes, leavesRegion));
+  void recordFleetChange(int[] batteryIndexes, boolean endsSession) {
+    fleetChanges.addLast(new BatteryChange(appliedIndex, batteryIndexes, endsSession));
     if (fleetChanges.size() > MAX_FLEET_CHANGE_COUNT) {
       discardedChangeIndex = fleetChanges.removeFirst().index();
     }
@@ -85,8 +85,8 @@ public final class FeedState {
             index < discardedChangeIndex
                 ? Optional.empty()
                 : Optional.of(listChangedBatteries(index, _ -> true)),
-            listChangedBatteries(index, BatteryChange::leavesRegion),
-            Arrays.stream(listChangedBatteries(index, change -> !change.leavesRegion()))
+            listChangedBatteries(index, BatteryChange::endsSession),
+            Arrays.stream(listChangedBatteries(index, change -> !change.endsSession()))
                 .distinct()
                 // A gateway that has applied nothing has no session.
                 .limit(index == 0 ? 0 : MAX_ENROLMENT_COUNT)

@@ -39,7 +39,7 @@ public record GatewayUpdate(
    * Batteries whose enrolment changed.
    *
    * @param batteryIndexes empty if the leader no longer knows which, so that any may have changed
-   * @param departedIndexes those known to have left their region, by a move or a retirement
+   * @param departedIndexes those known to have left their region or their hub
    * @param enrolments the enrolments at the update's index of other changed batteries, whose
    *     sessions may continue
    */

@@ -70,7 +70,8 @@ final class ReplaySession implements AutoCloseable {
       EntryFeed feed,
       Publisher publisher,
       JournalWriter journalWriter,
-      PublicationDelays delays)
+      PublicationDelays delays,
+      int epoch)
       throws IOException {
     this.store = store;
     this.feed = feed;
@@ -88,7 +89,8 @@ final class ReplaySession implements AutoCloseable {
         new RangeSpool(
             store.getDirectory(),
             sealNumber,
-            manifest.map(SealManifest::cutIndexes).orElse(List.of()));
+            manifest.map(SealManifest::cutIndexes).orElse(List.of()),
+            epoch);
   }
 
   /**

@@ -302,7 +302,14 @@ public final class Settler {
     fetchManifests();
     int journalCount = 1 + context.getSettings().meteringShardCount();
     try (var feed = new EntryFeed(environment, subscriber);
-        var session = new ReplaySession(store, feed, publisher, journalWriter, publicationDelays)) {
+        var session =
+            new ReplaySession(
+                store,
+                feed,
+                publisher,
+                journalWriter,
+                publicationDelays,
+                context.getSettings().epoch())) {
       var listener =
           restrictions.createListener(session.getLastSealNumber()).andThen(store::recordEntry);
       if (store.isCaughtUp()) {

@@ -239,14 +239,28 @@ public final class ClusterRestorer {
   }
 
   private void scanTail(int journalId, Consumer<Entry> consumer) throws IOException {
-    List<SurvivingReplica> replicas =
-        SurvivingReplica.findReplicas(oldCluster, journalId, ignoredDisks::add);
-    for (SurvivingReplica replica : replicas) {
-      requireNewEpoch(settings.epoch(), replica.epoch(), replica.dataDirectory().toString());
-      previousEpoch = Math.max(previousEpoch, replica.epoch());
+    var replicas = new ArrayList<SurvivingReplica>();
+    for (SurvivingReplica replica :
+        SurvivingReplica.findReplicas(oldCluster, journalId, ignoredDisks::add)) {
+      recordUsedEpoch(replica.epoch(), replica.dataDirectory().toString());
+      if (history.conflictsWithLaterEpoch(
+          journalId,
+          replica.epoch(),
+          replica.log().getCommitBoundary().index(),
+          replica.log()::readEntry)) {
+        ignoredDisks.add(replica.describeEarlierEpoch());
+      } else {
+        replicas.add(replica);
+      }
     }
+    recordUsedEpoch(history.findLastSpoolEpoch(journalId), "a settler's spool");
     journals.add(new RecoveredJournal(journalId, history, snapshots, replicas));
     journals.getLast().scanTail(consumer);
+  }
+
+  private void recordUsedEpoch(int usedEpoch, String source) {
+    requireNewEpoch(settings.epoch(), usedEpoch, source);
+    previousEpoch = Math.max(previousEpoch, usedEpoch);
   }
 
   private RestoreReport.Journal rebuildShard(

@@ -16,7 +16,6 @@ import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settler.history.ArchivedHistory;
-import com.rubicell.settler.history.EntrySource;
 import com.rubicell.settler.history.JournalMerger;
 import com.rubicell.settler.history.UnsealedRestrictions;
 import com.rubicell.settler.snapshot.ArchivedSnapshots;
@@ -393,11 +392,9 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
 
   /** Signed entries take precedence, then committed ones, then the most up-to-date log. */
   private JournalMerger openMerger() {
-    List<EntrySource> stores = history.openSources(journalId);
-    var sources = new ArrayList<EntrySource>();
-    stores.forEach(store -> sources.add(store.limitToRange(1, signedEnd.index())));
+    var sources = new ArrayList<>(history.openSignedSources(journalId));
     replicas.forEach(replica -> sources.add(replica.openCommittedEntries()));
-    stores.forEach(store -> sources.add(store.limitToRange(signedEnd.index() + 1, Long.MAX_VALUE)));
+    sources.addAll(history.openUnsignedSources(journalId));
     replicas.forEach(replica -> sources.add(replica.openUncertainEntries()));
     return new JournalMerger(sources, hashByIndex);
   }

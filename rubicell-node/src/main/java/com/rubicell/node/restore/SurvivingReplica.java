@@ -59,7 +59,7 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
         if (newest.stream().noneMatch(SurvivingReplica::hasRun)) {
           replica.requireRestoredIn(newest.getFirst());
         }
-        ignoredDisks.accept(replica.dataDirectory + " is of the earlier epoch " + replica.epoch);
+        ignoredDisks.accept(replica.describeEarlierEpoch());
       }
     }
     return newest;
@@ -141,6 +141,10 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
               + restored.epoch
               + " lacks. If no node has run since that restore, put the other replicas' data.before-restore-* directories in place of their data, and remove the data of those without one. Otherwise move this directory aside");
     }
+  }
+
+  String describeEarlierEpoch() {
+    return dataDirectory + " is of the earlier epoch " + epoch;
   }
 
   EntrySource openCommittedEntries() {

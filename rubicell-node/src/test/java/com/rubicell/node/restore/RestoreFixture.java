@@ -249,7 +249,7 @@ abstract class RestoreFixture {
 
   /** Leaves the seals after {@code lastSealNumber} pending in the spool. */
   void publishSeals(Path store, long lastSealNumber) throws IOException {
-    var spool = new RangeSpool(store, 0, List.of());
+    var spool = new RangeSpool(store, 0, List.of(), settings.epoch());
     for (Entry entry : Stream.concat(dispatchLog.stream(), shardLog.stream()).toList()) {
       spool.appendEntry(entry);
     }

@@ -202,7 +202,7 @@ class RestoreSpoolTest extends RestoreFixture {
 
   private RangeSpool startSpool(List<Entry> dispatchEntries, List<Entry> shardEntries)
       throws IOException {
-    var spool = new RangeSpool(getStore(), 0, List.of());
+    var spool = new RangeSpool(getStore(), 0, List.of(), settings.epoch());
     for (Entry entry : Stream.concat(dispatchEntries.stream(), shardEntries.stream()).toList()) {
       spool.appendEntry(entry);
     }

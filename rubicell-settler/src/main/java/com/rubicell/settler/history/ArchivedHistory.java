@@ -12,17 +12,19 @@ import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
 import com.rubicell.verifier.bundle.SealFiles;
-import com.rubicell.verifier.store.SpoolPaths;
+import com.rubicell.verifier.store.SpoolEpoch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,7 +41,9 @@ public final class ArchivedHistory {
     boolean containsRange(long firstIndex, long lastIndex);
   }
 
+  /** Those of the latest epoch first, because two epochs may have different seals of one number. */
   private final List<FileSource> stores;
+
   private final TrustFile trustFile;
 
   /** Also keeps open downloads reachable: the S3 client reuses a collected one's connection. */
@@ -50,7 +54,11 @@ public final class ArchivedHistory {
   private final Optional<StoredSeal> lastSignedSeal;
 
   public ArchivedHistory(List<FileSource> sources, TrustFile trustFile) throws IOException {
-    stores = sources.stream().<FileSource>map(RetryingFileSource::new).toList();
+    stores =
+        sources.stream()
+            .<FileSource>map(RetryingFileSource::new)
+            .sorted(Comparator.comparingInt(ArchivedHistory::readStoreEpoch).reversed())
+            .toList();
     this.trustFile = trustFile;
     long sealNumber = 0;
     for (FileSource store : stores) {
@@ -81,38 +89,93 @@ public final class ArchivedHistory {
         .orElse(new Cut(journalId, 0, Digest.ZERO));
   }
 
-  /** Opens each store's copy of a journal: the sealed ranges, then what a settler had spooled. */
-  public List<EntrySource> openSources(int journalId) {
-    var sources = new ArrayList<EntrySource>();
-    for (FileSource store : stores) {
-      var ranges = new SealedRanges(store, journalId);
-      fileClosers.add(() -> ranges.range.closeFiles());
-      sources.add(new EntrySource(store.toString(), true, ranges::readEntry));
-      if (journalId == JournalIds.DISPATCH) {
-        Stream.concat(
-                lastSignedSeal
-                    .flatMap(
-                        signed ->
-                            StoredSeal.readSeal(store, signed.seal().number())
-                                .filter(copy -> copy.getHeader().equals(signed.getHeader())))
-                    .stream(),
-                StoredSeal.readSeal(store, lastStoredSealNumber).stream())
-            .forEach(seal -> sources.add(new EntrySource(store.toString(), true, seal::findEntry)));
-      }
+  /** Returns the latest epoch in which a settler has spooled entries of a journal, or 0. */
+  public int findLastSpoolEpoch(int journalId) {
+    return StoredSpool.listSpools(stores, journalId).stream()
+        .mapToInt(StoredSpool::epoch)
+        .max()
+        .orElse(SpoolEpoch.UNKNOWN);
+  }
+
+  /**
+   * Returns whether a spool of a later epoch than {@code epoch} shows that a restore has replaced
+   * entries of a log, which {@code reader} reads up to its {@code commitIndex}.
+   */
+  public boolean conflictsWithLaterEpoch(
+      int journalId, int epoch, long commitIndex, LongFunction<Optional<Entry>> reader) {
+    return StoredSpool.listSpools(stores, journalId).stream()
+        .filter(spool -> spool.epoch() > epoch)
+        .map(StoredSpool::openRange)
+        .flatMap(range -> range.findHeader(Math.min(commitIndex, range.getLastIndex())).stream())
+        .anyMatch(
+            header ->
+                reader
+                    .apply(header.index())
+                    .filter(entry -> !entry.header().equals(header))
+                    .isPresent());
+  }
+
+  /** Opens each store's copies of the entries up to {@link #getSignedEnd}. */
+  public List<EntrySource> openSignedSources(int journalId) {
+    return Stream.concat(
+            stores.stream().flatMap(store -> openRanges(store, journalId).stream()),
+            StoredSpool.listSpools(stores, journalId).stream().map(this::openSpool))
+        .map(source -> source.limitToRange(1, getSignedEnd(journalId).index()))
+        .toList();
+  }
+
+  /**
+   * Opens each store's copies of the entries after {@link #getSignedEnd}, those of the latest epoch
+   * first. A settler keeps an earlier epoch's unsigned ranges until it replays their seals again,
+   * so in each epoch the spools precede the ranges.
+   */
+  public List<EntrySource> openUnsignedSources(int journalId) {
+    var sourcesByEpoch = new TreeMap<Integer, List<EntrySource>>(Comparator.reverseOrder());
+    for (StoredSpool spool : StoredSpool.listSpools(stores, journalId)) {
+      sourcesByEpoch.computeIfAbsent(spool.epoch(), _ -> new ArrayList<>()).add(openSpool(spool));
     }
-    stores.forEach(store -> sources.add(openSpool(store, journalId, UnaryOperator.identity())));
-    stores.forEach(store -> sources.add(openSpool(store, journalId, SpoolPaths::getRetainedPath)));
+    for (FileSource store : stores) {
+      sourcesByEpoch
+          .computeIfAbsent(readStoreEpoch(store), _ -> new ArrayList<>())
+          .addAll(openRanges(store, journalId));
+    }
+    return sourcesByEpoch.values().stream()
+        .flatMap(List::stream)
+        .map(source -> source.limitToRange(getSignedEnd(journalId).index() + 1, Long.MAX_VALUE))
+        .toList();
+  }
+
+  /** A store without a spool, such as an archive, holds only signed seals and so ranks first. */
+  private static int readStoreEpoch(FileSource store) {
+    return StoredSpool.listSpools(List.of(store), JournalIds.DISPATCH).stream()
+        .mapToInt(StoredSpool::epoch)
+        .max()
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  private List<EntrySource> openRanges(FileSource store, int journalId) {
+    var ranges = new SealedRanges(store, journalId);
+    fileClosers.add(() -> ranges.range.closeFiles());
+    var sources =
+        new ArrayList<>(List.of(new EntrySource(store.toString(), true, ranges::readEntry)));
+    if (journalId == JournalIds.DISPATCH) {
+      Stream.concat(
+              lastSignedSeal
+                  .flatMap(
+                      signed ->
+                          StoredSeal.readSeal(store, signed.seal().number())
+                              .filter(copy -> copy.getHeader().equals(signed.getHeader())))
+                  .stream(),
+              StoredSeal.readSeal(store, lastStoredSealNumber).stream())
+          .forEach(seal -> sources.add(new EntrySource(store.toString(), true, seal::findEntry)));
+    }
     return sources;
   }
 
-  private EntrySource openSpool(FileSource store, int journalId, UnaryOperator<String> pathMapper) {
-    StoredRange spool =
-        StoredRange.openRange(
-            store,
-            pathMapper.apply(SpoolPaths.getHeadersPath(journalId)),
-            period -> pathMapper.apply(SpoolPaths.getPayloadsPath(journalId, period)));
-    fileClosers.add(spool::closeFiles);
-    return new EntrySource(store.toString(), true, spool::readEntry);
+  private EntrySource openSpool(StoredSpool spool) {
+    StoredRange range = spool.openRange();
+    fileClosers.add(range::closeFiles);
+    return new EntrySource(spool.store().toString(), true, range::readEntry);
   }
 
   /** Closes the files that the sources have read only in part. */
@@ -130,7 +193,7 @@ public final class ArchivedHistory {
         lastSignedSeal
             .orElseThrow(() -> new IOException(this + " holds no complete seal"))
             .getEnd(journalId);
-    var merger = new JournalMerger(openSources(journalId), Map.of());
+    var merger = new JournalMerger(openSignedSources(journalId), Map.of());
     return LongStream.rangeClosed(1, end.index())
         .mapToObj(
             index ->

@@ -2,17 +2,20 @@ package com.rubicell.settler.history;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Digest;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one hash chain from several partial or damaged copies. Earlier sources take precedence. */
 public final class JournalMerger {
   private final List<EntrySource> sources;
   private final Map<Long, Digest> knownHashByIndex;
   private final Set<String> usedSourceNames = new LinkedHashSet<>();
+  private final Set<EntrySource> forkedSources = new HashSet<>();
   private long lastIndex;
   private Digest lastHash = Digest.ZERO;
   private long commitIndex;
@@ -25,7 +28,8 @@ public final class JournalMerger {
 
   /**
    * Returns the first intact copy of entry {@code index} that links to its predecessor. If the
-   * predecessor is unknown, only a committed copy qualifies. Indexes must ascend from call to call.
+   * predecessor is unknown, only a committed copy qualifies, from a source that has not shown
+   * another chain. Indexes must ascend from call to call.
    */
   public Optional<Entry> readEntry(long index) {
     Digest previousHash = index == lastIndex + 1 ? lastHash : knownHashByIndex.get(index - 1);
@@ -34,11 +38,7 @@ public final class JournalMerger {
           source
               .reader()
               .apply(index)
-              .filter(
-                  copy ->
-                      previousHash == null
-                          ? source.isCommitted()
-                          : copy.header().previousHash().equals(previousHash))
+              .filter(copy -> continuesChain(source, copy, previousHash))
               .filter(Entry::isPayloadIntact);
       if (entry.isPresent()) {
         lastIndex = index;
@@ -49,6 +49,17 @@ public final class JournalMerger {
       }
     }
     return Optional.empty();
+  }
+
+  private boolean continuesChain(EntrySource source, Entry entry, @Nullable Digest previousHash) {
+    if (previousHash == null) {
+      return source.isCommitted() && !forkedSources.contains(source);
+    }
+    boolean isLinked = entry.header().previousHash().equals(previousHash);
+    if (!isLinked) {
+      forkedSources.add(source);
+    }
+    return isLinked;
   }
 
   /** Returns the highest index that was read from a committed source, or 0. */

@@ -98,7 +98,7 @@ final class StoredRange {
         .flatMap(header -> readPayload(header).map(payload -> new Entry(header, payload)));
   }
 
-  private Optional<EntryHeader> findHeader(long index) {
+  Optional<EntryHeader> findHeader(long index) {
     return headers.isEmpty() || index < headers.getFirst().index() || index > getLastIndex()
         ? Optional.empty()
         : Optional.of(headers.get(computePosition(index)))

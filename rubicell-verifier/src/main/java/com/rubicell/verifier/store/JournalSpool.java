@@ -20,15 +20,18 @@ import java.util.TreeMap;
 final class JournalSpool {
   private final Path storeDirectory;
   private final int journalId;
+  private final int epoch;
   private final RetainedSpool retained;
   private final SpoolFile headers;
   private final Map<Long, SpoolFile> payloadsByPeriod = new TreeMap<>();
   private long cutIndex;
   private long lastIndex;
+  private boolean hasWrittenEpoch;
 
-  JournalSpool(Path storeDirectory, int journalId, long cutIndex) throws IOException {
+  JournalSpool(Path storeDirectory, int journalId, long cutIndex, int epoch) throws IOException {
     this.storeDirectory = storeDirectory;
     this.journalId = journalId;
+    this.epoch = epoch;
     this.retained = new RetainedSpool(storeDirectory, journalId);
     this.headers = new SpoolFile(storeDirectory.resolve(SpoolPaths.getHeadersPath(journalId)));
     this.cutIndex = cutIndex;
@@ -61,6 +64,13 @@ final class JournalSpool {
               + entry.header().index());
     }
     retained.ensureSpace(budget);
+    // Not in the constructor, because a full disk has space only once the retained copy is deleted.
+    if (!hasWrittenEpoch) {
+      Files.write(
+          storeDirectory.resolve(SpoolPaths.getEpochPath(journalId)),
+          SpoolEpoch.encodeEpoch(epoch));
+      hasWrittenEpoch = true;
+    }
     headers.appendBytes(entry.header().encode());
     if (entry.payload().length > 0) {
       getPayloads(entry.header().period()).appendBytes(entry.payload());

@@ -29,23 +29,31 @@ public final class RangeSpool {
   private record PendingSeal(Seal seal, long entryIndex) {}
 
   private final Path storeDirectory;
+  private final int epoch;
   private final SpoolBudget budget;
   private final List<JournalSpool> journals = new ArrayList<>();
   private final Map<Long, PendingSeal> pendingSeals = new TreeMap<>();
   private long lastSealNumber;
 
-  /**
-   * Continues after the seal {@code lastSealNumber}, whose cuts are {@code cutIndexes} by journal
-   * id. A new store has seal 0 and no cuts.
-   */
+  /** Creates a spool that no restore reads. */
   public RangeSpool(Path storeDirectory, long lastSealNumber, List<Long> cutIndexes)
       throws IOException {
+    this(storeDirectory, lastSealNumber, cutIndexes, SpoolEpoch.UNKNOWN);
+  }
+
+  /**
+   * Continues after the seal {@code lastSealNumber}, whose cuts are {@code cutIndexes} by journal
+   * id. A new store has seal 0 and no cuts. Its entries come from the replicas of {@code epoch}.
+   */
+  public RangeSpool(Path storeDirectory, long lastSealNumber, List<Long> cutIndexes, int epoch)
+      throws IOException {
+    this.epoch = epoch;
     this.storeDirectory = storeDirectory;
     this.budget = new SpoolBudget(storeDirectory);
     Files.createDirectories(storeDirectory.resolve(SpoolPaths.DIRECTORY));
     this.lastSealNumber = lastSealNumber;
     for (long cutIndex : cutIndexes) {
-      journals.add(new JournalSpool(storeDirectory, journals.size(), cutIndex));
+      journals.add(new JournalSpool(storeDirectory, journals.size(), cutIndex, epoch));
     }
     getJournal(JournalIds.DISPATCH);
   }
@@ -119,7 +127,7 @@ public final class RangeSpool {
 
   private JournalSpool getJournal(int journalId) throws IOException {
     while (journals.size() <= journalId) {
-      journals.add(new JournalSpool(storeDirectory, journals.size(), 0));
+      journals.add(new JournalSpool(storeDirectory, journals.size(), 0, epoch));
     }
     return journals.get(journalId);
   }

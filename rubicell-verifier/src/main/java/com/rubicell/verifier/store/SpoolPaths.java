@@ -11,6 +11,11 @@ public final class SpoolPaths {
     return getPathPrefix(journalId) + HEADERS_SUFFIX;
   }
 
+  /** Returns the file that holds the {@link SpoolEpoch}. */
+  public static String getEpochPath(int journalId) {
+    return getPathPrefix(journalId) + "epoch";
+  }
+
   public static String getPayloadsPath(int journalId, long period) {
     return getPathPrefix(journalId) + period + ".payloads";
   }

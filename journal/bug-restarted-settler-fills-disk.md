@@ -8,6 +8,6 @@
 
 **Fix.** The journals share one budget: half of the space that is free when the first of them is delivered again. A copy that does not fit is deleted.
 
-**Cost.** On a nearly full disk, more of the earlier copies are deleted before a replica has delivered all of their entries.
+**Cost.** On a nearly full disk, more of the earlier copies are deleted before a replica has delivered all of their entries. [A later fix](bug-low-disk-deletes-retained-spool.md) removed that.
 
 **Test.** `RestoreSpoolTest.countsTheEarlierCopiesOfAllJournalsAgainstHalfTheFreeSpace`.

@@ -27,11 +27,9 @@ delivers only a prefix. Continuing the old files was rejected too, because they 
 
 ## Cost
 
-Until a restarted settler has received its spool again, it needs that space twice. If the disk lacks it when a replica delivers the journal's
-first entry, the old copy is deleted, because a full disk would stop the replay for good. While a settler works through a backlog of seals,
-a restore may still be unable to read its spool.
+Until a restarted settler has received its spool again, it needs that space twice. This fix left two limits:
+[a disk without that space](bug-low-disk-deletes-retained-spool.md), and [a backlog of seals](bug-restore-cannot-read-spool-with-backlog.md).
 
 ## Test
 
-`RestoreSpoolTest`. Its `readsTheSpoolOfASettlerWithABacklogOfSeals` and `keepsTheSpooledEntriesOnALowDiskWhileAReplicaLags` show the two limits above,
-and are expected to fail.
+`RestoreSpoolTest`.

@@ -10,6 +10,8 @@ import com.rubicell.settler.archive.LostFileException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A bounded buffer of committed entries between the node thread and the replay thread. */
@@ -20,7 +22,7 @@ final class EntryFeed implements EntryListener, AutoCloseable {
   private final JournalSubscriber subscriber;
 
   /** Used only on the node thread. */
-  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Map<Integer, Subscription> subscriptionByJournal = new TreeMap<>();
 
   private final List<Entry> entries = new ArrayList<>();
   private long bufferedBytes;
@@ -31,8 +33,17 @@ final class EntryFeed implements EntryListener, AutoCloseable {
     this.subscriber = subscriber;
   }
 
+  /** Ends any earlier subscription to the journal, whose buffered entries are still returned. */
   void subscribeToJournal(int journalId, long firstIndex) {
-    environment.execute(() -> subscriptions.add(subscriber.subscribe(journalId, firstIndex, this)));
+    environment.execute(
+        () -> {
+          Subscription previous =
+              subscriptionByJournal.put(
+                  journalId, subscriber.subscribe(journalId, firstIndex, this));
+          if (previous != null) {
+            previous.cancel();
+          }
+        });
   }
 
   /**
@@ -45,7 +56,7 @@ final class EntryFeed implements EntryListener, AutoCloseable {
       throw new LostFileException(failure);
     }
     if (bufferedBytes >= MAX_BUFFERED_BYTES) {
-      environment.execute(() -> subscriptions.forEach(Subscription::resume));
+      environment.execute(() -> subscriptionByJournal.values().forEach(Subscription::resume));
     }
     List<Entry> takenEntries = List.copyOf(entries);
     entries.clear();
@@ -58,7 +69,7 @@ final class EntryFeed implements EntryListener, AutoCloseable {
     entries.add(entry);
     bufferedBytes += EntryHeader.BYTES + entry.payload().length;
     if (bufferedBytes >= MAX_BUFFERED_BYTES) {
-      subscriptions.forEach(Subscription::pause);
+      subscriptionByJournal.values().forEach(Subscription::pause);
     }
   }
 
@@ -70,6 +81,6 @@ final class EntryFeed implements EntryListener, AutoCloseable {
 
   @Override
   public void close() {
-    environment.execute(() -> subscriptions.forEach(Subscription::cancel));
+    environment.execute(() -> subscriptionByJournal.values().forEach(Subscription::cancel));
   }
 }

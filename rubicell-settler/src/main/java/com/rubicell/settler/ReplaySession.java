@@ -132,14 +132,23 @@ final class ReplaySession implements AutoCloseable {
       throws IOException {
     int journalCount = Math.max(spool.getJournalCount(), spool.getRequiredJournalCount());
     while (subscribedJournalCount < Math.max(initialJournalCount, journalCount)) {
-      feed.subscribeToJournal(subscribedJournalCount, spool.getNextIndex(subscribedJournalCount));
+      feed.subscribeToJournal(
+          subscribedJournalCount, spool.getSubscriptionIndex(subscribedJournalCount));
       subscribedJournalCount++;
     }
     List<Entry> entries = feed.takeEntries();
     for (Entry entry : entries) {
+      int journalId = entry.header().journalId();
+      long subscriptionIndex = spool.getSubscriptionIndex(journalId);
+      if (spool.skipEntry(entry)) {
+        if (spool.getSubscriptionIndex(journalId) < subscriptionIndex) {
+          feed.subscribeToJournal(journalId, spool.getSubscriptionIndex(journalId));
+        }
+        continue;
+      }
       entryListener.accept(entry);
       spool.appendEntry(entry);
-      if (entry.header().journalId() == JournalIds.DISPATCH
+      if (journalId == JournalIds.DISPATCH
           && entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
         lastReceivedSeal = RecordCodec.of(Seal.class).decode(entry.payload()).number();
       }

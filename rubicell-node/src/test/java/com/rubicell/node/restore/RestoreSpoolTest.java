@@ -1,13 +1,13 @@
 package com.rubicell.node.restore;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.verifier.store.RangeSpool;
 import com.rubicell.verifier.store.SpoolPaths;
 import java.io.IOException;
@@ -15,6 +15,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -104,10 +105,32 @@ class RestoreSpoolTest extends RestoreFixture {
 
     publishSeals(getStore(), 1);
 
-    long lastIndex = checkRestore().getFirst().lastIndex();
-    KnownIssue.expectFailure(
-        "a restore cannot read the spool of a settler with a backlog of seals",
-        () -> assertEquals(dispatchLog.size(), lastIndex));
+    assertEquals(dispatchLog.size(), checkRestore().getFirst().lastIndex());
+  }
+
+  /** Each seal takes a random part of each file, and may leave one empty. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void readsTheSpoolAfterEachSealOfABacklog(int completedSealCount) throws IOException {
+    var random = new Random(completedSealCount);
+    var spool = new RangeSpool(getStore(), 0, List.of(), settings.epoch());
+    for (int sealNumber = 1; sealNumber <= 7; sealNumber++) {
+      IntStream.rangeClosed(0, random.nextInt(8)).forEach(_ -> appendReadings(0));
+      IntStream.range(0, random.nextInt(8))
+          .forEach(_ -> appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of())));
+      appendSeal(sealNumber);
+      if (sealNumber == completedSealCount) {
+        deliverEntries(spool, List.of(), shardLog);
+      }
+    }
+    deliverEntries(spool, dispatchLog, List.of());
+    for (int i = 0; i < completedSealCount; i++) {
+      assertTrue(spool.completeNextSeal().isPresent());
+    }
+    deliverEntries(
+        spool, List.of(), shardLog.subList((int) spool.getNextIndex(SHARD) - 1, shardLog.size()));
+
+    assertBothLogsAreRestored();
   }
 
   @Test
@@ -122,10 +145,16 @@ class RestoreSpoolTest extends RestoreFixture {
   @Test
   void deletesOnlyTheEarlierCopyForWhichTheDiskHasNoSpace() throws IOException {
     startSpoolLargerThanDisk();
+    RangeSpool spool = startSpool(List.of(), List.of());
+    assertEquals(shardLog.size(), spool.getSubscriptionIndex(SHARD));
+    appendReadings(0);
 
-    startSpool(dispatchLog.subList(0, 1), shardLog.subList(0, 1));
+    deliverEntries(spool, dispatchLog.subList(0, 1), shardLog.subList(2, 4));
 
     assertEquals(List.of("retained.0.headers"), listRetainedHeaders());
+    assertEquals(1, spool.getSubscriptionIndex(SHARD));
+    deliverEntries(spool, List.of(), shardLog);
+    assertBothLogsAreRestored();
   }
 
   @Test
@@ -136,9 +165,10 @@ class RestoreSpoolTest extends RestoreFixture {
     addSparseFile(JournalIds.DISPATCH, byteCount);
     addSparseFile(SHARD, byteCount);
 
-    startSpool(dispatchLog.subList(0, 1), shardLog.subList(0, 1));
+    RangeSpool spool = startSpool(dispatchLog.subList(0, 1), shardLog.subList(0, 1));
 
-    assertEquals(List.of("retained.0.headers"), listRetainedHeaders());
+    assertEquals(2, spool.getNextIndex(JournalIds.DISPATCH));
+    assertEquals(1, spool.getNextIndex(SHARD));
   }
 
   @Test
@@ -147,10 +177,26 @@ class RestoreSpoolTest extends RestoreFixture {
 
     startSpool(dispatchLog, shardLog.subList(0, 1));
 
-    long lastIndex = checkRestore().get(SHARD).lastIndex();
-    KnownIssue.expectFailure(
-        "a restarted settler deletes its earlier spool if the disk has no space for two",
-        () -> assertEquals(shardLog.size(), lastIndex));
+    assertEquals(shardLog.size(), checkRestore().get(SHARD).lastIndex());
+  }
+
+  /** The journal may never reach the copy's last index, after a restore or damage to the index. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replaysOnALowDiskIfTheEarlierCopyHasAnUncertainEnd(boolean isRestored) throws IOException {
+    startSpoolLargerThanDisk();
+    if (!isRestored) {
+      Path headersFile = getStore().resolve(SpoolPaths.getHeadersPath(SHARD));
+      byte[] bytes = Files.readAllBytes(headersFile);
+      bytes[12] ^= 1;
+      Files.write(headersFile, bytes);
+    }
+    var spool = new RangeSpool(getStore(), 0, List.of(), settings.epoch() + (isRestored ? 1 : 0));
+
+    deliverEntries(spool, dispatchLog.subList(0, 1), shardLog.subList(0, 1));
+
+    assertEquals(2, spool.getSubscriptionIndex(SHARD));
+    assertEquals(List.of("retained.0.headers"), listRetainedHeaders());
   }
 
   @Test
@@ -203,10 +249,17 @@ class RestoreSpoolTest extends RestoreFixture {
   private RangeSpool startSpool(List<Entry> dispatchEntries, List<Entry> shardEntries)
       throws IOException {
     var spool = new RangeSpool(getStore(), 0, List.of(), settings.epoch());
-    for (Entry entry : Stream.concat(dispatchEntries.stream(), shardEntries.stream()).toList()) {
-      spool.appendEntry(entry);
-    }
+    deliverEntries(spool, dispatchEntries, shardEntries);
     return spool;
+  }
+
+  private static void deliverEntries(
+      RangeSpool spool, List<Entry> dispatchEntries, List<Entry> shardEntries) throws IOException {
+    for (Entry entry : Stream.concat(dispatchEntries.stream(), shardEntries.stream()).toList()) {
+      if (!spool.skipEntry(entry)) {
+        spool.appendEntry(entry);
+      }
+    }
   }
 
   private List<Path> listSpoolFiles() throws IOException {

@@ -27,6 +27,7 @@ final class JournalSpool {
   private long cutIndex;
   private long lastIndex;
   private boolean hasWrittenEpoch;
+  private boolean hasSkippedEntries;
 
   JournalSpool(Path storeDirectory, int journalId, long cutIndex, int epoch) throws IOException {
     this.storeDirectory = storeDirectory;
@@ -51,6 +52,20 @@ final class JournalSpool {
     InputStream input = headers.openStream();
     input.skipNBytes((afterIndex - cutIndex) * EntryHeader.BYTES);
     return new BufferedInputStream(input);
+  }
+
+  long getSubscriptionIndex(SpoolBudget budget) throws IOException {
+    return Math.max(lastIndex + 1, retained.findAwaitedIndex(budget, epoch).orElse(0));
+  }
+
+  boolean skipEntry(EntryHeader header, SpoolBudget budget) throws IOException {
+    if (getSubscriptionIndex(budget) > lastIndex + 1) {
+      retained.recordDelivery(header);
+      hasSkippedEntries = true;
+    } else if (header.index() == lastIndex + 1) {
+      hasSkippedEntries = false;
+    }
+    return hasSkippedEntries;
   }
 
   void appendEntry(Entry entry, SpoolBudget budget) throws IOException {
@@ -79,8 +94,13 @@ final class JournalSpool {
     retained.recordDelivery(entry.header());
   }
 
-  /** Moves the entries up to {@code newCutIndex} into the seal's files, and returns their paths. */
-  List<String> moveRange(long newCutIndex, long sealNumber) throws IOException {
+  /**
+   * Moves the entries up to {@code newCutIndex} into the seal's files, and returns their paths. A
+   * restore computes each payload's offset from the headers before it, so the caller must either
+   * pass {@code keepsOffsets} or call {@link #compactFiles} next.
+   */
+  List<String> moveRange(long newCutIndex, long sealNumber, boolean keepsOffsets)
+      throws IOException {
     if (newCutIndex == cutIndex) {
       return List.of();
     }
@@ -94,24 +114,29 @@ final class JournalSpool {
       }
     }
     var paths = new ArrayList<>(List.of(SealFiles.getHeadersPath(sealNumber, journalId)));
-    headers.movePrefix(
-        (newCutIndex - cutIndex) * EntryHeader.BYTES, storeDirectory.resolve(paths.getLast()));
+    long headerBytes = (newCutIndex - cutIndex) * EntryHeader.BYTES;
+    if (keepsOffsets) {
+      headers.copyPrefix(headerBytes, storeDirectory.resolve(paths.getLast()));
+    } else {
+      headers.movePrefix(
+          headerBytes, storeDirectory.resolve(paths.getLast()), /* keepsOffsets= */ false);
+    }
     for (Map.Entry<Long, Long> period : byteCountByPeriod.entrySet()) {
       paths.add(SealFiles.getPayloadsPath(sealNumber, journalId, period.getKey()));
       getPayloads(period.getKey())
-          .movePrefix(period.getValue(), storeDirectory.resolve(paths.getLast()));
+          .movePrefix(period.getValue(), storeDirectory.resolve(paths.getLast()), keepsOffsets);
     }
-    payloadsByPeriod.values().removeIf(SpoolFile::isEmpty);
     cutIndex = newCutIndex;
     return paths;
   }
 
-  /** Makes every file start at the cut, as a restore needs to find the payloads. */
+  /** Makes every file start at the cut. */
   void compactFiles() throws IOException {
     headers.compactFile();
     for (SpoolFile payloads : payloadsByPeriod.values()) {
       payloads.compactFile();
     }
+    payloadsByPeriod.values().removeIf(SpoolFile::isEmpty);
   }
 
   /** Copies the entries after the cut, up to {@code endIndex}, as headers followed by payloads. */

@@ -62,6 +62,23 @@ public final class RangeSpool {
     return getJournal(journalId).getLastIndex() + 1;
   }
 
+  /**
+   * Returns the next index, unless the disk has no space for a second copy of the journal's {@link
+   * RetainedSpool}. That is then deleted only once a replica has delivered its last entry, whose
+   * index is returned until {@link #skipEntry} receives it.
+   */
+  public long getSubscriptionIndex(int journalId) throws IOException {
+    return getJournal(journalId).getSubscriptionIndex(budget);
+  }
+
+  /**
+   * Returns whether {@code entry} must not be appended, because it belongs to a subscription that
+   * {@link #getSubscriptionIndex} started after the next index.
+   */
+  public boolean skipEntry(Entry entry) throws IOException {
+    return getJournal(entry.header().journalId()).skipEntry(entry.header(), budget);
+  }
+
   public long getLastSealNumber() {
     return lastSealNumber;
   }
@@ -112,12 +129,15 @@ public final class RangeSpool {
     var paths = new ArrayList<>(List.of(SealFiles.getSealPath(lastSealNumber)));
     Path sealFile = storeDirectory.resolve(paths.getFirst());
     Files.createDirectories(sealFile.getParent());
+    // Compacting after each seal of a backlog would take quadratic time.
+    boolean hasBacklog = !pendingSeals.isEmpty();
     for (Cut cut : next.seal().cuts()) {
-      paths.addAll(getJournal(cut.journalId()).moveRange(cut.index(), lastSealNumber));
+      paths.addAll(
+          getJournal(cut.journalId())
+              .moveRange(cut.index(), lastSealNumber, /* keepsOffsets= */ hasBacklog));
     }
     getJournal(JournalIds.DISPATCH).copyEntries(next.entryIndex(), sealFile);
-    // Compacting after each seal of a backlog would take quadratic time.
-    if (pendingSeals.isEmpty()) {
+    if (!hasBacklog) {
       for (JournalSpool journal : journals) {
         journal.compactFiles();
       }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What an earlier {@link RangeSpool} held of one journal. It may be the last copy of committed
@@ -24,6 +25,7 @@ final class RetainedSpool {
   private final long firstIndex;
   private long entryCount;
   private boolean hasCheckedSpace;
+  private boolean lacksSpace;
 
   /** Leaves no file at the journal's {@link SpoolPaths} of the current spool. */
   RetainedSpool(Path storeDirectory, int journalId) throws IOException {
@@ -67,19 +69,52 @@ final class RetainedSpool {
   }
 
   /**
+   * Returns the index of the last entry, if {@code budget} lacks a second copy and the replicas of
+   * {@code epoch} are certain to have that entry. A restore may have lost one of an earlier epoch.
+   */
+  OptionalLong findAwaitedIndex(SpoolBudget budget, int epoch) throws IOException {
+    return lacksSpace(budget)
+            && epoch != SpoolEpoch.UNKNOWN
+            && readEpoch() == epoch
+            && isFirstHeaderIntact()
+        ? OptionalLong.of(firstIndex + entryCount - 1)
+        : OptionalLong.empty();
+  }
+
+  /**
    * Deletes the files if {@code budget} lacks a second copy, since a full disk stops the replay.
    */
   void ensureSpace(SpoolBudget budget) throws IOException {
+    if (lacksSpace(budget)) {
+      deleteFiles();
+    }
+  }
+
+  private boolean lacksSpace(SpoolBudget budget) throws IOException {
     if (entryCount > 0 && !hasCheckedSpace) {
       hasCheckedSpace = true;
       long byteCount = 0;
       for (Path file : listRetainedFiles()) {
         byteCount += Files.size(file);
       }
-      if (!budget.reserveBytes(byteCount)) {
-        deleteFiles();
-      }
+      lacksSpace = !budget.reserveBytes(byteCount);
     }
+    return entryCount > 0 && lacksSpace;
+  }
+
+  private int readEpoch() throws IOException {
+    Path file =
+        storeDirectory.resolve(SpoolPaths.getRetainedPath(SpoolPaths.getEpochPath(journalId)));
+    return Files.exists(file)
+        ? SpoolEpoch.decodeEpoch(Files.readAllBytes(file))
+        : SpoolEpoch.UNKNOWN;
+  }
+
+  /** A damaged {@link #firstIndex} may be one that the journal never reaches. */
+  private boolean isFirstHeaderIntact() throws IOException {
+    return readHeader(1)
+        .map(EntryHeader::previousHash)
+        .equals(readHeader(0).map(EntryHeader::computeHash));
   }
 
   private void deleteFiles() throws IOException {

@@ -3,7 +3,6 @@ package com.rubicell.verifier.store;
 import static com.rubicell.verifier.store.SyncingOutputStream.MAX_UNSYNCED_BYTES;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,6 +10,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -55,48 +55,81 @@ final class SpoolFile {
   /**
    * Moves the first {@code byteCount} bytes to {@code destination}, which is replaced atomically.
    * Usually they are nearly the whole file, so it is renamed and only the remainder is copied.
+   *
+   * @param keepsOffsets whether the remainder stays at its offset in the file, after a hole
    */
-  void movePrefix(long byteCount, Path destination) throws IOException {
-    Path prefixFile = file.resolveSibling(file.getFileName() + ".prefix");
+  void movePrefix(long byteCount, Path destination, boolean keepsOffsets) throws IOException {
     if (startOffset == 0 && byteCount >= endOffset - byteCount) {
+      Path prefixFile = getPrefixFile();
       Files.move(file, prefixFile);
-      endOffset -= byteCount;
-      copyRange(prefixFile, byteCount, endOffset, file);
+      long remainderBytes = endOffset - byteCount;
+      startOffset = keepsOffsets ? byteCount : 0;
+      endOffset = startOffset + remainderBytes;
+      copyRange(prefixFile, byteCount, remainderBytes, file, startOffset);
       try (FileChannel channel = FileChannel.open(prefixFile, WRITE)) {
         channel.truncate(byteCount);
       }
+      Files.move(prefixFile, destination, StandardCopyOption.ATOMIC_MOVE);
     } else {
-      copyRange(file, startOffset, byteCount, prefixFile);
-      startOffset += byteCount;
+      copyPrefix(byteCount, destination);
     }
-    Files.move(prefixFile, destination, StandardCopyOption.ATOMIC_MOVE);
     if (isEmpty()) {
       Files.delete(file);
-      startOffset = 0;
-      endOffset = 0;
+      if (keepsOffsets) {
+        createHole(file, endOffset);
+      } else {
+        startOffset = 0;
+        endOffset = 0;
+      }
     }
   }
 
-  /** Removes from the file the bytes that {@link #movePrefix} has copied. */
+  /** As {@link #movePrefix}, but the bytes stay in the file until {@link #compactFile}. */
+  void copyPrefix(long byteCount, Path destination) throws IOException {
+    copyRange(file, startOffset, byteCount, getPrefixFile(), 0);
+    startOffset += byteCount;
+    Files.move(getPrefixFile(), destination, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Removes from the file everything before the queue's first byte. */
   void compactFile() throws IOException {
     if (startOffset > 0) {
-      Path remainderFile = file.resolveSibling(file.getFileName() + ".remainder");
-      copyRange(file, startOffset, endOffset - startOffset, remainderFile);
-      Files.move(remainderFile, file, StandardCopyOption.ATOMIC_MOVE);
+      if (isEmpty()) {
+        Files.delete(file);
+      } else {
+        Path remainderFile = file.resolveSibling(file.getFileName() + ".remainder");
+        copyRange(file, startOffset, endOffset - startOffset, remainderFile, 0);
+        Files.move(remainderFile, file, StandardCopyOption.ATOMIC_MOVE);
+      }
       endOffset -= startOffset;
       startOffset = 0;
     }
   }
 
-  private static void copyRange(Path source, long offset, long byteCount, Path destination)
+  private Path getPrefixFile() {
+    return file.resolveSibling(file.getFileName() + ".prefix");
+  }
+
+  /** Creates a sparse file, which takes no disk space. */
+  private static void createHole(Path path, long byteCount) throws IOException {
+    try (var output = new RandomAccessFile(Files.createFile(path).toFile(), "rw")) {
+      output.setLength(byteCount);
+    }
+  }
+
+  private static void copyRange(
+      Path source, long offset, long byteCount, Path destination, long destinationOffset)
       throws IOException {
+    createHole(destination, destinationOffset);
     try (FileChannel input = FileChannel.open(source, READ);
-        FileChannel output = FileChannel.open(destination, CREATE_NEW, WRITE)) {
-      while (output.position() < byteCount) {
-        if (input.transferTo(offset + output.position(), byteCount - output.position(), output)
-            == 0) {
+        FileChannel output = FileChannel.open(destination, WRITE).position(destinationOffset)) {
+      for (long copiedBytes = 0; copiedBytes < byteCount; ) {
+        long transferredBytes =
+            input.transferTo(offset + copiedBytes, byteCount - copiedBytes, output);
+        if (transferredBytes == 0) {
           throw new IOException(source + " is shorter than " + (offset + byteCount) + " bytes");
         }
+        copiedBytes += transferredBytes;
       }
     }
   }

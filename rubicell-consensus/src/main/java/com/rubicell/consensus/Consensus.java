@@ -130,7 +130,7 @@ final class Consensus {
     snapshotTransfer =
         new SnapshotTransfer(state, disk, applier, new TransferRequest(state, peerLinks));
     repair = new LogRepair(state, disk, applier);
-    subscriptionServer = new SubscriptionServer(state);
+    subscriptionServer = new SubscriptionServer(state, this::isLagging);
   }
 
   void start() {

@@ -157,9 +157,12 @@ public final class JournalSubscriber {
       if (entries.isEmpty() && response.firstAvailableIndex() > nextIndex) {
         cancel();
         listener.handleDeletedPrefix(response.firstAvailableIndex());
-      } else if (!response.serving()) {
+      } else if (!response.serving() && entries.isEmpty()) {
         schedulePollOfNextReplica(RETRY_DELAY_NANOS);
       } else {
+        if (!response.serving()) {
+          replicaIndex = (replicaIndex + 1) % replicas.size();
+        }
         entries.forEach(this::bufferEntry);
         deliverEntries();
       }

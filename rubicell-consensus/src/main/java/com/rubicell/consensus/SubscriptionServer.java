@@ -6,6 +6,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The replica's end of {@link JournalSubscriber}. */
 final class SubscriptionServer {
@@ -17,10 +18,12 @@ final class SubscriptionServer {
   private record WaitingPoll(NodeId subscriber, SubscriptionPoll poll, long deadlineNanos) {}
 
   private final ReplicaState state;
+  private final BooleanSupplier isLagging;
   private List<WaitingPoll> waitingPolls = new ArrayList<>();
 
-  SubscriptionServer(ReplicaState state) {
+  SubscriptionServer(ReplicaState state, BooleanSupplier isLagging) {
     this.state = state;
+    this.isLagging = isLagging;
     state.environment.registerHandler(
         SubscriptionPoll.class, ClientMessages.ALL_ROLES, this::handlePoll);
   }
@@ -49,16 +52,23 @@ final class SubscriptionServer {
           firstIndex,
           state.log.getCommitIndex(),
           state.options.batchBytes(),
-          entries -> sendEntries(waiting, !entries.isEmpty(), entries));
+          entries -> sendEntries(waiting, !entries.isEmpty() && !isDrained(entries), entries));
     } else if (state.getRunningNanos() >= waiting.deadlineNanos()) {
       boolean receivesEntries =
           state.findLeader(state.options.electionTimeoutNanos()).isPresent()
-              && !state.log.isDiskExhausted();
+              && !state.log.isDiskExhausted()
+              && !isLagging.getAsBoolean();
       sendEntries(
           waiting, receivesEntries && firstIndex == state.log.getCommitIndex() + 1, List.of());
     } else {
       waitingPolls.add(waiting);
     }
+  }
+
+  /** Returns whether {@code entries} are this replica's last, while others may have later ones. */
+  private boolean isDrained(List<Entry> entries) {
+    return isLagging.getAsBoolean()
+        && entries.getLast().header().index() == state.log.getCommitIndex();
   }
 
   private void sendEntries(WaitingPoll waiting, boolean serving, List<Entry> entries) {

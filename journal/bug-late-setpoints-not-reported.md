@@ -13,3 +13,19 @@ That re-split would have ended the [wait for returning batteries](bug-gateway-re
 **Cost.** One more re-split for such a region. Its first setpoints count as `superseded`.
 
 **Test.** `UnsentInstructionTest.reportsSetpointsThatWereSentLateWithoutAResplit`.
+
+## After an outage of the dispatch replicas (fixed)
+
+**Found by** a model that checked the history of requests under faults, on real processes.
+
+**Symptom.** An instruction was in flight when the majority was lost. Its first setpoint arrived 9 s late, and it was `completed` without an event.
+
+**Cause.** A new leader looked for overdue confirmations 250 ms after its election, but sent the original entry at once.
+
+**Fix.** It appends those re-splits at its election, and gives no grant until they are applied, for at most 500 ms.
+
+**Cost.** If the gateways' results of a timely start are lost too, as when every node fails within a second of it, the instruction is reported as `partly_unsent`.
+
+**Not covered** (read, not run). A leader that keeps its term through a pause of all replicas may grant before its next check, and under 256 MiB free it journals no such re-split.
+
+**Tests.** In `UnsentInstructionTest`: `reportsSetpointsThatAnOutageOfTheReplicasDelayed` and `doesNotReportTimelySetpointsWhoseResultsAnOutageOfTheReplicasDelayed`.

@@ -12,6 +12,7 @@ import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.ResplitPlanner;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Everything that a replica does only while it leads. Clients resend what an ended leadership
@@ -205,11 +207,28 @@ final class DispatchLeader {
   /** The starts of a large fleet, or of a region with a due move, take several ticks. */
   private void resumeFeeds(long electionIndex, long deadlineNanos) {
     if (environment.getMonotonicNanos() < deadlineNanos
-        && state.getSchedule().hasDisplacedSetpoints(electionIndex, log.getTimeMillis())) {
+        && IntStream.range(0, state.getRegionCount())
+            .mapToObj(state.getSchedule()::findAssignment)
+            .flatMap(Optional::stream)
+            .anyMatch(latest -> latest.setpointIndex() <= electionIndex && needsResplit(latest))) {
       log.schedule(START_POLL_NANOS, () -> resumeFeeds(electionIndex, deadlineNanos));
     } else {
       delivery.setFeedsSuspended(false);
     }
+  }
+
+  /** Returns whether the setpoints are displaced, or too late to be sent under their own entry. */
+  private boolean needsResplit(Schedule.Assignment assignment) {
+    Schedule schedule = state.getSchedule();
+    long timeMillis = log.getTimeMillis();
+    return schedule
+        .findLevelInForce(assignment.split().regionIndex(), timeMillis)
+        .filter(schedule::isAssigned)
+        .map(
+            level ->
+                log.admitsRecurringEntries()
+                    && state.getUnsent().isConfirmationOverdue(level, assignment, timeMillis))
+        .orElseGet(() -> assignment.profile().hasPowerAfter(timeMillis));
   }
 
   private Consumer<DispatchReply> confirmRejections(Consumer<DispatchReply> responder) {

@@ -250,6 +250,35 @@ class UnsentInstructionTest {
   }
 
   @Test
+  void reportsSetpointsThatAnOutageOfTheReplicasDelayed() {
+    pauseFollowers();
+    var _ = fixture.startSubmission(request, Optional.empty());
+    fixture.runForMillis(20);
+    fixture.restartReplica(leader);
+    fixture.runForMillis(4_000);
+    assertEquals(0, fixture.sumPowerWatts(""));
+    fixture.getReplicas().forEach(replica -> replica.environment().resume());
+    fixture.runForMillis(3_000);
+    assertEquals(20_000, fixture.sumPowerWatts(""));
+    fixture.runForMillis(20_000);
+    assertInstanceOf(
+        DispatchEvent.InstructionsPartlyUnsent.class, fixture.listEvents().getLast().event());
+  }
+
+  @Test
+  void doesNotReportTimelySetpointsWhoseResultsAnOutageOfTheReplicasDelayed() {
+    fixture.requireAccepted(request);
+    fixture.simulation.runUntil(() -> fixture.sumPowerWatts("") == 20_000, Duration.ofSeconds(1));
+    pauseFollowers();
+    fixture.restartReplica(leader);
+    fixture.runForMillis(4_000);
+    fixture.getReplicas().forEach(replica -> replica.environment().resume());
+    fixture.runForMillis(23_000);
+    assertInstanceOf(
+        DispatchEvent.InstructionAccepted.class, fixture.listEvents().getLast().event());
+  }
+
+  @Test
   void doesNotReportSetpointsWhoseConfirmationsWereReportedLate() {
     long endMillis = fixture.simulation.getTimeMillis() + 5_000;
     fixture

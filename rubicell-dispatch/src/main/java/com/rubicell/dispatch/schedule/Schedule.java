@@ -203,21 +203,6 @@ public final class Schedule {
     return assignment != null && assignment.instructionIndex() == level.instructionIndex();
   }
 
-  /**
-   * Returns whether setpoints from an entry up to {@code lastIndex} still have power, although
-   * their instruction is not in force at {@code timeMillis}.
-   */
-  public boolean hasDisplacedSetpoints(long lastIndex, long timeMillis) {
-    return assignmentByRegion.values().stream()
-        .anyMatch(
-            assignment ->
-                assignment.setpointIndex() <= lastIndex
-                    && assignment.profile().hasPowerAfter(timeMillis)
-                    && findLevelInForce(assignment.split().regionIndex(), timeMillis)
-                        .filter(this::isAssigned)
-                        .isEmpty());
-  }
-
   /** Returns whether a level has ended since the last entry without getting setpoints. */
   public boolean hasMissedLevel(long timeMillis) {
     return timeMillis >= earliestEndMillis

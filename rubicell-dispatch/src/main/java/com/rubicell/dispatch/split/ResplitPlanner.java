@@ -115,9 +115,14 @@ public final class ResplitPlanner {
     }
     Schedule.Assignment assignment = schedule.findAssignment(regionIndex).orElseThrow();
     Check check = lastCheckByRegion.get(regionIndex);
-    if (timeMillis
-            - Math.max(assignment.timeMillis(), check == null ? startMillis : check.timeMillis())
-        < CHECK_INTERVAL_MILLIS) {
+    // After an outage, this re-split must precede the first grant, or a late start counts as
+    // timely.
+    boolean isOverdueAtElection =
+        check == null && state.getUnsent().isConfirmationOverdue(accepted, assignment, timeMillis);
+    long lastCheckMillis = check == null ? startMillis : check.timeMillis();
+    if (!isOverdueAtElection
+        && timeMillis - Math.max(assignment.timeMillis(), lastCheckMillis)
+            < CHECK_INTERVAL_MILLIS) {
       return false;
     }
     Schedule.Level level = accepted.getRemainder(timeMillis, assignment.profile().getEndMillis());

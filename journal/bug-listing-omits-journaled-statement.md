@@ -24,17 +24,24 @@ Rejected by argument:
 - Distrusting a host's own empty archive. A new cluster would not publish until all its settlers had started, and old disks would still omit statements.
 - Counting what a settler has only signed. With one settler down, listings would fail at every seal.
 
-## Still open
+## A statement that was published and not yet journaled
 
-A settler may publish with a peer's signature, list the statement, and fail before either its own signature or the digest reaches that peer. Listings then omit the
-statement until the other two have signed it. Only the second rejected option covers that.
+A settler could publish with a peer's signature, list the statement, and fail before its confirmation or the digest reached that peer. Listings then omitted the
+statement until the other two had signed it.
+
+A settler now also names as missing each statement for which it has seen a quorum of signatures, and publishes only once a majority has seen one. So every majority
+includes a settler that has the statement or names it. A statement that only one live settler has signed is not named, so a slow peer does not fail listings. A query
+waits up to 500 ms for a named statement, which normally follows within a round trip. No message changed.
+
+That knowledge is in memory. If the peer also restarts before the third settler has signed, the statement is omitted until both have computed it. Publishing only after the digest's
+commit would cover most of that, but would stop publication whenever the dispatch journal has no leader.
 
 ## Cost
 
 Two more components in the answer, the second in format version 4. With one settler down, listings answer 503 from another's start until it has read the
-dispatch journal, which needs a leader.
+dispatch journal, which needs a leader. With five settlers, the earlier signers of a result can publish it one resend (500 ms) later.
 
 ## Test
 
-`SettlerReadinessTest.doesNotOmitStatementsOnTwoNewHostsWithEmptyArchives`, `SettlerClientTest` and `StatementStoreTest`, whose
-`namesAStatementThatItHasSignedAsMissing` is the expected failure.
+`SettlerReadinessTest.doesNotOmitStatementsOnTwoNewHostsWithEmptyArchives`, `SettlerClientTest`, `StatementStoreTest.namesAStatementAsMissingOnceAPeerMayHavePublishedIt`
+and `SignatureExchangeTest.completesOnlyOnceAMajorityHasSeenTheQuorum`.

@@ -6,6 +6,7 @@ import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.SignedCheckpoint.NoteSignature;
 import com.rubicell.attestation.StatementClaim;
+import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.Environment;
@@ -48,6 +49,7 @@ final class Publisher implements SignatureExchange.Listener {
 
   private final Environment environment;
   private final String clusterId;
+  private final StatementStore store;
   private final Catalog catalog;
   private final SignatureExchange exchange;
   private final Map<NodeId, Long> disagreementNanosByPeer = new ConcurrentHashMap<>();
@@ -58,10 +60,11 @@ final class Publisher implements SignatureExchange.Listener {
       String clusterId,
       List<NodeId> peers,
       Supplier<KeyRing> keyRing,
-      Catalog catalog) {
+      StatementStore store) {
     this.environment = environment;
     this.clusterId = clusterId;
-    this.catalog = catalog;
+    this.store = store;
+    this.catalog = store.getCatalog();
     this.exchange = new SignatureExchange(environment, peers, keyRing, this);
   }
 
@@ -91,7 +94,7 @@ final class Publisher implements SignatureExchange.Listener {
     catalog.registerClosedPeriods(sealNumber, closedPeriods);
     var checkpoint = new Checkpoint(clusterId, end.treeSize(), end.computeRootHash(), sealNumber);
     return publishInOrder(
-        collectQuorum(createProposal(new SignedCheckpoint(checkpoint, List.of()), files)),
+        collectQuorum(createProposal(new SignedCheckpoint(checkpoint, List.of()), files), () -> {}),
         signatures -> {
           List<NoteSignature> lines =
               signatures.stream()
@@ -113,7 +116,13 @@ final class Publisher implements SignatureExchange.Listener {
 
   CompletableFuture<Void> publishStatement(
       StatementClaim claim, List<StoredFile> files, StatementSummary summary) {
-    var quorum = collectQuorum(createProposal(new Attestation(claim, List.of()), files));
+    var digest =
+        new StatementDigest(
+            claim.period(), claim.revision(), claim.sealNumber(), claim.statementDigest());
+    var quorum =
+        collectQuorum(
+            createProposal(new Attestation(claim, List.of()), files),
+            () -> store.recordSignedStatement(digest));
     Consumer<List<VerifiedSignature>> catalogWriter =
         signatures -> {
           List<String> signers =
@@ -172,9 +181,10 @@ final class Publisher implements SignatureExchange.Listener {
     }
   }
 
-  private CompletableFuture<List<VerifiedSignature>> collectQuorum(Proposal proposal) {
+  private CompletableFuture<List<VerifiedSignature>> collectQuorum(
+      Proposal proposal, Runnable signedListener) {
     var quorum = new CompletableFuture<List<VerifiedSignature>>();
-    environment.execute(() -> exchange.submitProposal(proposal, quorum::complete));
+    environment.execute(() -> exchange.submitProposal(proposal, signedListener, quorum::complete));
     return quorum;
   }
 

@@ -144,7 +144,7 @@ public final class Settler {
                 hasLoadedRevocations.getAsBoolean()
                     ? getUnretiredKeys()
                     : keyRing.applyRetirements(_ -> 0),
-            catalog);
+            store);
     corrections =
         new CorrectionScheduler(
             storage,

@@ -36,11 +36,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Resolves a settler's files for the replay and for queries. Thread-safe. */
 final class StatementStore implements PublishedContent {
+  private static final long PUBLICATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long PUBLICATION_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private final Path directory;
   private final Catalog catalog;
   private final FileCache cache;
@@ -48,6 +54,7 @@ final class StatementStore implements PublishedContent {
   private final StoreSettlement settlement;
   private final ReproducedFiles reproducedFiles;
   private final Set<StatementDigest> missingStatements = ConcurrentHashMap.newKeySet();
+  private final Set<StatementDigest> signedStatements = ConcurrentHashMap.newKeySet();
   private volatile boolean isCaughtUp;
   private final AtomicLong lastReceivedIndex = new AtomicLong();
   private volatile long commitIndexAtStart = Long.MAX_VALUE;
@@ -104,6 +111,11 @@ final class StatementStore implements PublishedContent {
     }
   }
 
+  /** Records a statement that a quorum has signed, which a peer may publish first. */
+  void recordSignedStatement(StatementDigest digest) {
+    signedStatements.add(digest);
+  }
+
   /**
    * {@code index} must have been the dispatch journal's commit index after this process started.
    */
@@ -116,14 +128,35 @@ final class StatementStore implements PublishedContent {
     return lastReceivedIndex.get() < commitIndexAtStart;
   }
 
-  /** Peers' probes call this too, which keeps the set small. */
+  /**
+   * Waits briefly for signed statements, which are normally published within a round trip. Peers'
+   * probes call this too, which keeps the sets small.
+   */
   @Override
   public List<StatementDigest> listMissingStatements(long fromPeriod, long toPeriod) {
-    missingStatements.removeIf(
-        digest -> catalog.hasStatement(digest.sealNumber(), digest.period()));
-    return missingStatements.stream()
+    List<StatementDigest> signed = listUnpublished(signedStatements, fromPeriod, toPeriod);
+    long deadlineNanos = System.nanoTime() + PUBLICATION_TIMEOUT_NANOS;
+    while (!signed.stream().allMatch(this::isPublished) && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(PUBLICATION_POLL_INTERVAL_NANOS);
+    }
+    return Stream.concat(
+            signed.stream().filter(digest -> !isPublished(digest)),
+            listUnpublished(missingStatements, fromPeriod, toPeriod).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Also removes the published statements from {@code digests}. */
+  private List<StatementDigest> listUnpublished(
+      Set<StatementDigest> digests, long fromPeriod, long toPeriod) {
+    digests.removeIf(this::isPublished);
+    return digests.stream()
         .filter(digest -> digest.period() >= fromPeriod && digest.period() <= toPeriod)
         .toList();
+  }
+
+  private boolean isPublished(StatementDigest digest) {
+    return catalog.hasStatement(digest.sealNumber(), digest.period());
   }
 
   @Override
@@ -298,7 +331,7 @@ final class StatementStore implements PublishedContent {
   private <T> Optional<T> confirmAbsence(boolean mayBePublished) throws IOException {
     requireCaughtUp();
     if (mayBePublished) {
-      throw new IOException("still catching up with the statements in the dispatch journal");
+      throw new IOException("still catching up with the statements that are journaled or signed");
     }
     return Optional.empty();
   }

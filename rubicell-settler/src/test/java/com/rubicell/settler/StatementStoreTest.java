@@ -15,12 +15,13 @@ import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileCache;
 import com.rubicell.settler.archive.TestStore;
 import com.rubicell.settler.signing.KeyRing;
-import com.rubicell.testkit.KnownIssue;
+import com.rubicell.settler.signing.SignatureOffer;
 import com.rubicell.testkit.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,19 +39,26 @@ import org.junit.jupiter.api.io.TempDir;
 /** A settler on a new host, whose empty archive has confirmed that no seal exists. */
 class StatementStoreTest {
   private StatementStore store;
+  private StatementStore peerStore;
 
   @BeforeEach
-  void createEmptyStore(@TempDir Path directory) throws IOException {
+  void createEmptyStores(@TempDir Path directory, @TempDir Path peerDirectory) throws IOException {
+    store = createEmptyStore(directory);
+    peerStore = createEmptyStore(peerDirectory);
+  }
+
+  private static StatementStore createEmptyStore(Path directory) throws IOException {
     var catalog = new Catalog(directory);
     var archive = new DirectoryArchive(directory.resolve("archive"));
-    store =
+    var emptyStore =
         new StatementStore(
             directory,
             catalog,
             new FileCache(directory, archive, TestStore.NO_PEERS, (_, _) -> {}, () -> 0),
             1);
     catalog.loadLocalManifests();
-    store.markCaughtUp();
+    emptyStore.markCaughtUp();
+    return emptyStore;
   }
 
   @Test
@@ -75,35 +86,58 @@ class StatementStoreTest {
     assertEquals(Optional.empty(), store.findBundle(5, 1, false));
   }
 
-  /** A peer that has received this signature may publish, and fail before its digest commits. */
+  /** The peer publishes, and fails before its confirmation or the digest reaches this settler. */
   @Test
-  void namesAStatementThatItHasSignedAsMissing() {
+  void namesAStatementAsMissingOnceAPeerMayHavePublishedIt() throws IOException {
     store.setCommitIndexAtStart(0);
-    NodeId settler = NodeId.parse("settler-0");
-    SigningKey key = SigningKey.generate(new SecureRandom());
+    List<NodeId> settlers =
+        Stream.of(0, 1, 2).map(index -> NodeId.of(NodeRole.SETTLER, index)).toList();
+    List<SigningKey> keys =
+        settlers.stream().map(_ -> SigningKey.generate(new SecureRandom())).toList();
     var trustFile =
         new TrustFile(
-            "test", 2, List.of(TrustedKey.createUnbounded(settler, key.getVerificationKey())));
-    var simulation = new Simulation(1);
-    var publisher =
-        new Publisher(
-            simulation.startNode(settler),
             "test",
-            List.of(NodeId.parse("settler-1")),
-            () -> new KeyRing(settler, trustFile, List.of(key)),
-            store.getCatalog());
+            2,
+            settlers.stream()
+                .map(
+                    settler ->
+                        TrustedKey.createUnbounded(
+                            settler, keys.get(settler.index()).getVerificationKey()))
+                .toList());
+    var simulation = new Simulation(1);
+    simulation
+        .getNetwork()
+        .addFilter(
+            (source, _, message) -> source.index() == 0 || !((SignatureOffer) message).isReply());
+    IntFunction<CompletableFuture<Void>> publishStatement =
+        index ->
+            new Publisher(
+                    simulation.startNode(settlers.get(index)),
+                    "test",
+                    settlers.stream().filter(peer -> peer.index() != index).toList(),
+                    () -> new KeyRing(settlers.get(index), trustFile, List.of(keys.get(index))),
+                    index == 0 ? store : peerStore)
+                .publishStatement(
+                    new StatementClaim(
+                        "test", 5, 0, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO, Digest.ZERO),
+                    List.of(),
+                    new StatementSummary(
+                        5, 0, 1, Digest.ZERO.toHex(), "", "", 1, "0", 0, 0, List.of()));
 
-    var publication =
-        publisher.publishStatement(
-            new StatementClaim("test", 5, 0, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO, Digest.ZERO),
-            List.of(),
-            new StatementSummary(5, 0, 1, Digest.ZERO.toHex(), "", "", 1, "0", 0, 0, List.of()));
+    var publication = publishStatement.apply(0);
     simulation.runFor(Duration.ofSeconds(1));
+    // Its own signature alone must not fail listings while one peer is down and the other is slow.
+    assertEquals(List.of(), store.listMissingStatements(5, 5));
+    assertEquals(Optional.empty(), store.findBundle(5, 0, false));
+
+    var peerPublication = publishStatement.apply(1);
+    simulation.runUntil(peerPublication::isDone, Duration.ofSeconds(1));
 
     assertFalse(publication.isDone());
-    KnownIssue.expectFailure(
-        "a listing omits a statement that only a failed settler has published, and not journaled",
-        () -> assertEquals(1, store.listMissingStatements(5, 5).size()));
+    assertEquals(
+        List.of(new StatementDigest(5, 0, 1, Digest.ZERO)), store.listMissingStatements(5, 5));
+    assertEquals(List.of(), store.listMissingStatements(0, 4));
+    assertThrows(IOException.class, () -> store.findBundle(5, 0, false));
   }
 
   private void recordDigest(long index, long period) {

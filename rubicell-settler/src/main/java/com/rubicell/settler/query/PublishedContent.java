@@ -11,7 +11,10 @@ import java.util.Optional;
 public interface PublishedContent {
   StatementPage listStatements(long fromPeriod, long toPeriod) throws IOException;
 
-  /** Returns the journaled statements of those periods that this settler has not yet published. */
+  /**
+   * Returns the statements of those periods that are journaled or have a quorum of signatures, and
+   * that this settler has not yet published.
+   */
   List<StatementDigest> listMissingStatements(long fromPeriod, long toPeriod);
 
   /** Returns true until it has read the dispatch entries that were committed before its start. */

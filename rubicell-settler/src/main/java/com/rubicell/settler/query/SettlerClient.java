@@ -65,7 +65,7 @@ public final class SettlerClient implements FileSource {
         settlers.size());
   }
 
-  /** Throws if a statement may be journaled, and only a settler that did not answer can have it. */
+  /** Throws if a statement may be published, and only a settler that did not answer can have it. */
   static StatementPage mergePages(List<SettlerAnswer.Page> answers, long toPeriod, int settlerCount)
       throws IOException {
     var statements =

@@ -5,6 +5,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ import java.util.function.Supplier;
  *
  * <p>Its own trust file may be outdated, so its own signature counts only once a peer has returned
  * it.
+ *
+ * <p>A result is complete only once a majority of the settlers has seen a quorum of its signatures,
+ * so any majority includes a settler that knows it may be published.
  */
 public final class SignatureExchange {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -45,6 +49,8 @@ public final class SignatureExchange {
       Proposal proposal,
       Map<NodeId, VerifiedSignature> signatures,
       Map<NodeId, VerifiedSignature> receivedSignatures,
+      Set<NodeId> peersWithQuorum,
+      Runnable signedListener,
       Consumer<List<VerifiedSignature>> quorumHandler) {}
 
   private final Environment environment;
@@ -67,9 +73,20 @@ public final class SignatureExchange {
 
   /**
    * Signs {@code proposal}, and calls {@code quorumHandler} once, with signatures in signer order.
+   *
+   * @param signedListener called at least once before this settler sends a quorum of signatures,
+   *     with which a peer may publish
    */
-  public void submitProposal(Proposal proposal, Consumer<List<VerifiedSignature>> quorumHandler) {
-    var pending = new PendingProposal(proposal, new TreeMap<>(), new TreeMap<>(), quorumHandler);
+  public void submitProposal(
+      Proposal proposal, Runnable signedListener, Consumer<List<VerifiedSignature>> quorumHandler) {
+    var pending =
+        new PendingProposal(
+            proposal,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new HashSet<>(),
+            signedListener,
+            quorumHandler);
     pendingProposals.put(proposal.subject(), pending);
     offerProposal(pending);
   }
@@ -110,6 +127,9 @@ public final class SignatureExchange {
             .proposal()
             .signatures()
             .forEach(signature -> addSignature(pending, signature, /* isReceived= */ true));
+        if (offer.proposal().signatures().size() >= getQuorumSize()) {
+          pending.peersWithQuorum().add(peer);
+        }
       }
       compareAndReply(peer, offer, attachSignatures(pending));
       completeIfQuorum(pending);
@@ -164,13 +184,23 @@ public final class SignatureExchange {
                 pending.receivedSignatures().put(key.signer(), verified);
               }
             });
+    if (pending.signatures().size() >= getQuorumSize()) {
+      pending.signedListener().run();
+    }
+  }
+
+  private int getMajoritySize() {
+    return (peers.size() + 1) / 2 + 1;
+  }
+
+  /** Two quorums must intersect, even if the trust file accepts fewer signatures. */
+  private int getQuorumSize() {
+    return Math.max(getMajoritySize(), keyRing.get().trustFile().threshold());
   }
 
   private void completeIfQuorum(PendingProposal pending) {
-    // Two quorums must intersect, even if the trust file accepts fewer signatures.
-    int majority = (peers.size() + 1) / 2 + 1;
-    if (pending.receivedSignatures().size()
-        >= Math.max(majority, keyRing.get().trustFile().threshold())) {
+    if (pending.receivedSignatures().size() >= getQuorumSize()
+        && pending.peersWithQuorum().size() + 1 >= getMajoritySize()) {
       pendingProposals.remove(pending.proposal().subject());
       // Peers would otherwise get their own signatures back only with their next offer.
       var result = new SignatureOffer(attachSignatures(pending), true);

@@ -1,6 +1,8 @@
 package com.rubicell.settler.signing;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
@@ -158,17 +160,35 @@ class SignatureExchangeTest {
     assertCompletionCounts(0, 0, 0);
   }
 
+  /** Settler 0 gets one signature from each peer, and neither peer has seen the other's. */
+  @Test
+  void completesOnlyOnceAMajorityHasSeenTheQuorum() {
+    simulation.getNetwork().blockLink(NODES.get(1), NODES.get(2));
+    simulation.getNetwork().blockLink(NODES.get(2), NODES.get(1));
+    settlers.get(0).signingKeys.clear();
+    submitAndRun(1, CORRECT);
+    submitAndRun(2, CORRECT);
+    assertFalse(settlers.stream().anyMatch(settler -> settler.hasSeenQuorum));
+
+    submitAndRun(0, CORRECT);
+
+    assertCompletionCounts(1, 1, 1);
+  }
+
   private void submitAndRun(int settlerIndex, Proposal proposal) {
     Participant settler = settlers.get(settlerIndex);
     settler.exchange.submitProposal(
         proposal,
-        signatures ->
-            settler.completed.add(
-                new Proposal(
-                    SUBJECT,
-                    proposal.message(),
-                    proposal.filesDigest(),
-                    signatures.stream().map(VerifiedSignature::signature).toList())));
+        () -> settler.hasSeenQuorum = true,
+        signatures -> {
+          assertTrue(settlers.stream().filter(other -> other.hasSeenQuorum).count() >= 2);
+          settler.completed.add(
+              new Proposal(
+                  SUBJECT,
+                  proposal.message(),
+                  proposal.filesDigest(),
+                  signatures.stream().map(VerifiedSignature::signature).toList()));
+        });
     runSimulation();
   }
 
@@ -188,6 +208,7 @@ class SignatureExchangeTest {
     final List<SigningKey> signingKeys = new ArrayList<>();
     final SignatureExchange exchange;
     Optional<TrustFile> outdatedTrustFile = Optional.empty();
+    boolean hasSeenQuorum;
 
     Participant(NodeId node) {
       signingKeys.add(KEYS.get(node.index()));

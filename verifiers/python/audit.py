@@ -213,7 +213,7 @@ class Audit:
                         f" {revisions[revision].digest.hex()}, but the journal records {digest.hex()}"
                     )
 
-    def create_report(self, *, has_every_period: bool, has_every_receipt: bool) -> JsonObject:
+    def create_report(self, *, has_every_period: bool, has_every_receipt: bool, invoiced_periods: range) -> JsonObject:
         """Check the bundles against each other, and return the report of docs/spec/bundles.md."""
         failures, periods_awaiting_revision = self._check_seals_for_withheld_revisions()
         failures += self._find_digest_failures()
@@ -246,6 +246,9 @@ class Audit:
             "unexamined_seals": _list_gaps({*self._seals, max(last_seal, checkpoint_seal) + 1}),
             "periods_awaiting_revision": [format_decimals(first=item, last=item) for item in periods_awaiting_revision],
             "periods_with_changed_ruleset": [format_decimals(first=item.period, last=item.period) for item in changes],
-            "invoice": compute_invoice(((item.settlement_date, item.revisions) for item in periods), checkpoint_seal),
+            "invoice": compute_invoice(
+                (item.settlement_date, item.revisions, checkpoint_seal if period in invoiced_periods else 0)
+                for period, item in self._periods.items()
+            ),
             **({"receipts": receipts} if receipts else {}),
         }

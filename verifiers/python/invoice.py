@@ -10,10 +10,10 @@ from statement import escape_csv_id
 AMOUNT_NAMES = ("net_pence", "previous_pence", "adjustment_pence")
 
 
-def compute_invoice(periods: Iterable[tuple[str, list[RevisionSummary]]], earlier_seal: int) -> JsonObject:
-    """Sum `periods`, each a settlement date and all revisions, and compare them with the sums as of `earlier_seal`."""
+def compute_invoice(periods: Iterable[tuple[str, list[RevisionSummary], int]]) -> JsonObject:
+    """Sum `periods`, each a settlement date, all revisions, and the seal as of which it was invoiced, or 0."""
     sums: defaultdict[tuple[str, str], Counter[str]] = defaultdict(Counter)
-    for settlement_date, revisions in periods:
+    for settlement_date, revisions, earlier_seal in periods:
         earlier = [revision for revision in revisions if revision.seal_number <= earlier_seal]
         for region_id, net_pence in revisions[-1].pence_by_region.items():
             previous_pence = earlier[-1].pence_by_region.get(region_id, 0) if earlier else 0

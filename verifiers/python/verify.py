@@ -26,6 +26,7 @@ from receipts import read_signed_receipts
 from trust import MAX_TRUST_FILE_BYTES, parse_trust_file
 
 T = TypeVar("T")
+ALL_PERIODS = range(-(2**63), 2**63)
 METADATA_NAME = re.compile(r"\.(snap|snapshots?|zfs|AppleDouble|Trash.*)|__MACOSX|lost\+found", re.DOTALL)
 
 
@@ -33,6 +34,13 @@ def parse_digest(text: str) -> str:
     if not re.fullmatch(r"[0-9a-fA-F]{64}", text):
         raise argparse.ArgumentTypeError(f"expected 64 hexadecimal digits, got {text!r}")
     return text.lower()
+
+
+def parse_periods(text: str) -> range:
+    match = re.fullmatch(r"([0-9]{1,18})-([0-9]{1,18})", text)
+    if not match or int(match[1]) > int(match[2]):
+        raise argparse.ArgumentTypeError(f"expected ascending period indexes as FIRST-LAST, got {text!r}")
+    return range(int(match[1]), int(match[2]) + 1)
 
 
 def parse_arguments(arguments: list[str]) -> argparse.Namespace:
@@ -43,6 +51,9 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
         "--ruleset", metavar="SHA256", type=parse_digest, action="append", help="an agreed ruleset digest; repeatable"
     )
     parser.add_argument("--checkpoint", metavar="FILE", type=Path, help="a checkpoint.txt stored earlier")
+    parser.add_argument(
+        "--invoiced-periods", metavar="FIRST-LAST", type=parse_periods, help="the periods of the checkpoint's invoice"
+    )
     parser.add_argument(
         "--receipts", metavar="FILE", type=Path, action="append", help="the operator's receipts as JSON; repeatable"
     )
@@ -63,6 +74,8 @@ def check_arguments(arguments: argparse.Namespace) -> None:
             raise UsageError(f"{path} is not a file")
     if arguments.invoice and (arguments.invoice.is_dir() or not os.access(arguments.invoice.parent, os.W_OK)):
         raise UsageError(f"--invoice {arguments.invoice} cannot be written")
+    if arguments.invoiced_periods and not arguments.checkpoint:
+        raise UsageError("--invoiced-periods requires --checkpoint")
     if arguments.threads < 1:
         raise UsageError(f"--threads must be at least 1, but was {arguments.threads}")
 
@@ -130,7 +143,11 @@ def create_report(arguments: argparse.Namespace, directories: list[Path]) -> Jso
         )
         if not arguments.json:
             print(f"[{number}/{len(directories)}] {summary}, sha256 {revision.digest.hex()}", flush=True)
-    return audit.create_report(has_every_period=not arguments.sample, has_every_receipt=has_every_receipt)
+    return audit.create_report(
+        has_every_period=not arguments.sample,
+        has_every_receipt=has_every_receipt,
+        invoiced_periods=arguments.invoiced_periods or ALL_PERIODS,
+    )
 
 
 def print_receipts(receipts: JsonObject) -> None:

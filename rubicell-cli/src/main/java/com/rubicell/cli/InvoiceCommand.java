@@ -13,6 +13,7 @@ import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settlement.statement.Statement.RegionTotals;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.command.InvoiceFormat;
+import com.rubicell.verifier.command.InvoicedPeriodsOption;
 import com.rubicell.verifier.replay.StoreSettlement;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,6 +58,8 @@ public final class InvoiceCommand implements Callable<Integer> {
       description = "The checkpoint of an earlier invoice. Also gives the adjustments since then.")
   private @Nullable Path checkpointFile;
 
+  @Mixin private InvoicedPeriodsOption invoicedPeriods = new InvoicedPeriodsOption();
+
   @Option(names = "--csv", description = "Print CSV.")
   private boolean printsCsv;
 
@@ -67,6 +71,8 @@ public final class InvoiceCommand implements Callable<Integer> {
     if (printsCsv && printsJson) {
       throw new IllegalArgumentException("--csv cannot be combined with --json");
     }
+    LongPredicate isInvoicedPeriod =
+        invoicedPeriods.parsePeriods(spec.commandLine(), checkpointFile != null);
     Optional<Checkpoint> checkpoint =
         Optional.ofNullable(checkpointFile).map(ExportCommand::readCheckpoint);
     long checkpointSeal = checkpoint.map(Checkpoint::sealNumber).orElse(0L);
@@ -85,15 +91,16 @@ public final class InvoiceCommand implements Callable<Integer> {
                   spec.commandLine()
                       .getErr()
                       .printf(
-                          "The checkpoint of this invoice is that of period %s, revision %s (seal %s).%nFor adjustments, pass it with --from %s --to %s. With other periods, previous_pence is not this invoice.%n",
+                          "The checkpoint of this invoice is that of period %s, revision %s (seal %s).%nPass it to a later invoice with %s %s-%s, which a checkpoint does not record.%n",
                           newest.period(),
                           newest.revision(),
                           newest.seal(),
+                          InvoicedPeriodsOption.NAME,
                           statements.getFirst().period(),
                           statements.getLast().period()));
       for (ListedStatement listed : ListedStatement.markSuperseded(statements)) {
         StatementSummary statement = listed.summary();
-        if (statement.seal() <= checkpointSeal) {
+        if (statement.seal() <= checkpointSeal && isInvoicedPeriod.test(statement.period())) {
           previousByPeriod.put(statement.period(), statement);
         }
         if (!listed.superseded()) {

@@ -31,6 +31,10 @@ class InvoiceCommandTest {
        {"period": 7, "revision": 0, "seal": 1, "sha256": "", "period_start": "", "settlement_date": "1970-01-01",
         "settlement_period": 1, "net_pence": "0", "readings_counted": 0, "readings_expected": 0, "signers": []}]}
       """;
+  private static final String TOTALS =
+      """
+      [{"region_id": "north", "readings_counted": "1", "metered_j": "1", "net_pence": "33"}]
+      """;
 
   @ParameterizedTest
   @CsvSource({"'', '', 0", "7, 7, 1", "'', 7, 1"})
@@ -118,6 +122,49 @@ class InvoiceCommandTest {
           expectedStatus,
           Main.createCommandLine(arguments).setOut(new PrintWriter(output)).execute(arguments));
       assertEquals(expectedStatus != 0, output.toString().isEmpty());
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5-7, 33", "7-9, 33", "5-6, 0", "8-9, 0"})
+  void countsOnlyInvoicedPeriodsAsPrevious(
+      String invoicedPeriods, long expectedPence, @TempDir Path directory) throws IOException {
+    String checkpoint = formatCheckpoint("test", 5, 1);
+    Path file = Files.writeString(directory.resolve("checkpoint.txt"), checkpoint);
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String text =
+                switch (exchange.getRequestURI().getPath()) {
+                  case "/v1/statements" -> LISTING.replace("%s", "");
+                  case "/v1/statement-files" -> TOTALS;
+                  default -> checkpoint;
+                };
+            exchange.sendResponseHeaders(200, text.getBytes(UTF_8).length);
+            exchange.getResponseBody().write(text.getBytes(UTF_8));
+          }
+        });
+    server.start();
+    try {
+      var output = new StringWriter();
+      String[] arguments = {
+        "invoice",
+        "--api=http://localhost:" + server.getAddress().getPort(),
+        "--from=7",
+        "--to=7",
+        "--csv",
+        "--checkpoint=" + file,
+        "--invoiced-periods=" + invoicedPeriods
+      };
+      assertEquals(
+          0, Main.createCommandLine(arguments).setOut(new PrintWriter(output)).execute(arguments));
+      assertEquals(
+          "1970-01-01,north,1,33," + expectedPence + ",0",
+          output.toString().lines().toList().getLast());
     } finally {
       server.stop(0);
     }

@@ -371,9 +371,37 @@ class SpanAuditTest {
       String previousPence =
           readInvoiceField(verifier, "previous_pence", bundles, "--checkpoint", checkpoint);
 
+      Object[] arguments = {
+        bundles, "--checkpoint", checkpoint, "--invoiced-periods", (PERIOD + 1) + "-" + (PERIOD + 2)
+      };
+      assertEquals(invoicedPence, readInvoiceField(verifier, "previous_pence", arguments));
+      arguments[4] = (PERIOD + 6) + "-" + (PERIOD + 9);
+      assertEquals("0", readInvoiceField(verifier, "previous_pence", arguments));
       KnownIssue.expectFailure(
-          "previous_pence counts periods that the checkpoint's invoice did not have",
+          "without --invoiced-periods, previous_pence counts periods that the checkpoint's invoice did not have",
           () -> assertEquals(invoicedPence, previousPence));
+    }
+  }
+
+  @Test
+  void refusesInvoicedPeriodsThatAreMalformedOrHaveNoCheckpoint() throws IOException {
+    Path checkpoint = getBundle(2, 0).resolve(SignedCheckpoint.FILE_NAME);
+    for (Verifier verifier : Verifier.values()) {
+      for (String value : List.of("2-1", "2027-01-31")) {
+        verifier
+            .verifyBundles(
+                bundles,
+                "--trust",
+                trustFile,
+                "--checkpoint",
+                checkpoint,
+                "--invoiced-periods",
+                value)
+            .assertResult(2, value);
+      }
+      verifier
+          .verifyBundles(bundles, "--trust", trustFile, "--invoiced-periods", "1-2")
+          .assertResult(2, "requires --checkpoint");
     }
   }
 

@@ -36,6 +36,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -181,6 +182,11 @@ public final class BundleVerifier {
 
   /** Checks the bundles against each other. At least one must have been verified. */
   public AuditReport createReport() {
+    return createReport(_ -> true);
+  }
+
+  /** {@code isInvoicedPeriod} accepts the periods of the stored checkpoint's invoice. */
+  public AuditReport createReport(LongPredicate isInvoicedPeriod) {
     TrustVerifier trustVerifier = trustVerifierSupplier.get();
     var failures = new LinkedHashSet<String>();
     SortedSet<Long> periodsAwaitingRevision = checkSealsForWithheldRevisions(failures);
@@ -230,8 +236,13 @@ public final class BundleVerifier {
         rulesetChangeByPeriod.keySet().stream().map(period -> new Range(period, period)).toList(),
         receipts,
         Invoice.sumPeriods(
-            latestByPeriod.values().stream()
-                .map(period -> period.compareWithSeal(checkpointSeal))
+            latestByPeriod.entrySet().stream()
+                .map(
+                    entry ->
+                        entry
+                            .getValue()
+                            .compareWithSeal(
+                                isInvoicedPeriod.test(entry.getKey()) ? checkpointSeal : 0))
                 .toList()));
   }
 

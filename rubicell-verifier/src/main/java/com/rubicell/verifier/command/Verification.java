@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public record Verification(
     Path trustFile,
     List<Digest> pinnedRulesets,
     @Nullable Path checkpointFile,
+    LongPredicate isInvoicedPeriod,
     List<Path> receiptsFiles,
     BundleVerifier.Coverage coverage,
     @Nullable Path invoiceFile,
@@ -67,6 +69,7 @@ public record Verification(
                 trustFile,
                 List.of(),
                 null,
+                _ -> true,
                 List.of(),
                 new BundleVerifier.Coverage(true, false),
                 null,
@@ -126,7 +129,7 @@ public record Verification(
     } finally {
       pendingLines.forEach(output::println);
     }
-    return verifier.createReport();
+    return verifier.createReport(isInvoicedPeriod);
   }
 
   private BundleVerifier createVerifier() {

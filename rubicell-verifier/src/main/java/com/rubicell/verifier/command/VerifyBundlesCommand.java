@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -53,6 +54,8 @@ public class VerifyBundlesCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "A stored checkpoint.txt whose history the bundles must share.")
   private @Nullable Path checkpointFile;
+
+  @Mixin private InvoicedPeriodsOption invoicedPeriods = new InvoicedPeriodsOption();
 
   @Option(
       names = "--receipts",
@@ -121,6 +124,7 @@ public class VerifyBundlesCommand implements Callable<Integer> {
             trustFile,
             pinnedRulesets,
             checkpointFile,
+            invoicedPeriods.parsePeriods(spec.commandLine(), checkpointFile != null),
             receiptsFiles,
             new BundleVerifier.Coverage(!isSample, !receiptsFiles.isEmpty() && !hasPartialReceipts),
             invoiceFile,

@@ -1,0 +1,44 @@
+package com.rubicell.verifier.command;
+
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/** The periods of an earlier invoice, which its checkpoint does not record. */
+public final class InvoicedPeriodsOption {
+  public static final String NAME = "--invoiced-periods";
+
+  private static final Pattern FORMAT = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
+
+  @Option(
+      names = NAME,
+      paramLabel = "FIRST-LAST",
+      description =
+          "The period indexes of the invoice that --checkpoint belongs to. Default: every period that its seal had closed.")
+  private @Nullable String value;
+
+  /** Returns a predicate that accepts the periods of the earlier invoice. */
+  public LongPredicate parsePeriods(CommandLine commandLine, boolean hasCheckpoint) {
+    if (value == null) {
+      return _ -> true;
+    }
+    if (!hasCheckpoint) {
+      throw new ParameterException(commandLine, NAME + " " + value + " requires --checkpoint");
+    }
+    Matcher matcher = FORMAT.matcher(value);
+    if (matcher.matches()) {
+      long firstPeriod = Long.parseLong(matcher.group(1));
+      long lastPeriod = Long.parseLong(matcher.group(2));
+      if (firstPeriod <= lastPeriod) {
+        return period -> period >= firstPeriod && period <= lastPeriod;
+      }
+    }
+    throw new ParameterException(
+        commandLine,
+        NAME + " must be ascending period indexes as FIRST-LAST, but was '" + value + "'");
+  }
+}

@@ -32,6 +32,7 @@ statement until the other two had signed it.
 A settler now also names as missing each statement for which it has seen a quorum of signatures, and publishes only once a majority has seen one. So every majority
 includes a settler that has the statement or names it. A statement that only one live settler has signed is not named, so a slow peer does not fail listings. A query
 waits up to 500 ms for a named statement, which normally follows within a round trip. No message changed.
+A first version also named a statement whose checkpoint had no quorum, so listings failed while one settler was down and another had diverged.
 
 That knowledge is in memory. If the peer also restarts before the third settler has signed, the statement is omitted until both have computed it. Publishing only after the digest's
 commit would cover most of that, but would stop publication whenever the dispatch journal has no leader.

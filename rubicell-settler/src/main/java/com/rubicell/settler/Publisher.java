@@ -55,6 +55,9 @@ final class Publisher implements SignatureExchange.Listener {
   private final Map<NodeId, Long> disagreementNanosByPeer = new ConcurrentHashMap<>();
   private CompletableFuture<Void> lastPublication = CompletableFuture.allOf();
 
+  /** Completes once every result that is published in order has a quorum of signatures. */
+  private CompletableFuture<Void> lastSignedResult = CompletableFuture.allOf();
+
   Publisher(
       Environment environment,
       String clusterId,
@@ -74,6 +77,7 @@ final class Publisher implements SignatureExchange.Listener {
    */
   void cancelPublications() {
     lastPublication = CompletableFuture.allOf();
+    lastSignedResult = CompletableFuture.allOf();
     environment.execute(
         () -> {
           Set<ManifestId> corrections = Set.copyOf(catalog.listPendingCorrections());
@@ -93,8 +97,10 @@ final class Publisher implements SignatureExchange.Listener {
       List<Long> correctedPeriods) {
     catalog.registerClosedPeriods(sealNumber, closedPeriods);
     var checkpoint = new Checkpoint(clusterId, end.treeSize(), end.computeRootHash(), sealNumber);
+    var signed = new CompletableFuture<Void>();
+    lastSignedResult = CompletableFuture.allOf(lastSignedResult, signed);
     return publishInOrder(
-        collectQuorum(createProposal(new SignedCheckpoint(checkpoint, List.of()), files), () -> {}),
+        collectQuorum(createProposal(new SignedCheckpoint(checkpoint, List.of()), files), signed),
         signatures -> {
           List<NoteSignature> lines =
               signatures.stream()
@@ -119,10 +125,14 @@ final class Publisher implements SignatureExchange.Listener {
     var digest =
         new StatementDigest(
             claim.period(), claim.revision(), claim.sealNumber(), claim.statementDigest());
-    var quorum =
-        collectQuorum(
-            createProposal(new Attestation(claim, List.of()), files),
-            () -> store.recordSignedStatement(digest));
+    var signed = new CompletableFuture<Void>();
+    CompletableFuture<Void> publishable = signed;
+    if (claim.revision() == 0) {
+      // No peer can publish it before its checkpoint and the earlier statements.
+      publishable = lastSignedResult = CompletableFuture.allOf(lastSignedResult, signed);
+    }
+    var _ = publishable.thenRun(() -> store.recordSignedStatement(digest));
+    var quorum = collectQuorum(createProposal(new Attestation(claim, List.of()), files), signed);
     Consumer<List<VerifiedSignature>> catalogWriter =
         signatures -> {
           List<String> signers =
@@ -182,9 +192,10 @@ final class Publisher implements SignatureExchange.Listener {
   }
 
   private CompletableFuture<List<VerifiedSignature>> collectQuorum(
-      Proposal proposal, Runnable signedListener) {
+      Proposal proposal, CompletableFuture<Void> signed) {
     var quorum = new CompletableFuture<List<VerifiedSignature>>();
-    environment.execute(() -> exchange.submitProposal(proposal, signedListener, quorum::complete));
+    environment.execute(
+        () -> exchange.submitProposal(proposal, () -> signed.complete(null), quorum::complete));
     return quorum;
   }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.attestation.TrustFile;
@@ -30,7 +31,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +38,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A settler on a new host, whose empty archive has confirmed that no seal exists. */
 class StatementStoreTest {
+  private static final List<NodeId> SETTLERS =
+      Stream.of(0, 1, 2).map(index -> NodeId.of(NodeRole.SETTLER, index)).toList();
+  private static final List<SigningKey> KEYS =
+      SETTLERS.stream().map(_ -> SigningKey.generate(new SecureRandom())).toList();
+
+  private final Simulation simulation = new Simulation(1);
   private StatementStore store;
   private StatementStore peerStore;
 
@@ -90,47 +96,18 @@ class StatementStoreTest {
   @Test
   void namesAStatementAsMissingOnceAPeerMayHavePublishedIt() throws IOException {
     store.setCommitIndexAtStart(0);
-    List<NodeId> settlers =
-        Stream.of(0, 1, 2).map(index -> NodeId.of(NodeRole.SETTLER, index)).toList();
-    List<SigningKey> keys =
-        settlers.stream().map(_ -> SigningKey.generate(new SecureRandom())).toList();
-    var trustFile =
-        new TrustFile(
-            "test",
-            2,
-            settlers.stream()
-                .map(
-                    settler ->
-                        TrustedKey.createUnbounded(
-                            settler, keys.get(settler.index()).getVerificationKey()))
-                .toList());
-    var simulation = new Simulation(1);
     simulation
         .getNetwork()
         .addFilter(
             (source, _, message) -> source.index() == 0 || !((SignatureOffer) message).isReply());
-    IntFunction<CompletableFuture<Void>> publishStatement =
-        index ->
-            new Publisher(
-                    simulation.startNode(settlers.get(index)),
-                    "test",
-                    settlers.stream().filter(peer -> peer.index() != index).toList(),
-                    () -> new KeyRing(settlers.get(index), trustFile, List.of(keys.get(index))),
-                    index == 0 ? store : peerStore)
-                .publishStatement(
-                    new StatementClaim(
-                        "test", 5, 0, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO, Digest.ZERO),
-                    List.of(),
-                    new StatementSummary(
-                        5, 0, 1, Digest.ZERO.toHex(), "", "", 1, "0", 0, 0, List.of()));
 
-    var publication = publishStatement.apply(0);
+    var publication = publishSealAndStatement(0, store, MerkleFrontier.EMPTY);
     simulation.runFor(Duration.ofSeconds(1));
     // Its own signature alone must not fail listings while one peer is down and the other is slow.
     assertEquals(List.of(), store.listMissingStatements(5, 5));
     assertEquals(Optional.empty(), store.findBundle(5, 0, false));
 
-    var peerPublication = publishStatement.apply(1);
+    var peerPublication = publishSealAndStatement(1, peerStore, MerkleFrontier.EMPTY);
     simulation.runUntil(peerPublication::isDone, Duration.ofSeconds(1));
 
     assertFalse(publication.isDone());
@@ -138,6 +115,53 @@ class StatementStoreTest {
         List.of(new StatementDigest(5, 0, 1, Digest.ZERO)), store.listMissingStatements(5, 5));
     assertEquals(List.of(), store.listMissingStatements(0, 4));
     assertThrows(IOException.class, () -> store.findBundle(5, 0, false));
+  }
+
+  @Test
+  void doesNotNameAStatementWhoseCheckpointHasNoQuorum() {
+    var publication = publishSealAndStatement(0, store, MerkleFrontier.EMPTY);
+    var _ =
+        publishSealAndStatement(
+            1, peerStore, MerkleFrontier.EMPTY.appendLeaves(List.of(Digest.ZERO, Digest.ZERO)));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertFalse(publication.isDone());
+    assertEquals(List.of(), store.listMissingStatements(5, 5));
+  }
+
+  private CompletableFuture<Void> publishSealAndStatement(
+      int settlerIndex, StatementStore settlerStore, MerkleFrontier start) {
+    NodeId settler = SETTLERS.get(settlerIndex);
+    var trustFile =
+        new TrustFile(
+            "test",
+            2,
+            SETTLERS.stream()
+                .map(
+                    node ->
+                        TrustedKey.createUnbounded(
+                            node, KEYS.get(node.index()).getVerificationKey()))
+                .toList());
+    var publisher =
+        new Publisher(
+            simulation.startNode(settler),
+            "test",
+            SETTLERS.stream().filter(peer -> !peer.equals(settler)).toList(),
+            () -> new KeyRing(settler, trustFile, List.of(KEYS.get(settlerIndex))),
+            settlerStore);
+    var _ =
+        publisher.publishSeal(
+            1,
+            List.of(1L),
+            start,
+            start.appendLeaves(List.of(Digest.ZERO)),
+            List.of(),
+            List.of(5L),
+            List.of());
+    return publisher.publishStatement(
+        new StatementClaim("test", 5, 0, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO, Digest.ZERO),
+        List.of(),
+        new StatementSummary(5, 0, 1, Digest.ZERO.toHex(), "", "", 1, "0", 0, 0, List.of()));
   }
 
   private void recordDigest(long index, long period) {

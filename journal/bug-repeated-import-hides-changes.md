@@ -4,13 +4,15 @@
 
 **Symptom.** If an api node failed during `market` or `fleet import`, the command repeated the file on another node, and printed "0 changed" for values that it had changed.
 
-**Cause.** Each answer describes one request, and the command hid that there had been two.
+**Cause.** Each answer described one request, and the first answer was lost. A first attempt at a fix only added a warning.
 
-**Fix.** `ApiClient.importFile` adds a warning that says so whenever an earlier attempt may have reached a node.
+**Fix.** The journal already kept a fleet import's counts under an id, which the api node drew at random. It now derives that id from the caller's `import_id` and the request,
+and `FileImport` sends one id with every attempt.
 
-**Not done.** The first attempt's list of previous prices is still lost with its answer. Keeping it needs an import id in the API, and a new entry type and snapshot state, which take two releases.
-The journal has both prices.
+Market results are not replicated, and new snapshot state takes two releases. So `FileImport` first asks for a dry run, which uses the leader's existing preview, and reports that
+if it had to repeat the import. If the numbers of refused values differ, a period began or became fixed in between, and it warns as before. So it does with an api node that refuses the new parameters.
 
-**Cost.** The warning also appears if the first attempt journaled nothing.
+**Cost.** With several api nodes, a market file is uploaded twice, and its first commit waits for one round trip to the leader for each period. A repeated import reports the values
+from before its dry run, even if another administrator has changed one since.
 
-**Test.** `ApiClientTest.reportsThatAnImportWasRepeated`. `FleetImportTest.countsTheChangesOfAnAttemptWhoseAnswerWasLost` is expected to fail.
+**Test.** `FleetImportTest.countsTheChangesOfAnAttemptWhoseAnswerWasLost` and `ApiClientTest`.

@@ -111,6 +111,15 @@ public final class ApiRequest {
         .orElse(defaultValue);
   }
 
+  /** Returns a query parameter that is {@code true} or {@code false}, and false if it is absent. */
+  public boolean getBooleanParameter(String name) {
+    String text = findParameter(name).orElse("false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw ApiException.createInvalid(name + " must be true or false, but was '" + text + "'");
+    }
+    return Boolean.parseBoolean(text);
+  }
+
   public byte[] getBody() {
     Buffer buffer = routing.body().buffer();
     return buffer == null ? new byte[0] : buffer.getBytes();

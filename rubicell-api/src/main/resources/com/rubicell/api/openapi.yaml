@@ -173,6 +173,7 @@ paths:
       parameters:
         - {name: allow_changes, in: query, description: Whether a row may differ from an enrolled battery., schema: {type: boolean, default: false}}
         - {name: enrolled_from, in: query, description: The first Unix second for which new batteries may report., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: import_id, in: query, description: "A repeated request with the same id gets the counts of the first, for the latest 64 imports.", schema: {$ref: "#/components/schemas/Id"}}
       requestBody: {$ref: "#/components/requestBodies/Csv"}
       responses:
         "200":
@@ -328,6 +329,8 @@ paths:
       operationId: importSystemPrices
       summary: Journal system prices
       x-roles: [administrator]
+      parameters:
+        - {$ref: "#/components/parameters/DryRun"}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -337,6 +340,8 @@ paths:
       operationId: importBaselines
       summary: Journal baselines for periods that are not fixed
       x-roles: [administrator]
+      parameters:
+        - {$ref: "#/components/parameters/DryRun"}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -346,6 +351,8 @@ paths:
       operationId: importBidOfferPrices
       summary: Journal bid and offer prices for periods that are not fixed
       x-roles: [administrator]
+      parameters:
+        - {$ref: "#/components/parameters/DryRun"}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -508,6 +515,7 @@ components:
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     Period: {name: period, in: path, required: true, description: Its start in Unix seconds divided by the period length., schema: {type: integer, format: int64}}
     Revision: {name: revision, in: path, required: true, schema: {type: string, pattern: "^([0-9]+|latest)$"}}
+    DryRun: {name: dry_run, in: query, description: "Journal nothing, and answer with what the import would do.", schema: {type: boolean, default: false}}
   requestBodies:
     Csv:
       required: true

@@ -9,7 +9,6 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.security.AccessRole;
-import com.rubicell.testkit.KnownIssue;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,6 +16,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -76,22 +77,34 @@ final class FleetImportTest {
     try (LocalCluster cluster = TestCluster.startCluster(directory);
         var client = new RetryingApiClient(cluster, AccessRole.ADMINISTRATOR)) {
       importAndGetHub(client, false, "\nb,north,500,500,900\n");
-      HttpServer proxy = startProxyThatDropsTheFirstAnswer(client);
-      var endpoint = URI.create("http://localhost:" + proxy.getAddress().getPort());
-      try (var importer = new ApiClient(List.of(endpoint, endpoint), Optional.empty())) {
-        JsonNode result =
-            importer.importFile(
-                "/v1/fleet?allow_changes=true",
-                (HEADER + "\nb,north,600,600,900\n").getBytes(UTF_8));
+      String fleet = HEADER + "\nb,north,600,600,900\n";
+      JsonNode result = importAfterLostAnswer(client, "/v1/fleet?allow_changes=true", fleet);
+      assertEquals(1, result.required("changed_count").asInt(), result::toString);
+      result = importAfterLostAnswer(client, "/v1/fleet?allow_changes=true", fleet);
+      assertEquals(0, result.required("changed_count").asInt(), result::toString);
 
-        assertTrue(result.path("warnings").toString().contains("repeated"), result::toString);
-        int changedCount = result.required("changed_count").asInt();
-        KnownIssue.expectFailure(
-            "a repeated import does not list what its first attempt changed",
-            () -> assertEquals(1, changedCount));
-      } finally {
-        proxy.stop(0);
-      }
+      String path = "/v1/market/bid-offer-prices";
+      LocalDate date = LocalDate.now(ZoneOffset.UTC).plusDays(2);
+      String prices =
+          "nationalGridBmUnit,settlementDate,settlementPeriod,pairId,offer,bid\nnorth,%1$s,1,1,%2$d,1\nnorth,%1$s,1,-1,%2$d,1\n";
+      result = importAfterLostAnswer(client, path, prices.formatted(date, 70));
+      assertEquals(0, result.required("unchanged_count").asInt(), result::toString);
+      result = importAfterLostAnswer(client, path, prices.formatted(date, 80));
+      assertEquals(
+          "70.00000",
+          result.at("/changed/0/previous/offer_price_per_mwh").asText(),
+          result::toString);
+    }
+  }
+
+  private static JsonNode importAfterLostAnswer(ApiClient client, String path, String content)
+      throws IOException {
+    HttpServer proxy = startProxyThatDropsTheFirstAnswer(client);
+    var endpoint = URI.create("http://localhost:" + proxy.getAddress().getPort());
+    try (var importer = new ApiClient(List.of(endpoint, endpoint), Optional.empty())) {
+      return importer.importFile(path, content.getBytes(UTF_8));
+    } finally {
+      proxy.stop(0);
     }
   }
 
@@ -104,11 +117,12 @@ final class FleetImportTest {
           try (exchange) {
             ApiResponse response =
                 client.send(
-                    "POST",
+                    exchange.getRequestMethod(),
                     exchange.getRequestURI().toString(),
                     "text/csv",
                     exchange.getRequestBody().readAllBytes());
-            if (!isFirst.getAndSet(false)) {
+            if (exchange.getRequestURI().toString().contains("dry_run")
+                || !isFirst.getAndSet(false)) {
               exchange.sendResponseHeaders(response.status(), response.body().length);
               exchange.getResponseBody().write(response.body());
             }

@@ -18,6 +18,8 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.protocol.Digest;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
@@ -57,7 +59,7 @@ public final class FleetRoutes {
 
   public void register(ApiRouter router) {
     router.addPost(
-        "/v1/fleet?allow_changes&enrolled_from",
+        "/v1/fleet?allow_changes&enrolled_from&import_id",
         ApiRouter.ADMINISTRATORS,
         CsvReader.MAX_FILE_BYTES,
         this::handleImport);
@@ -88,12 +90,9 @@ public final class FleetRoutes {
         request
             .findParameter("enrolled_from")
             .map(_ -> request.getLongParameter("enrolled_from", 0, 0, Long.MAX_VALUE));
-    String allowChangesText = request.findParameter("allow_changes").orElse("false");
-    if (!List.of("true", "false").contains(allowChangesText)) {
-      throw ApiException.createInvalid(
-          "allow_changes must be true or false, but was '" + allowChangesText + "'");
-    }
-    boolean allowChanges = Boolean.parseBoolean(allowChangesText);
+    boolean allowChanges = request.getBooleanParameter("allow_changes");
+    Optional<String> callerImportId = request.findParameter("import_id");
+    callerImportId.ifPresent(id -> Fields.requireIdentifier("import_id", id));
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
     request
         .getRouting()
@@ -119,7 +118,10 @@ public final class FleetRoutes {
                   rows.stream()
                       .gather(Gatherers.windowFixed(FleetImportPart.MAX_ROW_COUNT))
                       .toList();
-              long importId = random.nextLong();
+              long importId =
+                  callerImportId
+                      .map(id -> computeImportId(request, id, allowChanges, enrolledFromSecond))
+                      .orElseGet(random::nextLong);
               boolean keepsHubs = !FleetCsv.hasHubColumn(request.getBody());
               return IntStream.range(0, parts.size())
                   .mapToObj(
@@ -141,6 +143,23 @@ public final class FleetRoutes {
             })
         .onSuccess(commands -> stageParts(request, commands.iterator(), answer))
         .onFailure(request.getRouting()::fail);
+  }
+
+  /** Only the same request of the same caller may get the stored result of an import. */
+  private static long computeImportId(
+      ApiRequest request,
+      String callerImportId,
+      boolean allowChanges,
+      Optional<Long> enrolledFromSecond) {
+    String identity =
+        String.join(
+            "\n",
+            request.getCaller().toString(),
+            callerImportId,
+            Boolean.toString(allowChanges),
+            enrolledFromSecond.map(String::valueOf).orElse(""),
+            Digest.compute(request.getBody()).toHex());
+    return Digest.compute(identity.getBytes(StandardCharsets.UTF_8)).word0();
   }
 
   private void stageParts(

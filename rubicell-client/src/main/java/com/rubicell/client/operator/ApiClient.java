@@ -37,9 +37,15 @@ import org.jspecify.annotations.Nullable;
 /** HTTP access to a cluster's api nodes under one identity. Thread-safe. */
 public class ApiClient implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration IMPORT_TIMEOUT = Duration.ofMinutes(5);
+
+  /** A market file may have 200,000 periods, and each takes up to 90 ms on a busy machine. */
+  private static final Duration IMPORT_TIMEOUT = Duration.ofHours(6);
+
+  private static final Duration PROBE_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMinutes(4);
 
   private final List<URI> endpoints;
+  private final Duration probeInterval;
   private final HttpClient httpClient;
   private final Optional<Credentials> credentials;
   private final Map<URI, ApiConnection> connections = new HashMap<>();
@@ -48,6 +54,10 @@ public class ApiClient implements AutoCloseable {
 
   /** {@code credentials} is empty only for a plaintext loopback cluster. */
   public ApiClient(List<URI> endpoints, Optional<Credentials> credentials) {
+    this(endpoints, credentials, PROBE_INTERVAL);
+  }
+
+  ApiClient(List<URI> endpoints, Optional<Credentials> credentials, Duration probeInterval) {
     if (endpoints.isEmpty()) {
       throw new IllegalArgumentException("endpoints must name at least one api node");
     }
@@ -60,6 +70,7 @@ public class ApiClient implements AutoCloseable {
     }
     this.endpoints = List.copyOf(endpoints);
     this.credentials = credentials;
+    this.probeInterval = probeInterval;
     HttpClient.Builder builder = HttpClient.newBuilder().connectTimeout(Duration.ofSeconds(5));
     credentials.ifPresent(present -> builder.sslContext(present.createJdkContext()));
     // Decoding responses on the selector thread saves thread switches. Callers' callbacks still run
@@ -89,24 +100,11 @@ public class ApiClient implements AutoCloseable {
   }
 
   /**
-   * Returns the answer to the import of a fleet or market file. If an earlier attempt may have
-   * journaled values, whose changes no answer lists, its {@code warnings} say so.
+   * Returns the answer to the import of a fleet or market file. It includes the changes of an
+   * interrupted attempt, unless its {@code warnings} say otherwise.
    */
   public JsonNode importFile(String path, byte[] content) throws IOException {
-    List<URI> interruptedEndpoints = new ArrayList<>();
-    JsonNode result =
-        sendToAnyNode("POST", path, "text/csv", content, interruptedEndpoints::add)
-            .requireSuccess()
-            .parseJson();
-    if (!interruptedEndpoints.isEmpty()) {
-      result
-          .withArrayProperty("warnings")
-          .add(
-              "the import was interrupted at "
-                  + interruptedEndpoints.getFirst()
-                  + " and repeated; what the first attempt added or changed is counted as unchanged");
-    }
-    return result;
+    return new FileImport(this, path, content).importFile();
   }
 
   /**
@@ -123,7 +121,7 @@ public class ApiClient implements AutoCloseable {
   /**
    * {@code interruptionListener} receives each node whose failed attempt may have had an effect.
    */
-  private ApiResponse sendToAnyNode(
+  ApiResponse sendToAnyNode(
       String method,
       String path,
       String contentType,
@@ -137,14 +135,11 @@ public class ApiClient implements AutoCloseable {
     for (int i = 0; i < endpoints.size(); i++) {
       int index = (firstIndex + i) % endpoints.size();
       try {
+        URI uri = endpoints.get(index).resolve(path);
         response =
-            sendAsync(
-                    endpoints.get(index).resolve(path),
-                    method,
-                    contentType,
-                    body,
-                    contentType.equals("text/csv") ? IMPORT_TIMEOUT : REQUEST_TIMEOUT)
-                .get();
+            contentType.equals("text/csv")
+                ? sendFile(uri, method, body)
+                : sendAsync(uri, method, contentType, body, REQUEST_TIMEOUT).get();
         if (response.status() != 503) {
           preferredIndex = index;
           break;
@@ -171,6 +166,33 @@ public class ApiClient implements AutoCloseable {
       throw hasBodyTimeout ? new HttpTimeoutException(message) : new IOException(message);
     }
     return response;
+  }
+
+  /**
+   * Waits for the answer while the node answers probes. Over HTTP/2 these share the connection, so
+   * the node does not close it as idle.
+   */
+  private ApiResponse sendFile(URI uri, String method, byte[] body)
+      throws ExecutionException, InterruptedException {
+    CompletableFuture<ApiResponse> response =
+        sendAsync(uri, method, "text/csv", body, IMPORT_TIMEOUT);
+    try {
+      while (true) {
+        try {
+          return response.get(probeInterval.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+          CompletableFuture<ApiResponse> probe =
+              sendAsync(uri.resolve("/v1/regions"), "HEAD", "", new byte[0], PROBE_TIMEOUT)
+                  .exceptionallyCompose(
+                      failure ->
+                          CompletableFuture.failedFuture(
+                              new IOException("stopped answering during the import", failure)));
+          CompletableFuture.anyOf(response, probe).get();
+        }
+      }
+    } finally {
+      response.cancel(true);
+    }
   }
 
   /** Sends one request to one node. */

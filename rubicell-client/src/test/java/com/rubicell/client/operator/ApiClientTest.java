@@ -2,6 +2,8 @@ package com.rubicell.client.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
@@ -9,41 +11,149 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ApiClientTest {
+  private static final String MARKET_PATH = "/v1/market/system-prices";
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private HttpServer server;
+  private ApiClient client;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(executor);
+    server.start();
+    var endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
+    client = new ApiClient(List.of(endpoint, endpoint), Optional.empty(), Duration.ofMillis(10));
+  }
+
+  @AfterEach
+  void stopServer() {
+    client.close();
+    server.stop(0);
+    executor.shutdownNow();
+  }
+
   /** A {@code firstStatus} of 0 closes the connection without an answer. */
   @ParameterizedTest
-  @CsvSource({"200, 0", "503, 1", "0, 1"})
-  void reportsThatAnImportWasRepeated(int firstStatus, int expectedWarningCount)
+  @CsvSource({
+    MARKET_PATH + ", 200, 0",
+    MARKET_PATH + ", 503, 1",
+    MARKET_PATH + ", 0, 1",
+    "/v1/fleet, 200, 0",
+    "/v1/fleet, 0, 1"
+  })
+  void reportsThatAnImportWasRepeatedOnAnEarlierRelease(
+      String path, int firstStatus, int expectedWarningCount) throws IOException {
+    var isFirst = new AtomicBoolean(true);
+    handleRequests("/v1/regions", _ -> createResponse(200, ""));
+    handleRequests(
+        path,
+        query ->
+            query.isEmpty()
+                ? createResponse(
+                    isFirst.getAndSet(false) ? firstStatus : 200, "{\"unchanged_count\": 1}")
+                : createResponse(400, "unknown query parameter '" + query.split("=", -1)[0] + "'"));
+
+    JsonNode result = client.importFile(path, new byte[1]);
+
+    assertEquals(1, result.path("unchanged_count").asInt());
+    assertEquals(expectedWarningCount, result.path("warnings").size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 0, 0, 0", "0, 0, 2, 0", "0, 1, 0, 1"})
+  void reportsTheDryRunOnlyForARepeatedImportWithTheSameRefusals(
+      int firstStatus, int refusedCount, int expectedChangedCount, int expectedWarningCount)
       throws IOException {
     var isFirst = new AtomicBoolean(true);
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    handleRequests("/v1/regions", _ -> createResponse(200, ""));
+    handleRequests(
+        MARKET_PATH,
+        query ->
+            query.equals("dry_run=true")
+                ? createResponse(200, "{\"index\": 0, \"changed_count\": 2, \"refused_count\": 0}")
+                : createResponse(
+                    isFirst.getAndSet(false) ? firstStatus : 200,
+                    "{\"index\": 9, \"changed_count\": 0, \"refused_count\": "
+                        + refusedCount
+                        + "}"));
+
+    JsonNode result = client.importFile(MARKET_PATH, new byte[1]);
+
+    assertEquals(9, result.path("index").asInt());
+    assertEquals(expectedChangedCount, result.path("changed_count").asInt());
+    assertEquals(expectedWarningCount, result.path("warnings").size());
+  }
+
+  @Test
+  @Timeout(60)
+  void waitsForAnImportWhileItsNodeAnswersProbes() throws IOException {
+    var probes = new Semaphore(0);
+    handleRequests(
+        "/v1/regions",
+        _ -> {
+          probes.release();
+          return createResponse(503, "");
+        });
+    handleRequests(
+        "/v1/fleet",
+        _ -> {
+          probes.acquireUninterruptibly(3);
+          return createResponse(200, "{\"row_count\": 1}");
+        });
+
+    assertEquals(1, client.importFile("/v1/fleet", new byte[1]).path("row_count").asInt());
+  }
+
+  @Test
+  @Timeout(60)
+  void abandonsAnImportWhoseNodeFailsAProbe() {
+    handleRequests("/v1/regions", _ -> createResponse(0, ""));
+    server.createContext("/v1/fleet", _ -> {});
+
+    var failure =
+        assertThrows(IOException.class, () -> client.importFile("/v1/fleet", new byte[1]));
+
+    assertTrue(
+        String.valueOf(failure.getMessage()).contains("stopped answering"), failure::toString);
+  }
+
+  private void handleRequests(String path, Function<String, ApiResponse> queryHandler) {
     server.createContext(
-        "/",
+        path,
         exchange -> {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
-            int status = isFirst.getAndSet(false) ? firstStatus : 200;
-            if (status != 0) {
-              byte[] body = "{\"unchanged_count\": 1}".getBytes(UTF_8);
-              exchange.sendResponseHeaders(status, body.length);
-              exchange.getResponseBody().write(body);
+            ApiResponse response =
+                queryHandler.apply(
+                    Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), ""));
+            if (response.status() != 0) {
+              int length = response.body().length;
+              exchange.sendResponseHeaders(response.status(), length == 0 ? -1 : length);
+              exchange.getResponseBody().write(response.body());
             }
           }
         });
-    server.start();
-    var endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
-    try (var client = new ApiClient(List.of(endpoint, endpoint), Optional.empty())) {
-      JsonNode result = client.importFile("/v1/market/system-prices", new byte[1]);
-      assertEquals(1, result.path("unchanged_count").asInt());
-      assertEquals(expectedWarningCount, result.path("warnings").size());
-    } finally {
-      server.stop(0);
-    }
+  }
+
+  private static ApiResponse createResponse(int status, String body) {
+    return new ApiResponse(status, body.getBytes(UTF_8));
   }
 }

@@ -8,10 +8,14 @@
 
 **Fix.** If the count exceeds the regions' batteries, the dialog calls them setpoints, and does not take a superseded one for a newer instruction.
 
-**Cost.** After such a re-split the dialog can stay amber although all batteries have stopped, as it could before.
+**Cost.** None.
 
 **Test.** `ConsoleLabelsTest.doesNotCountTheSetpointsOfAResplitAsBatteries`.
 
-**Still open.** The counts cannot decide it. For 5 batteries, 6 stopped and 4 superseded setpoints can mean that a re-split stopped them all, or that a newer cease took over 2 that it never reached.
-Green must mean that all have stopped, so the dialog stays amber. A fix needs the counts of the last split by themselves in the replicated state.
-`ConsoleLabelsTest.turnsGreenOnceAResplitHasStoppedEveryBattery` is expected to fail.
+**Later: the dialog stayed amber.** In Chromium against a cluster, the cause was wider than re-splits. A battery that moves or retires leaves its offset in the region, and each later
+entry counts that offset as an undelivered setpoint. So every later cease of that region stayed amber: "2 of 3", with 2 batteries.
+
+The counts cannot decide it: 4 stopped of 7 can also hide a battery that no split reached. Leases can, because a superseded setpoint lasts at most `hold_timeout_s`. The dialog now also turns green
+once it has seen a quorum and no level for that time plus 2 s, if a setpoint was confirmed and no battery is offline. Such a cease is amber for 17 s. Leaving vacated offsets out of the counts
+was rejected: a battery that has just left may still run, and the replicated state does not record when it left.
+Test: `ConsoleLabelsTest.turnsGreenOnceAResplitHasStoppedEveryBattery`.

@@ -1,5 +1,6 @@
 package com.rubicell.system;
 
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.model.statement.StatementSummary;
@@ -55,19 +56,49 @@ final class ConsoleLabelsTest {
     browser.waitForText("dialog .warning", "1 of 4 setpoints.*The others may run");
   }
 
-  @Test
-  void turnsGreenOnceAResplitHasStoppedEveryBattery() throws Exception {
+  /** The page's clock is advanced, so that the test does not wait for a lease. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "0, 2"})
+  void turnsGreenOnceAResplitHasStoppedEveryBattery(int supersededCount, int undeliveredCount) throws Exception {
     editAnswers(
-        "if (body.delivery) body.delivery = {applied: 2, superseded: 2, undelivered: 0, unconfirmed: 0, idle: 0, continued: 0, pending: 0}");
+        "if (body.delivery) body.delivery = {applied: 2, superseded: %d, undelivered: %d, unconfirmed: 0, idle: 0, continued: 0, pending: 0}"
+            .formatted(supersededCount, undeliveredCount));
+    browser.driver.executeScript(
+        """
+        window.clockMillis = performance.now();
+        performance.now = () => clockMillis;
+        window.regionChanges = {offline_count: 0};
+        window.pollCount = 0;
+        const originalFetch = fetch;
+        window.fetch = async (path, options) => {
+          const response = await originalFetch(path, options);
+          if (path !== '/overview' || !response.ok) return response;
+          const body = await response.json();
+          body.status?.fleet?.regions.forEach(region => Object.assign(region, regionChanges));
+          pollCount++;
+          return Response.json(body);
+        };
+        """);
     browser.clickText("control-room", "Cease north");
-    browser.clickDialogButton("Cease now");
-    browser.waitForText("dialog [role=status]", "2 of 4 setpoints");
+    browser.submitCease();
+    browser.waitForText("dialog .warning", "2 of 4 setpoints");
 
-    Object severity =
-        browser.driver.executeScript(
-            "return document.querySelector('dialog [role=status]').className");
-    KnownIssue.expectFailure(
-        "the cease dialog stays amber after a re-split", () -> assertEquals("success", severity));
+    assertCeaseIsNotGreenAfter("clockMillis += 15_000");
+    assertCeaseIsNotGreenAfter("regionChanges.offline_count = 1");
+    assertCeaseIsNotGreenAfter("clockMillis += 60_000");
+    assertCeaseIsNotGreenAfter("regionChanges = {offline_count: 0, instructed_w: 1000}");
+    assertCeaseIsNotGreenAfter("regionChanges = {offline_count: 0}");
+
+    browser.driver.executeScript("setInterval(() => clockMillis += 20_000, 100)");
+    browser.waitForText("dialog .success", "2 of 4 setpoints.*all batteries have stopped");
+  }
+
+  /** Waits for three answers, because the first may have been read before {@code script} ran. */
+  private static void assertCeaseIsNotGreenAfter(String script) throws Exception {
+    browser.driver.executeScript(script + "; pollCount = 0");
+    TestCluster.waitUntil(
+        "the dialog has polled", () -> Boolean.TRUE.equals(browser.driver.executeScript("return pollCount >= 3")));
+    assertNotEquals("success", browser.findElement("dialog [role=status]").getDomAttribute("class"), script);
   }
 
   @ParameterizedTest

@@ -106,7 +106,8 @@ public final class ConsoleServer {
                 200,
                 ConsoleOverview.formatOverview(
                         monitor.pollSamples(), request.findParameter("region"), getCurrentTime())
-                    .put("journal_time_ms", monitor.estimateJournalTimeMillis())));
+                    .put("journal_time_ms", monitor.estimateJournalTimeMillis())
+.put("hold_timeout_s", node.getSettings().holdTimeoutSeconds())));
     var access = new DispatchAccess(node.getEnvironment(), client);
     new RulesetRoutes(access, node.getSettings().periodSeconds()).registerListing(router);
     router.addGet(

@@ -5,6 +5,9 @@ import { formatCount, formatIds, sumValues } from "./format.js";
 
 const TIMEOUT_MILLIS = 10_000;
 
+/** Covers the delivery window, and the age of the api node's sample. */
+const LEASE_MARGIN_MILLIS = 2_000;
+
 const EXPLANATION =
   "The batteries go to 0 W. Every instruction and booking here ends, and none resumes. " +
   "It is journaled with your name. A later instruction dispatches the batteries again.";
@@ -148,25 +151,41 @@ export class CeaseDialog {
         ? ` Not ceased in ${skippedRegions.join(", ")}, where an instruction issued later is in force.`
         : "");
     this.#showResult("warning", `${prefix} Waiting for the batteries…`);
+    let lastLevelMillis = performance.now();
     this.#deliveryPoller = new Poller(
       500,
       async (signal) => {
         /** @type {Required<Outcome>} */
         const { delivery } = await fetchJson(`/v1/instructions/${instructionId}`, signal);
         /** @type {Overview} */
-        const { status } = await fetchJson("/overview", signal);
+        const { status, hold_timeout_s: holdTimeoutSeconds } = await fetchJson("/overview", signal);
+        const regions = selectRegions(status?.fleet, this.regionId);
+        if (!status?.has_quorum || !regions?.every((region) => region.instructed_w === 0)) {
+          lastLevelMillis = performance.now();
+        }
+        const haveLeasesEnded =
+          performance.now() - lastLevelMillis > 1000 * holdTimeoutSeconds + LEASE_MARGIN_MILLIS;
         const [severity, text] = describePresentState(
           delivery,
           index,
           this.regionId,
           status?.fleet,
+          haveLeasesEnded,
         );
         this.#showResult(skippedRegions ? "error" : severity, `${prefix} ${text}`);
       },
-      (message) => this.#showResult("error", `${prefix} Its delivery is not known: ${message}.`),
+      (message) => {
+        lastLevelMillis = performance.now();
+        this.#showResult("error", `${prefix} Its delivery is not known: ${message}.`);
+      },
     );
     this.#deliveryPoller.restartPolling();
   }
+}
+
+/** @param {ClusterStatus["fleet"]} fleet @param {string} regionId empty for the whole fleet */
+function selectRegions(fleet, regionId) {
+  return fleet?.regions.filter((region) => !regionId || region.region_id === regionId);
 }
 
 /**
@@ -175,13 +194,15 @@ export class CeaseDialog {
  * @param {number} ceaseIndex
  * @param {string} regionId empty for the whole fleet
  * @param {ClusterStatus["fleet"]} fleet
+ * @param {boolean} haveLeasesEnded whether the regions have had no level for a whole lease
  * @returns {["success" | "warning" | "error", string]}
  */
-function describePresentState(delivery, ceaseIndex, regionId, fleet) {
-  const regions = fleet?.regions.filter((region) => !regionId || region.region_id === regionId);
+function describePresentState(delivery, ceaseIndex, regionId, fleet, haveLeasesEnded) {
+  const regions = selectRegions(fleet, regionId);
   const [severity, text] = describeDelivery(
     delivery,
     sumValues(regions ?? [], (region) => region.battery_count),
+    haveLeasesEnded && (regions ?? []).every((region) => region.offline_count === 0),
   );
   if (fleet === undefined || fleet.index < ceaseIndex) {
     return severity === "success"
@@ -197,22 +218,27 @@ function describePresentState(delivery, ceaseIndex, regionId, fleet) {
 }
 
 /**
- * A re-split, as after a move, counts its region's batteries again and supersedes their setpoints.
+ * A re-split, as after a move, counts its region's batteries again, and a battery that has left a
+ * region remains as an undelivered setpoint. Such counts cannot show that all have stopped.
  * @param {Delivery} delivery
  * @param {number} batteryCount of the ceased regions
+ * @param {boolean} haveOthersStopped whether every lease has ended, and no battery is offline
  * @returns {["success" | "warning" | "error", string]}
  */
-function describeDelivery(delivery, batteryCount) {
+function describeDelivery(delivery, batteryCount, haveOthersStopped) {
   const totalCount = countSetpoints(delivery);
   const stoppedCount = delivery.applied + delivery.continued + delivery.idle;
   const mayIncludeResplits = totalCount > batteryCount;
   const text =
     `${formatCount(stoppedCount)} of ${formatCount(totalCount)} ` +
     (mayIncludeResplits
-      ? "setpoints, re-splits included, are known to have stopped their batteries."
+      ? "setpoints, including those of re-splits and former batteries, are known to have stopped their batteries."
       : "batteries are known to have stopped.");
   if (stoppedCount > 0 && stoppedCount === totalCount) {
     return ["success", text];
+  }
+  if (stoppedCount > 0 && haveOthersStopped) {
+    return ["success", `${text} Every lease has ended, so all batteries have stopped.`];
   }
   return [
     stoppedCount === 0 ? "error" : "warning",

@@ -1,10 +1,9 @@
 package com.rubicell.system;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import com.rubicell.model.statement.StatementSummary;
-import com.rubicell.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +58,8 @@ final class ConsoleLabelsTest {
   /** The page's clock is advanced, so that the test does not wait for a lease. */
   @ParameterizedTest
   @CsvSource({"2, 0", "0, 2"})
-  void turnsGreenOnceAResplitHasStoppedEveryBattery(int supersededCount, int undeliveredCount) throws Exception {
+  void turnsGreenOnceAResplitHasStoppedEveryBattery(int supersededCount, int undeliveredCount)
+      throws Exception {
     editAnswers(
         "if (body.delivery) body.delivery = {applied: 2, superseded: %d, undelivered: %d, unconfirmed: 0, idle: 0, continued: 0, pending: 0}"
             .formatted(supersededCount, undeliveredCount));
@@ -97,8 +97,10 @@ final class ConsoleLabelsTest {
   private static void assertCeaseIsNotGreenAfter(String script) throws Exception {
     browser.driver.executeScript(script + "; pollCount = 0");
     TestCluster.waitUntil(
-        "the dialog has polled", () -> Boolean.TRUE.equals(browser.driver.executeScript("return pollCount >= 3")));
-    assertNotEquals("success", browser.findElement("dialog [role=status]").getDomAttribute("class"), script);
+        "the dialog has polled",
+        () -> Boolean.TRUE.equals(browser.driver.executeScript("return pollCount >= 3")));
+    assertNotEquals(
+        "success", browser.findElement("dialog [role=status]").getDomAttribute("class"), script);
   }
 
   @ParameterizedTest

@@ -69,11 +69,14 @@ public final class DispatchFixture implements BatterySink {
           60);
   static final BatteryRating RATING = new BatteryRating(4_000, 5_000, 16_000, "");
   static final NodeId API = NodeId.of(NodeRole.API, 0);
+  private static final List<NodeId> GATEWAYS =
+      List.of(NodeId.of(NodeRole.GATEWAY, 0), NodeId.of(NodeRole.GATEWAY, 1));
 
   final Simulation simulation;
   final DispatchClient client;
   int confirmationDelayMillis = 1;
   boolean dropsSetpoints;
+  boolean dropsRenewals;
 
   /** Applies to the replicas that start from now on. */
   int firstAlgorithmVersion;
@@ -129,11 +132,29 @@ public final class DispatchFixture implements BatterySink {
     startGateway();
   }
 
+  /** Starts a second gateway, and returns a task that makes later connections use it. */
+  Runnable startSecondGateway() {
+    SimulatedEnvironment environment = simulation.startNode(GATEWAYS.getLast());
+    GatewayDelivery second = createGateway(environment);
+    return () -> {
+      gatewayEnvironment = environment;
+      gateway = second;
+    };
+  }
+
+  /** Ends the battery's reports without closing its session, as a lost link does. */
+  void silenceBattery(String batteryId) {
+    batteryById.remove(batteryId).statusTask().cancel();
+  }
+
   private void startGateway() {
-    gatewayEnvironment = simulation.startNode(NodeId.of(NodeRole.GATEWAY, 0));
-    gateway =
-        new GatewayDelivery(
-            gatewayEnvironment, SETTINGS, new LeaderTracker(gatewayEnvironment, SETTINGS), this);
+    gatewayEnvironment = simulation.startNode(GATEWAYS.getFirst());
+    gateway = createGateway(gatewayEnvironment);
+  }
+
+  private GatewayDelivery createGateway(SimulatedEnvironment environment) {
+    return new GatewayDelivery(
+        environment, SETTINGS, new LeaderTracker(environment, SETTINGS), this, () -> GATEWAYS);
   }
 
   /**
@@ -400,7 +421,8 @@ public final class DispatchFixture implements BatterySink {
 
   @Override
   public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
-    if (!batteries.get(session.getHandle()).state().renewLease(renewal, getUptimeMillis())) {
+    if (!dropsRenewals
+        && !batteries.get(session.getHandle()).state().renewLease(renewal, getUptimeMillis())) {
       gatewayEnvironment.schedule(
           confirmationDelayMillis * 1_000_000L,
           () ->

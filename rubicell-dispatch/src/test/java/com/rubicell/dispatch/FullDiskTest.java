@@ -91,7 +91,8 @@ class FullDiskTest {
             environment,
             DispatchFixture.SETTINGS,
             new LeaderTracker(environment, DispatchFixture.SETTINGS),
-            fixture);
+            fixture,
+            List::of);
     assertTrue(fixture.simulation.tryRunUntil(gateway::isReady, Duration.ofSeconds(5)));
   }
 

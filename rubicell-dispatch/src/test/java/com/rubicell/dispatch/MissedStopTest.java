@@ -10,6 +10,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.testkit.KnownIssue;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -115,13 +116,54 @@ class MissedStopTest {
     assertEquals(0, fixture.sumPowerWatts("north"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsBatteryThatMissedItsRetirementAndReconnectsToARunningGateway(boolean isHalfOpen) {
+    Runnable gatewaySwitch = fixture.startSecondGateway();
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    runUntilBeforePeriodStart();
+    if (isHalfOpen) {
+      fixture.silenceBattery("north-0");
+    } else {
+      fixture.disconnectBattery("north-0");
+    }
+    fixture.dropsRenewals = true;
+    retireBattery();
+    fixture.runForMillis(500);
+    fixture.dropsRenewals = false;
+    assertEquals(3_000, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
+
+    gatewaySwitch.run();
+    reconnectBattery();
+    assertEquals(0, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void batteryRunsAtAnotherGatewayUntilItsRetirement() {
+    Runnable gatewaySwitch = fixture.startSecondGateway();
+    fixture.requireAccepted(fixture.createRequest("export", 3_000, "north"));
+    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
+    fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 5_000);
+    fixture.silenceBattery("north-0");
+    retireBattery();
+    gatewaySwitch.run();
+    fixture.connectInverter("north-0", inverter);
+
+    assertFalse(
+        fixture.simulation.tryRunUntil(
+            () -> inverter.state.getPowerWatts(fixture.getUptimeMillis()) == 0,
+            Duration.ofMillis(4_800)));
+    fixture.runForMillis(500);
+    assertEquals(0, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
+  }
+
   @Test
   void stopsBatteryThatMissedItsRetirementAndReconnectsToAnotherGateway() {
     retireAfterDisconnection();
     fixture.restartGateway();
     reconnectBattery();
     KnownIssue.expectFailure(
-        "a battery whose retirement follows its last renewal runs on at another gateway",
+        "a battery whose retirement follows its last renewal runs on if no running gateway knows its lease",
         () -> assertEquals(0, fixture.sumPowerWatts("north")));
   }
 
@@ -238,10 +280,14 @@ class MissedStopTest {
   }
 
   private void disconnectBeforePeriodStart() {
+    runUntilBeforePeriodStart();
+    fixture.disconnectBattery("north-0");
+  }
+
+  private void runUntilBeforePeriodStart() {
     long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
     fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 200);
     assertEquals(3_000, fixture.sumPowerWatts("north"));
-    fixture.disconnectBattery("north-0");
   }
 
   private void startWithLateConfirmation() {

@@ -93,7 +93,7 @@ public final class Gateway {
     submitter = new ReadingSubmitter(this);
     leaderTracker = new LeaderTracker(environment, settings);
     revocationFollower = new RevocationFollower(environment, leaderTracker, revocations::revoke);
-    delivery = new GatewayDelivery(environment, settings, leaderTracker, writes);
+    delivery = new GatewayDelivery(environment, settings, leaderTracker, writes, gatewaySource);
     enrolments = new SubmissionEnrolments(delivery);
     uploader = new ReadingUploader(environment, settings, leaderTracker, enrolments, submitter);
     clocks = new BatteryClocks();

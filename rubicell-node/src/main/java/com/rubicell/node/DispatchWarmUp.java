@@ -90,7 +90,11 @@ final class DispatchWarmUp implements BatterySink {
     client = new DispatchClient(apiEnvironment, SETTINGS, leaderTracker);
     gateway =
         new GatewayDelivery(
-            gatewayEnvironment, SETTINGS, new LeaderTracker(gatewayEnvironment, SETTINGS), this);
+            gatewayEnvironment,
+            SETTINGS,
+            new LeaderTracker(gatewayEnvironment, SETTINGS),
+            this,
+            List::of);
     // This fleet is too small for the leader to use the loop.
     parallelLoop.runIterations(REGION_COUNT, _ -> {});
   }

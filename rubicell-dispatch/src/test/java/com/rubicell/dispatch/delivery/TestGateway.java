@@ -46,7 +46,8 @@ final class TestGateway implements BatterySink {
             environment,
             DeliveryCluster.SETTINGS,
             new LeaderTracker(environment, DeliveryCluster.SETTINGS),
-            this);
+            this,
+            List::of);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery.gateway;
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.dispatch.delivery.message.BatteryLease;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
@@ -305,8 +306,13 @@ public final class BatterySession {
     return appliedIndex != 0 || unconfirmedIndexes != null;
   }
 
+  /** Returns whether the battery may deliver power under a setpoint of this session. */
+  boolean mayBeRunning() {
+    return mayHoldLease() || !replacedIndexes.isEmpty() || sent.hasPower() || attemptCount > 0;
+  }
+
   /** Returns every setpoint of this session that the battery may follow, or be about to. */
-  EndedSessionLeases.Lease describeLease() {
+  BatteryLease describeLease() {
     var indexes = new LongArraySet(replacedIndexes);
     indexes.add(appliedIndex);
     indexes.add(sent.getTimes().setpointIndex());
@@ -317,7 +323,7 @@ public final class BatterySession {
       indexes.add(attempt.setpointIndex);
     }
     indexes.remove(0L);
-    return new EndedSessionLeases.Lease(
+    return new BatteryLease(
         enrolment.batteryIndex(), region.regionIndex, link.getBootId(), indexes.toLongArray());
   }
 

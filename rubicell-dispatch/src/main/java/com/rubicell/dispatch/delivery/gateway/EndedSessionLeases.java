@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.gateway;
 
+import com.rubicell.dispatch.delivery.message.BatteryLease;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,13 +9,10 @@ import java.util.Map;
 
 /** The leases that may outlast their sessions. A revocation must name their setpoints. */
 final class EndedSessionLeases {
-  /** The setpoints of which a battery may follow one during the boot {@code bootId}. */
-  record Lease(int batteryIndex, int regionIndex, long bootId, long[] setpointIndexes) {}
-
   private record Expiry(int batteryIndex, long timeMillis) {}
 
   private final long holdTimeoutMillis;
-  private final Map<Integer, List<Lease>> leasesByBattery = new LinkedHashMap<>();
+  private final Map<Integer, List<BatteryLease>> leasesByBattery = new LinkedHashMap<>();
   private final ArrayDeque<Expiry> expiries = new ArrayDeque<>();
 
   EndedSessionLeases(long holdTimeoutMillis) {
@@ -24,12 +22,12 @@ final class EndedSessionLeases {
   /**
    * Keeps the battery's earlier leases too, because it may have received none of these setpoints.
    */
-  void addLease(Lease lease, long nowMillis) {
+  void addLease(BatteryLease lease, long nowMillis) {
     leasesByBattery.computeIfAbsent(lease.batteryIndex(), _ -> new ArrayList<>(1)).add(lease);
     expiries.addLast(new Expiry(lease.batteryIndex(), nowMillis + holdTimeoutMillis));
   }
 
-  List<Lease> listLeases(int batteryIndex) {
+  List<BatteryLease> listLeases(int batteryIndex) {
     return leasesByBattery.getOrDefault(batteryIndex, List.of());
   }
 

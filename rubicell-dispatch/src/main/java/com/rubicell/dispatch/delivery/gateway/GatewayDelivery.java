@@ -1,12 +1,13 @@
 package com.rubicell.dispatch.delivery.gateway;
 
 import com.rubicell.consensus.LeaderTracker;
-import com.rubicell.dispatch.delivery.gateway.EndedSessionLeases.Lease;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.dispatch.delivery.message.BatteryLease;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
 import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
+import com.rubicell.dispatch.delivery.message.RetiringLeases;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.battery.ConfirmationResult;
@@ -24,8 +25,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +55,12 @@ public final class GatewayDelivery implements EnrolmentView {
   private final GatewayReporter reporter;
   private final SetpointSender sender;
   private final BatteryLookupClient lookupClient;
+  private final Supplier<List<NodeId>> gatewaySource;
   private final EndedSessionLeases endedLeases;
+
+  /** What other gateways have sent as {@link RetiringLeases}. */
+  private final EndedSessionLeases peerLeases;
+
   private @Nullable BatterySession[] sessionsByBattery = new BatterySession[0];
 
   private long appliedIndex;
@@ -61,11 +69,14 @@ public final class GatewayDelivery implements EnrolmentView {
   private boolean hasGap;
   private long handoverEndMillis;
 
+  /** {@code gatewaySource} lists the cluster's gateways. */
   public GatewayDelivery(
       Environment environment,
       ClusterSettings settings,
       LeaderTracker leaderTracker,
-      BatterySink sink) {
+      BatterySink sink,
+      Supplier<List<NodeId>> gatewaySource) {
+    this.gatewaySource = gatewaySource;
     this.environment = environment;
     this.settings = settings;
     this.sink = sink;
@@ -79,6 +90,11 @@ public final class GatewayDelivery implements EnrolmentView {
     sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
     endedLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
+    peerLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
+    environment.registerHandler(
+        RetiringLeases.class,
+        Set.of(NodeRole.GATEWAY),
+        (_, message) -> message.leases().forEach(this::addPeerLease));
     environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
     environment.registerHandler(
         InstructionAnnouncement.class,
@@ -99,6 +115,7 @@ public final class GatewayDelivery implements EnrolmentView {
         () -> {
           reporter.handleTick();
           endedLeases.removeExpiredLeases(clock.getNowMillis());
+          peerLeases.removeExpiredLeases(clock.getNowMillis());
           barrierReporter.broadcastReport();
         });
     leaderTracker.track(JournalIds.DISPATCH, this::requestGrant);
@@ -222,7 +239,7 @@ public final class GatewayDelivery implements EnrolmentView {
       session.continuations.resolveAll(/* isHonoured= */ false);
       session.abandonAttempts(Long.MAX_VALUE);
       session.region.removeSession(session);
-      if (session.mayHoldLease() || !session.replacedIndexes.isEmpty() || session.sent.hasPower()) {
+      if (session.mayBeRunning()) {
         endedLeases.addLease(session.describeLease(), clock.getNowMillis());
       }
       if (clock.getNowMillis() < handoverEndMillis) {
@@ -357,6 +374,7 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     lookupClient.setFleetChangeIndex(changes.lastChangeIndex());
     barrierReporter.holdUntilGrantExpires();
+    shareRetiringLeases(changes.enrolments());
     IntStream.of(changes.departedIndexes()).forEach(this::endLease);
     var updatedIndexes = new BitSet();
     for (BatteryEnrolment enrolment : changes.enrolments()) {
@@ -383,25 +401,57 @@ public final class GatewayDelivery implements EnrolmentView {
   private void endLease(int batteryIndex) {
     BatterySession session = findSession(batteryIndex);
     if (session != null) {
-      Lease lease = session.describeLease();
+      BatteryLease lease = session.describeLease();
       LongStream.of(lease.setpointIndexes()).forEach(session.replacedIndexes::add);
       revokeLease(lease, session);
       // The session may not have sent the setpoint that the battery follows.
-      endedLeases.listLeases(batteryIndex).forEach(earlier -> revokeLease(earlier, session));
+      streamEarlierLeases(batteryIndex).forEach(earlier -> revokeLease(earlier, session));
     }
   }
 
   /** Stops a battery that was moved or retired while this gateway could not reach it. */
   private void endLeaseOfFormerOffset(BatterySession session) {
     BatteryEnrolment enrolment = session.getEnrolment();
-    for (Lease lease : endedLeases.listLeases(enrolment.batteryIndex())) {
-      if (enrolment.isRetired() || lease.regionIndex() != enrolment.regionIndex()) {
-        revokeLease(lease, session);
+    streamEarlierLeases(enrolment.batteryIndex())
+        .filter(lease -> enrolment.isRetired() || lease.regionIndex() != enrolment.regionIndex())
+        .forEach(lease -> revokeLease(lease, session));
+  }
+
+  private Stream<BatteryLease> streamEarlierLeases(int batteryIndex) {
+    return Stream.concat(
+        endedLeases.listLeases(batteryIndex).stream(),
+        peerLeases.listLeases(batteryIndex).stream());
+  }
+
+  /** Later leases end at the retirement by themselves; see {@link LeaseRenewer#extendLease}. */
+  private void shareRetiringLeases(List<BatteryEnrolment> enrolments) {
+    long leaseEndSecond = getJournalTimeMillis() / 1000 + settings.holdTimeoutSeconds();
+    List<BatteryLease> leases = new ArrayList<>();
+    for (BatteryEnrolment enrolment : enrolments) {
+      if (enrolment.retirementSecond() <= leaseEndSecond) {
+        leases.addAll(endedLeases.listLeases(enrolment.batteryIndex()));
+        BatterySession session = findSession(enrolment.batteryIndex());
+        if (session != null && session.mayBeRunning()) {
+          leases.add(session.describeLease());
+        }
       }
+    }
+    if (!leases.isEmpty()) {
+      gatewaySource.get().stream()
+          .filter(peer -> !peer.equals(environment.getNodeId()))
+          .forEach(peer -> environment.send(peer, new RetiringLeases(leases)));
     }
   }
 
-  private void revokeLease(Lease lease, BatterySession recipient) {
+  private void addPeerLease(BatteryLease lease) {
+    peerLeases.addLease(lease, clock.getNowMillis());
+    BatterySession session = findSession(lease.batteryIndex());
+    if (session != null && session.getEnrolment().isRetired()) {
+      revokeLease(lease, session);
+    }
+  }
+
+  private void revokeLease(BatteryLease lease, BatterySession recipient) {
     for (long index : lease.setpointIndexes()) {
       sink.sendRenewal(
           recipient, new LeaseRenewal(lease.bootId(), settings.epoch(), index, 0), false);

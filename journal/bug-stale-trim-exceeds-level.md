@@ -46,6 +46,6 @@ and replaces the 80% case of `holdsMeanOfRandomLevelsAtTheStressRate`. In that t
 
 The split does not know undeclared limits. Under frequent instructions it loads running batteries to their ratings while others are idle, and no trim moves the rest to them.
 On real processes, four batteries of 10 kW with a limit of 4 kW gave 69% to 81% of 10 kW in the last release too. Two of 3 kW beside two lossless ones gave 60% to 89% of 22 kW there.
-No fix has been tried: gateways would have to report a learned limit, and test it again later. `coversUndeclaredLimitsWithIdleBatteriesUnderFrequentLevels` is expected to fail.
+That was [fixed later](bug-frequent-levels-exceed-inverter-limits.md).
 
 **Tests.** `ControlLoopTest.limitIsNoLossAtALowerFrequentLevel`, `smallLossEndsWhenReadingsDisproveIt`, `lossThatEndedIsNotCarriedToFrequentLevels` and `deratingThatEndsUnderFrequentLevelsLeavesNoTrim`. Before the fix, their largest trims were up to 70%.

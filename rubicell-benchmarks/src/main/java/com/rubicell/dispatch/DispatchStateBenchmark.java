@@ -105,12 +105,12 @@ public final class DispatchStateBenchmark {
                 name + ": split, one thread",
                 runCount,
                 () ->
-                    new Splitter(state, ParallelLoop.SEQUENTIAL)
+                    new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of())
                         .splitInstruction(regionIndexes, profile));
     measureOperation(
         name + ": split, parallel",
         runCount,
-        () -> new Splitter(state, PARALLEL).splitInstruction(regionIndexes, profile));
+        () -> new Splitter(state, PARALLEL, _ -> List.of()).splitInstruction(regionIndexes, profile));
     List<byte[]> columns =
         result.regions().stream().flatMap(split -> split.columns().stream()).toList();
     long setpointCount =
@@ -127,7 +127,7 @@ public final class DispatchStateBenchmark {
 
   /** Times splits that start from the previous one's setpoints, as in a stress event. */
   private static void measureStress(DispatchState state) {
-    var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL);
+    var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of());
     var random = new SplittableRandom(1);
     measureOperation(
         "100 regional splits in a burst",

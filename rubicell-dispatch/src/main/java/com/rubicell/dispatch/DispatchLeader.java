@@ -88,7 +88,7 @@ final class DispatchLeader {
     log = new LeaderLog(environment, journal);
     preconditions = new CallPreconditions(state);
     var transfers = new PlannedTransfers(state);
-    var splitter = new Splitter(state, parallelLoop);
+    var splitter = new Splitter(state, parallelLoop, delivery::listLearnedLimits);
     market = new MarketLeader(state.getMarket(), log::appendEntry);
     instructions =
         new InstructionProcessor(log, state, market, delivery, seals, transfers, splitter);

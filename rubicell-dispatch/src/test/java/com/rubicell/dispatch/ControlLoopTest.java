@@ -264,9 +264,34 @@ class ControlLoopTest {
     inverters.forEach(inverter -> inverter.response = watts -> Math.min(2_000, watts));
     instructFrequentLevels(6_000, 100);
     int outputWatts = inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum();
-    KnownIssue.expectFailure(
-        "frequent instructions load batteries beyond their undeclared limits while others are idle",
-        () -> assertEquals(6_000, outputWatts, 600.0));
+    assertEquals(6_000, outputWatts, 600.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 150", "10000, 1200", "10000, 5000", "-8500, 1200"})
+  void splitsFrequentLevelsWithinLearnedLimitsThroughFailover(int meanWatts, int intervalMillis) {
+    connectFleet(4);
+    inverters
+        .subList(0, 2)
+        .forEach(inverter -> inverter.response = watts -> Math.clamp(watts, -1_500, 1_500));
+    measureOutputRatio(meanWatts, intervalMillis);
+    assertEquals(1, measureOutputRatio(meanWatts, intervalMillis), 0.01);
+    fixture.awaitLeader().environment().crash();
+    fixture.runForMillis(2_000);
+    assertEquals(1, measureOutputRatio(meanWatts, intervalMillis), 0.02);
+  }
+
+  /** Two of the four limits end, and only the other two show that they are still in force. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void outdatedLimitsDoNotWithholdCapacity(int firstRecoveredIndex) {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.response = watts -> Math.min(2_000, watts));
+    measureOutputRatio(9_000, 1_200);
+    inverters
+        .subList(firstRecoveredIndex, firstRecoveredIndex + 2)
+        .forEach(inverter -> inverter.response = watts -> watts);
+    assertEquals(1, measureOutputRatio(12_000, 1_200), 0.03);
   }
 
   /** The limit is 5% below the first level, so it looks like an ordinary loss. */
@@ -415,14 +440,38 @@ class ControlLoopTest {
     double maxTrim = 0;
     for (int index = 0; index < levelCount; index++) {
       long watts = Math.round(meanWatts * random.nextDouble(0.9, 1.1));
-      long nowMillis = fixture.simulation.getTimeMillis();
-      fixture.requireAccepted(
-          InstructionRequest.createConstant(
-              "frequent-" + nowMillis, nowMillis, List.of("north"), 0, watts, 60));
+      instructForOneMinute(watts);
       fixture.runForMillis(1_200);
       maxTrim = Math.max(maxTrim, (double) fixture.sumPowerWatts("north") / watts - 1);
     }
     return maxTrim;
+  }
+
+  /**
+   * Instructs levels within 10% of {@code meanWatts} for a minute, and returns the mean ratio of
+   * the inverters' responses to the level, without their delay.
+   */
+  private double measureOutputRatio(int meanWatts, int intervalMillis) {
+    var random = new SplittableRandom(1);
+    int levelCount = 60_000 / intervalMillis;
+    double ratioSum = 0;
+    for (int index = 0; index < levelCount; index++) {
+      long watts = Math.round(meanWatts * random.nextDouble(0.9, 1.1));
+      instructForOneMinute(watts);
+      fixture.runForMillis(intervalMillis);
+      for (int offset = 0; offset < inverters.size(); offset++) {
+        int setpointWatts = (int) fixture.sumPowerWatts("north-" + offset);
+        ratioSum += (double) inverters.get(offset).response.applyAsInt(setpointWatts) / watts;
+      }
+    }
+    return ratioSum / levelCount;
+  }
+
+  private void instructForOneMinute(long watts) {
+    long nowMillis = fixture.simulation.getTimeMillis();
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "frequent-" + nowMillis, nowMillis, List.of("north"), 0, watts, 60));
   }
 
   private List<Integer> startSparseLevel() {

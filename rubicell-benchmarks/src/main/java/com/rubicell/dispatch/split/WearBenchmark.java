@@ -40,7 +40,7 @@ public final class WearBenchmark {
 
   private final DispatchState state =
       new DispatchState(new ClusterSettings("benchmark", 1, 5, 1, 3, 1800, 60, 60, 0, 250, 15, 60));
-  private final Splitter splitter = new Splitter(state, ParallelLoop.SEQUENTIAL);
+  private final Splitter splitter = new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of());
   private final List<FleetRow> fleet =
       NamedWorkload.STRESS
           .generateWorkload(NamedWorkload.STRESS.createOptions(2 * BATTERY_COUNT, 60, 5, 1))

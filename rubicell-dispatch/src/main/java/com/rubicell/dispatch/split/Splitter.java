@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.schedule.Profile;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 
 /**
@@ -37,6 +39,7 @@ public final class Splitter {
 
   private final DispatchState state;
   private final ParallelLoop parallelLoop;
+  private final IntFunction<List<LearnedLimit>> learnedLimitSource;
   private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
 
   /** A region's latest split, which may not be applied yet, and when its last two levels began. */
@@ -46,9 +49,21 @@ public final class Splitter {
     private int[][] setpointsByPoint = {};
     private long levelMillis = -FREQUENT_INTERVAL_MILLIS;
     private long previousLevelMillis = -FREQUENT_INTERVAL_MILLIS;
+
+    /** Fixed when a level begins, because its trim covers the limits that are learned later. */
+    private List<LearnedLimit> learnedLimits = List.of();
+
+    boolean isFrequent(long timeMillis) {
+      return timeMillis - previousLevelMillis < FREQUENT_INTERVAL_MILLIS;
+    }
   }
 
-  public Splitter(DispatchState state, ParallelLoop parallelLoop) {
+  /** {@code learnedLimitSource} takes a region index. */
+  public Splitter(
+      DispatchState state,
+      ParallelLoop parallelLoop,
+      IntFunction<List<LearnedLimit>> learnedLimitSource) {
+    this.learnedLimitSource = learnedLimitSource;
     this.state = state;
     this.parallelLoop = parallelLoop;
   }
@@ -104,7 +119,9 @@ public final class Splitter {
     }
     RegionSplit[] splits = new RegionSplit[regionCount];
     List<RegionHistory> histories =
-        Arrays.stream(regionIndexes).mapToObj(this::getHistory).toList();
+        Arrays.stream(regionIndexes)
+            .mapToObj(index -> beginLevel(index, profile.startMillis()))
+            .toList();
     loop.runIterations(
         regionCount,
         i ->
@@ -168,7 +185,9 @@ public final class Splitter {
         limited.level(),
         splitRegion(
             regionIndex,
-            getHistory(regionIndex),
+            cause == Cause.NEW_LEVEL
+                ? beginLevel(regionIndex, timeMillis)
+                : getHistory(regionIndex),
             limited.toProfile(),
             capacities,
             cause,
@@ -190,6 +209,16 @@ public final class Splitter {
     return historyByRegion.computeIfAbsent(regionIndex, _ -> new RegionHistory());
   }
 
+  /** A frequent level loads batteries to their capacity, and may end before it has a trim. */
+  private RegionHistory beginLevel(int regionIndex, long timeMillis) {
+    RegionHistory history = getHistory(regionIndex);
+    history.previousLevelMillis = history.levelMillis;
+    history.levelMillis = timeMillis;
+    history.learnedLimits =
+        history.isFrequent(timeMillis) ? learnedLimitSource.apply(regionIndex) : List.of();
+    return history;
+  }
+
   /**
    * Chooses the batteries at the peak of each direction, and scales their setpoints to the other
    * points. In proportion, no battery moves more energy than its capacity allows for.
@@ -202,14 +231,7 @@ public final class Splitter {
       Cause cause,
       BiFunction<SetpointColumn, Long, int[]> scaler,
       long timeMillis) {
-    if (cause == Cause.NEW_LEVEL) {
-      history.previousLevelMillis = history.levelMillis;
-      history.levelMillis = timeMillis;
-    }
-    var policy =
-        new SplitPolicy(
-            cause == Cause.NEW_LEVEL,
-            timeMillis - history.previousLevelMillis < FREQUENT_INTERVAL_MILLIS);
+    var policy = new SplitPolicy(cause == Cause.NEW_LEVEL, history.isFrequent(timeMillis));
     SetpointColumn[] peakColumns = new SetpointColumn[capacities.length];
     for (Direction direction : Direction.values()) {
       int peakIndex = level.findPeakIndex(direction);
@@ -219,6 +241,7 @@ public final class Splitter {
         if (capacity.totalWatts() < Math.abs(peakWatts)) {
           capacity = capacities[getCapacityIndex(peakWatts)];
         }
+        capacity = capacity.applyLearnedLimits(history.learnedLimits, Math.abs(peakWatts));
         long basisMillis =
             cause == Cause.NEW_LEVEL
                 ? timeMillis

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.DispatchFixture;
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.schedule.Profile;
@@ -20,6 +21,8 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitterTest {
   @Test
@@ -50,7 +53,7 @@ class SplitterTest {
               0,
               offsetsMillis,
               random.longs(offsetsMillis.length, -20L * maxRating, 20L * maxRating).toArray());
-      if (new Splitter(state, ParallelLoop.SEQUENTIAL)
+      if (new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of())
               .splitInstruction(new int[] {0, 1, 2}, profile)
           instanceof Splitter.Feasible(List<RegionSplit> splits)) {
         feasibleCount++;
@@ -88,11 +91,21 @@ class SplitterTest {
     }
   }
 
-  @Test
-  void sumsExactlyFromAnyPresentSetpoints() {
+  /** Learned limits may be repeated, or name an offset that the region lacks. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void sumsExactlyFromAnyPresentSetpoints(int learnedLimitCount) {
     var random = new SplittableRandom(2);
     DispatchState state = createFleet(random, 10_000);
-    var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL);
+    var splitter =
+        new Splitter(
+            state,
+            ParallelLoop.SEQUENTIAL,
+            _ ->
+                IntStream.range(0, learnedLimitCount)
+                    .mapToObj(
+                        _ -> new LearnedLimit(random.nextInt(40), random.nextInt(-5_000, 5_000)))
+                    .toList());
     long timeMillis = 0;
     for (int round = 0; round < 500; round++) {
       if (random.nextInt(4) == 0) {
@@ -187,7 +200,7 @@ class SplitterTest {
 
   private static List<RegionSplit> splitFeasible(DispatchState state, Profile profile) {
     return ((Splitter.Feasible)
-            new Splitter(state, ParallelLoop.SEQUENTIAL)
+            new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of())
                 .splitInstruction(new int[] {0, 1, 2}, profile))
         .regions();
   }

@@ -185,7 +185,8 @@ final class GatewayReporter {
                 scan.offsets,
                 scan.states,
                 scan.totals.getLimits(),
-                scan.newBatterySequence > acknowledgedSequence));
+                scan.newBatterySequence > acknowledgedSequence,
+                scan.totals.getLearnedLimits()));
       }
       if (scan.coverageSequence > acknowledgedSequence) {
         coverages.add(scan.totals.createCoverage(region.regionIndex));

@@ -37,6 +37,8 @@ final class ResponseMonitor {
 
   private final ResponseWindow window = new ResponseWindow();
   private final RecentPeak recentPeak = new RecentPeak();
+  private final SaturationDetector exportSaturation = new SaturationDetector();
+  private final SaturationDetector importSaturation = new SaturationDetector();
   private long lastSecond;
   private int outputWatts;
   private int commandWatts;
@@ -86,6 +88,8 @@ final class ResponseMonitor {
       return;
     }
     window.recordCommand(setpointWatts, nowMillis);
+    exportSaturation.recordReading(Math.max(0, joules), Math.max(0, setpointWatts));
+    importSaturation.recordReading(Math.max(0, -joules), Math.max(0, -setpointWatts));
     boolean isFalling = Math.abs((long) joules) < Math.abs((long) outputWatts);
     recordResponse(second, joules, setpointWatts, sentSecond);
     recentPeak.advanceTo(
@@ -227,6 +231,11 @@ final class ResponseMonitor {
         provenWatts,
         magnitude * ratio / RATIO_SCALE,
         magnitude * Math.max(ratio, ORDINARY_RATIO) / RATIO_SCALE);
+  }
+
+  /** Returns the magnitude at which the output saturates in the direction of {@code sign}, or 0. */
+  int getLearnedLimitWatts(int sign) {
+    return (sign > 0 ? exportSaturation : importSaturation).getLimitWatts();
   }
 
   /** Returns whether the loss may still be a late response. */

@@ -1,13 +1,16 @@
 package com.rubicell.dispatch.delivery.gateway;
 
 import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.delivery.message.PackedBitmap;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.model.dispatch.PowerLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** The sums over the reporting sessions of one region, collected during one scan. */
 final class ScanTotals {
@@ -21,6 +24,7 @@ final class ScanTotals {
 
   private final IntArrayList limitedOffsets = new IntArrayList();
   private final ByteArrayOutputStream limits = new ByteArrayOutputStream();
+  private final List<LearnedLimit> learnedLimits = new ArrayList<>();
   private final BitSet steadyOffsets = new BitSet();
   private final BitSet overdueRows = new BitSet();
   private final IntArrayList recentOffsets = new IntArrayList();
@@ -42,6 +46,12 @@ final class ScanTotals {
     if (sessionLimits != PowerLimits.NONE) {
       limitedOffsets.add(session.offset);
       limits.write(sessionLimits);
+    }
+    for (int sign = -1; sign <= 1; sign += 2) {
+      int limitWatts = session.monitor.getLearnedLimitWatts(sign);
+      if (limitWatts > 0) {
+        learnedLimits.add(new LearnedLimit(session.offset, sign * limitWatts));
+      }
     }
     int setpointWatts =
         session.appliedIndex == 0 ? 0 : session.sent.computeWatts(journalTimeMillis);
@@ -77,6 +87,10 @@ final class ScanTotals {
     return new GatewayReport.Limits(limitedOffsets.toIntArray(), limits.toByteArray());
   }
 
+  List<LearnedLimit> getLearnedLimits() {
+    return learnedLimits;
+  }
+
   GatewayReport.Coverage createCoverage(int regionIndex) {
     return new GatewayReport.Coverage(
         regionIndex,
@@ -95,6 +109,7 @@ final class ScanTotals {
 
   boolean hasSameLimits(ScanTotals other) {
     return limitedOffsets.equals(other.limitedOffsets)
+        && learnedLimits.equals(other.learnedLimits)
         && Arrays.equals(limits.toByteArray(), other.limits.toByteArray());
   }
 }

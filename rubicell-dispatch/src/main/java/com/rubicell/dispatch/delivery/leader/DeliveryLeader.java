@@ -6,6 +6,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
+import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.protocol.Cancellable;
@@ -211,6 +212,12 @@ final class DeliveryLeader {
   RegionTelemetry getTelemetry(int regionIndex) {
     return telemetryByRegion.computeIfAbsent(
         regionIndex, _ -> TelemetryMerger.mergeSummaries(regionIndex, feeds.values()));
+  }
+
+  List<LearnedLimit> listLearnedLimits(int regionIndex) {
+    List<LearnedLimit> limits = new ArrayList<>();
+    feeds.values().forEach(feed -> limits.addAll(feed.getLearnedLimits(regionIndex)));
+    return limits;
   }
 
   boolean isAwaitingReconnection(long startIndex, long setpointIndex) {

@@ -44,7 +44,12 @@ public record GatewayReport(
    *     setpoints
    */
   public record Roster(
-      int regionIndex, byte[] offsets, byte[] states, Limits limits, boolean needsSetpoints) {}
+      int regionIndex,
+      byte[] offsets,
+      byte[] states,
+      Limits limits,
+      boolean needsSetpoints,
+      @Since(5) List<LearnedLimit> learnedLimits) {}
 
   /**
    * The {@link com.rubicell.model.dispatch.PowerLimits} of the batteries that have any, by

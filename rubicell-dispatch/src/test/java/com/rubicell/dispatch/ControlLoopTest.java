@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -109,6 +110,26 @@ class ControlLoopTest {
     fixture.runForMillis(35_000);
     fixture.awaitLeader().environment().crash();
     assertOutputHolds(10_000, 0);
+  }
+
+  /** The first step is at the capacity, so its setpoints show only 11% of the trim of 25%. */
+  @Test
+  void keepsTrimThatTheCapacityHidesThroughFailover() {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.response = watts -> watts * 4 / 5);
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "steps",
+            fixture.simulation.getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.empty(),
+            new int[] {0, 40_000, 40_000, 80_000},
+            new long[] {18_000, 18_000, 10_000, 10_000}));
+    fixture.runForMillis(39_000);
+    fixture.awaitLeader().environment().crash();
+    fixture.runForMillis(1_100);
+    assertEquals(12_500, (double) fixture.sumPowerWatts("north"), 125);
   }
 
   @Test

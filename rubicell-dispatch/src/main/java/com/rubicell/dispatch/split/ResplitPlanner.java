@@ -129,7 +129,8 @@ public final class ResplitPlanner {
     Region region = state.getFleet().getRegion(regionIndex);
     long levelWatts = level.profile().computeWatts(timeMillis);
     int trimThousandths =
-        trims.updateTrim(assignment, levelWatts, delivery.getRegionOutput(regionIndex), timeMillis);
+        trims.updateTrim(
+            assignment, level.profile(), delivery.getRegionOutput(regionIndex), timeMillis);
     if (startRotationIfDue(regionIndex, Long.signum(levelWatts), timeMillis)
         && rotateBatteries(level, assignment, trimThousandths, timeMillis)) {
       return true;

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.TrimmedResplit;
 import java.util.Map;
@@ -40,17 +41,15 @@ final class TrimController {
   /**
    * Returns the trim that the region should have now, in thousandths of its level.
    *
-   * @param levelWatts the accepted level at {@code timeMillis}
+   * @param level the accepted level from {@code timeMillis} on
    */
   int updateTrim(
-      Schedule.Assignment assignment, long levelWatts, RegionOutput output, long timeMillis) {
+      Schedule.Assignment assignment, Profile level, RegionOutput output, long timeMillis) {
     int regionIndex = assignment.split().regionIndex();
     Trim trim = trimByRegion.get(regionIndex);
     if (trim == null || trim.instructionIndex() != assignment.instructionIndex()) {
       // An earlier leader may have trimmed the level.
-      int excess =
-          computeExcess(
-              Math.abs(assignment.profile().computeWatts(timeMillis)), Math.abs(levelWatts));
+      int excess = inferTrim(assignment.profile().dropSegmentsBefore(timeMillis), level);
       trim =
           new Trim(
               assignment.instructionIndex(),
@@ -71,6 +70,27 @@ final class TrimController {
   int getTrim(int regionIndex, long instructionIndex) {
     Trim trim = trimByRegion.get(regionIndex);
     return trim != null && trim.instructionIndex() == instructionIndex ? trim.thousandths() : 0;
+  }
+
+  /**
+   * Returns the largest trim in the segments of {@code assigned}, because the capacity may limit
+   * some of them. Each is sampled in its middle, where no step or rounding at 0 W distorts it.
+   */
+  private static int inferTrim(Profile assigned, Profile level) {
+    int[] offsetsMillis = assigned.offsetsMillis();
+    int thousandths = 0;
+    for (int i = 1; i < offsetsMillis.length; i++) {
+      long timeMillis =
+          assigned.startMillis() + ((long) offsetsMillis[i - 1] + offsetsMillis[i]) / 2;
+      long levelWatts = Math.abs(level.computeWatts(timeMillis));
+      if (levelWatts >= SetpointColumn.MIN_WATTS) {
+        thousandths =
+            Math.max(
+                thousandths,
+                computeExcess(Math.abs(assigned.computeWatts(timeMillis)), levelWatts));
+      }
+    }
+    return thousandths;
   }
 
   /**

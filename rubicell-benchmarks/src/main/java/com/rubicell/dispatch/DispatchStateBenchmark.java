@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.query.EventStore;
@@ -161,7 +162,7 @@ public final class DispatchStateBenchmark {
           0,
           new ArrayList<>());
     }
-    var planner = new BookingPlanner(state, schedule, new PlannedTransfers(state), 0);
+    var planner = new BookingPlanner(state, schedule, new PlannedTransfers(state), _ -> ChargeOverrun.ZERO, 0);
     Profile urgent = Profile.createConstant(0, 1_800_000, 15 * regionWatts);
     measureOperation(
         "bookings at risk, all regions",

@@ -379,7 +379,13 @@ final class InstructionDecision {
   }
 
   private BookingPlanner createPlanner() {
-    planners.add(new BookingPlanner(state, schedule, context.transfers(), timeMillis));
+    planners.add(
+        new BookingPlanner(
+            state,
+            schedule,
+            context.transfers(),
+            context.delivery()::sumChargeOverrun,
+            timeMillis));
     return planners.getLast();
   }
 

@@ -11,10 +11,17 @@ import com.rubicell.dispatch.split.Proportions;
  * @param exportThresholdJoules what those at the lowest charge level may have to import before they
  *     can export
  * @param importThresholdJoules what those at the highest may have to export before they can import
+ * @param exportLimitWatts the sum of their power limits for export
+ * @param importLimitWatts the same for import
  */
 public record Storage(
-    long storedJoules, long freeJoules, long exportThresholdJoules, long importThresholdJoules) {
-  public static final Storage ZERO = new Storage(0, 0, 0, 0);
+    long storedJoules,
+    long freeJoules,
+    long exportThresholdJoules,
+    long importThresholdJoules,
+    long exportLimitWatts,
+    long importLimitWatts) {
+  public static final Storage ZERO = new Storage(0, 0, 0, 0, 0, 0);
 
   /**
    * How far each battery of a group has moved from its present charge. The projection assumes that
@@ -42,7 +49,9 @@ public record Storage(
         storedJoules + other.storedJoules,
         freeJoules + other.freeJoules,
         exportThresholdJoules + other.exportThresholdJoules,
-        importThresholdJoules + other.importThresholdJoules);
+        importThresholdJoules + other.importThresholdJoules,
+        exportLimitWatts + other.exportLimitWatts,
+        importLimitWatts + other.importLimitWatts);
   }
 
   public Storage subtract(Storage other) {
@@ -50,13 +59,24 @@ public record Storage(
         Math.max(0, storedJoules - other.storedJoules),
         Math.max(0, freeJoules - other.freeJoules),
         exportThresholdJoules - other.exportThresholdJoules,
-        importThresholdJoules - other.importThresholdJoules);
+        importThresholdJoules - other.importThresholdJoules,
+        Math.max(0, exportLimitWatts - other.exportLimitWatts),
+        Math.max(0, importLimitWatts - other.importLimitWatts));
   }
 
   /** Returns this storage after charging {@code joules}, or discharging if they are negative. */
   public Storage addStored(long joules) {
     return new Storage(
-        storedJoules + joules, freeJoules - joules, exportThresholdJoules, importThresholdJoules);
+        storedJoules + joules,
+        freeJoules - joules,
+        exportThresholdJoules,
+        importThresholdJoules,
+        exportLimitWatts,
+        importLimitWatts);
+  }
+
+  public Storage raiseThresholds(long exportJoules, long importJoules) {
+    return add(new Storage(0, 0, exportJoules, importJoules, 0, 0));
   }
 
   /** Returns as much of a change of the stored energy as fits. */

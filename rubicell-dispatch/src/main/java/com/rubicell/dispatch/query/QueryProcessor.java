@@ -393,7 +393,9 @@ public final class QueryProcessor {
   }
 
   private BookingPlanner createPlanner(long timeMillis) {
-    planners.add(new BookingPlanner(state, state.getSchedule(), transfers, timeMillis));
+    planners.add(
+        new BookingPlanner(
+            state, state.getSchedule(), transfers, delivery::sumChargeOverrun, timeMillis));
     return planners.getLast();
   }
 

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.fleet.PlannedTransfers.Transfer;
@@ -10,6 +11,7 @@ import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.dispatch.split.Direction;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.Proportions;
+import com.rubicell.dispatch.split.RegionShares;
 import com.rubicell.dispatch.split.Splitter;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -21,6 +23,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -81,15 +84,20 @@ public final class BookingPlanner {
     }
   }
 
+  /** {@code overrunSource} takes a region index. */
   public BookingPlanner(
-      DispatchState state, Schedule schedule, PlannedTransfers transfers, long timeMillis) {
+      DispatchState state,
+      Schedule schedule,
+      PlannedTransfers transfers,
+      IntFunction<ChargeOverrun> overrunSource,
+      long timeMillis) {
     fleet = state.getFleet();
     hasSpanRule = state.isSpanRuleInForce(timeMillis);
     this.schedule = schedule;
     this.transfers = transfers;
     this.timeMillis = timeMillis;
     transfers.updateIndex(timeMillis);
-    projection = new EnergyProjection(fleet, schedule, transfers, timeMillis);
+    projection = new EnergyProjection(fleet, schedule, transfers, overrunSource, timeMillis);
   }
 
   /** Returns how many levels the planners have followed, which measures their cost. */
@@ -123,26 +131,28 @@ public final class BookingPlanner {
     long[][] levelWatts = new long[regionIndexes.length][profile.watts().length];
     SpanBatteries[] exporters = new SpanBatteries[regionIndexes.length];
     SpanBatteries[] importers = new SpanBatteries[regionIndexes.length];
-    for (Direction direction : Direction.values()) {
-      int peakIndex = profile.findPeakIndex(direction);
-      if (peakIndex < 0) {
-        continue;
-      }
-      long fullPowerMillis = profile.computeFullPowerMillis(direction, span.startMillis());
-      SpanBatteries[] batteries = direction == Direction.EXPORT ? exporters : importers;
-      long[] regionWatts = new long[regionIndexes.length];
-      for (int i = 0; i < regionIndexes.length; i++) {
-        batteries[i] = projectBatteries(regionIndexes[i], direction, span, fullPowerMillis);
-        regionWatts[i] =
-            limitToUnbookedEnergy(
-                regionIndexes[i], direction, span, fullPowerMillis, batteries[i].sumWatts());
-      }
-
-      Optional<Splitter.Infeasible> infeasible =
-          Splitter.divideAmongRegions(profile, direction, regionWatts, levelWatts);
-      if (infeasible.isPresent()) {
-        return infeasible.get();
-      }
+    Optional<Splitter.Infeasible> infeasible =
+        RegionShares.divideProfile(
+            profile,
+            (direction, durationsMillis) -> {
+              SpanBatteries[] batteries = direction == Direction.EXPORT ? exporters : importers;
+              long[] regionWatts = new long[regionIndexes.length];
+              for (int i = 0; i < regionIndexes.length; i++) {
+                batteries[i] =
+                    projectBatteries(regionIndexes[i], direction, span, durationsMillis[i]);
+                regionWatts[i] =
+                    limitToUnbookedEnergy(
+                        regionIndexes[i],
+                        direction,
+                        span,
+                        durationsMillis[i],
+                        batteries[i].sumWatts());
+              }
+              return regionWatts;
+            },
+            levelWatts);
+    if (infeasible.isPresent()) {
+      return infeasible.get();
     }
     RegionSplit[] splits = new RegionSplit[regionIndexes.length];
     loop.runIterations(

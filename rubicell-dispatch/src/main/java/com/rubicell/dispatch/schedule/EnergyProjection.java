@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.schedule.Schedule.Level;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * Follows the usable energy of regions through their levels, from the state at one journal time. It
@@ -26,6 +28,7 @@ public final class EnergyProjection {
   private final Fleet fleet;
   private final Schedule schedule;
   private final PlannedTransfers transfers;
+  private final IntFunction<ChargeOverrun> overrunSource;
   private final long timeMillis;
   private final Map<Integer, long[]> scheduledMissingByRegion = new TreeMap<>();
   private long projectedLevelCount;
@@ -39,7 +42,8 @@ public final class EnergyProjection {
      */
     private long pendingLossJoules;
 
-    // The energy moved so far, which is assumed to go to the thresholds of the storage first.
+    // The energy moved so far, after losses, which is assumed to go to the thresholds of the
+    // storage first.
     private long importedJoules;
     private long exportedJoules;
 
@@ -47,17 +51,39 @@ public final class EnergyProjection {
       this.storage = storage;
     }
 
+    /**
+     * Follows a ramp in one direction, and returns the energy for which it lacks power or charge.
+     */
+    long followRamp(long firstWatts, long lastWatts, long durationMillis) {
+      int sign = Long.signum(firstWatts + lastWatts);
+      long limitWatts = sign > 0 ? storage.exportLimitWatts() : storage.importLimitWatts();
+      long lowWatts = Math.min(sign * firstWatts, sign * lastWatts);
+      long highWatts = Math.max(sign * firstWatts, sign * lastWatts);
+      long excessJoules = 0;
+      if (lowWatts >= limitWatts) {
+        excessJoules =
+            Proportions.scaleValue(lowWatts + highWatts - 2 * limitWatts, durationMillis, 2000);
+      } else if (highWatts > limitWatts) {
+        long excessMillis =
+            Proportions.scaleValue(durationMillis, highWatts - limitWatts, highWatts - lowWatts);
+        excessJoules = Proportions.scaleValue(highWatts - limitWatts, excessMillis, 2000);
+      }
+      long joules = Proportions.scaleValue(lowWatts + highWatts, durationMillis, 2000);
+      return excessJoules + moveEnergy(sign * (joules - excessJoules));
+    }
+
     /** Moves as much of {@code joules} as fits, where export is positive, and returns the rest. */
-    long moveEnergy(long joules) {
+    private long moveEnergy(long joules) {
       if (joules > 0) {
         deductLosses();
       }
       long movedJoules =
           -deductThreshold(joules > 0 ? Direction.EXPORT : Direction.IMPORT).limitChange(-joules);
       storage = storage.addStored(-movedJoules);
-      importedJoules += Math.max(0, -movedJoules);
+      long lossJoules = Math.max(0, -movedJoules) * LOSS_PERCENT / 100;
+      importedJoules += Math.max(0, -movedJoules) - lossJoules;
       exportedJoules += Math.max(0, movedJoules);
-      pendingLossJoules += Math.max(0, -movedJoules) * LOSS_PERCENT / 100;
+      pendingLossJoules += lossJoules;
       return Math.abs(joules - movedJoules);
     }
 
@@ -84,10 +110,16 @@ public final class EnergyProjection {
   }
 
   /** {@code transfers} must be up to date. */
-  EnergyProjection(Fleet fleet, Schedule schedule, PlannedTransfers transfers, long timeMillis) {
+  EnergyProjection(
+      Fleet fleet,
+      Schedule schedule,
+      PlannedTransfers transfers,
+      IntFunction<ChargeOverrun> overrunSource,
+      long timeMillis) {
     this.fleet = fleet;
     this.schedule = schedule;
     this.transfers = transfers;
+    this.overrunSource = overrunSource;
     this.timeMillis = timeMillis;
   }
 
@@ -152,7 +184,12 @@ public final class EnergyProjection {
       int regionIndex, List<Level> levels, long untilMillis, long[] missingJoules) {
     projectedLevelCount += levels.size();
     Storage present = fleet.getRegion(regionIndex).sumStorage();
-    var balance = new Balance(present);
+    ChargeOverrun overrun = overrunSource.apply(regionIndex);
+    var balance =
+        new Balance(
+            present.raiseThresholds(
+                overrun.belowReserveWattHours() * JOULES_PER_WATT_HOUR,
+                overrun.aboveCapacityWattHours() * JOULES_PER_WATT_HOUR));
     long transferMillis = Math.max(timeMillis, transfers.getEffectiveMillis());
     followLevels(balance, levels, timeMillis, Math.min(untilMillis, transferMillis), missingJoules);
     if (transferMillis <= untilMillis) {
@@ -211,13 +248,11 @@ public final class EnergyProjection {
       if (Long.signum(lowerWatts) * Long.signum(upperWatts) < 0) {
         long firstMillis =
             Proportions.scaleValue(upperMillis - lowerMillis, lowerWatts, lowerWatts - upperWatts);
-        missingJoules += balance.moveEnergy(Proportions.scaleValue(lowerWatts, firstMillis, 2000));
+        missingJoules += balance.followRamp(lowerWatts, 0, firstMillis);
         lowerMillis += firstMillis;
         lowerWatts = 0;
       }
-      missingJoules +=
-          balance.moveEnergy(
-              Proportions.scaleValue(lowerWatts + upperWatts, upperMillis - lowerMillis, 2000));
+      missingJoules += balance.followRamp(lowerWatts, upperWatts, upperMillis - lowerMillis);
     }
     return missingJoules;
   }

@@ -221,7 +221,9 @@ public final class BatteryClasses {
         storedJoules,
         freeJoules,
         level == 0 && freeJoules > 0 ? levelJoules : 0,
-        level == LEVEL_COUNT - 1 && storedJoules > 0 ? levelJoules : 0);
+        level == LEVEL_COUNT - 1 && storedJoules > 0 ? levelJoules : 0,
+        exportLimitWatts.getInt(classIndex),
+        importLimitWatts.getInt(classIndex));
   }
 
   private int addMember(long key) {

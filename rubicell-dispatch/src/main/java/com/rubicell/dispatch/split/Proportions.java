@@ -23,9 +23,9 @@ public final class Proportions {
   }
 
   /**
-   * Divides {@code total}, which is positive and at most the sum of the weights. Rounding the
-   * running sum makes the shares add up exactly, and keeps each within 1 of its exact value and at
-   * most its weight.
+   * Divides {@code total}, which is positive. Rounding the running sum makes the shares add up
+   * exactly, and keeps each within 1 of its exact value. None exceeds its weight if {@code total}
+   * is at most the sum of the weights.
    */
   public static long[] divideTotal(long total, long[] weights) {
     long weightSum = Arrays.stream(weights).sum();

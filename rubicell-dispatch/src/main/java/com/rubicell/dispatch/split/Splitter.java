@@ -95,27 +95,26 @@ public final class Splitter {
     ParallelLoop loop = selectLoop(regionIndexes, profile);
     Capacity[][] capacities = new Capacity[regionCount][Direction.values().length];
     long[][] levelWatts = new long[regionCount][profile.watts().length];
-    for (Direction direction : Direction.values()) {
-      int peakIndex = profile.findPeakIndex(direction);
-      if (peakIndex < 0) {
-        continue;
-      }
-      long peakWatts = profile.watts()[peakIndex];
-      long durationMillis = profile.computeFullPowerMillis(direction, profile.startMillis());
-      long[] regionWatts = new long[regionCount];
-      loop.runIterations(
-          regionCount,
-          i -> {
-            Capacity capacity =
-                fleet.getRegion(regionIndexes[i]).computeCapacity(direction, durationMillis);
-            capacities[i][getCapacityIndex(peakWatts)] = capacity;
-            regionWatts[i] = capacity.totalWatts();
-          });
-      Optional<Infeasible> infeasible =
-          divideAmongRegions(profile, direction, regionWatts, levelWatts);
-      if (infeasible.isPresent()) {
-        return infeasible.get();
-      }
+    Optional<Infeasible> infeasible =
+        RegionShares.divideProfile(
+            profile,
+            (direction, durationsMillis) -> {
+              long[] regionWatts = new long[regionCount];
+              loop.runIterations(
+                  regionCount,
+                  i -> {
+                    Capacity capacity =
+                        fleet
+                            .getRegion(regionIndexes[i])
+                            .computeCapacity(direction, durationsMillis[i]);
+                    capacities[i][getCapacityIndex(direction.getSign())] = capacity;
+                    regionWatts[i] = capacity.totalWatts();
+                  });
+              return regionWatts;
+            },
+            levelWatts);
+    if (infeasible.isPresent()) {
+      return infeasible.get();
     }
     RegionSplit[] splits = new RegionSplit[regionCount];
     List<RegionHistory> histories =
@@ -161,6 +160,7 @@ public final class Splitter {
       Capacity capacity =
           region.computeResplitCapacity(
               direction, horizonMillis, startIndex, /* countsPresentLevel= */ false);
+      Capacity sureCapacity = capacity;
       while (capacity.removeUndeliverable().totalWatts() < Math.abs(peakWatts)
           && horizonMillis > 0) {
         capacity =
@@ -170,6 +170,11 @@ public final class Splitter {
             horizonMillis > MIN_HORIZON_MILLIS
                 ? Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4)
                 : 0;
+      }
+      // Present setpoints already fit the energy, but new ones must not empty a few batteries
+      // first.
+      if (cause == Cause.NEW_LEVEL) {
+        capacity = capacity.reduceTowards(sureCapacity, Math.abs(peakWatts));
       }
       capacities[getCapacityIndex(peakWatts)] = capacity;
       limitWatts[getCapacityIndex(peakWatts)] = direction.getSign() * capacity.totalWatts();
@@ -304,33 +309,6 @@ public final class Splitter {
     return newer.isPresent()
         ? newer.get().split().decodeSetpoints(point)
         : history.setpointsByPoint[point];
-  }
-
-  /**
-   * Divides the profile's points in one direction pro rata to the capacities {@code regionWatts},
-   * into {@code levelWatts[region][point]}, unless its peak exceeds their sum.
-   */
-  public static Optional<Infeasible> divideAmongRegions(
-      Profile profile, Direction direction, long[] regionWatts, long[][] levelWatts) {
-    long peakWatts = profile.watts()[profile.findPeakIndex(direction)];
-    long availableWatts = Arrays.stream(regionWatts).sum();
-    if (availableWatts < Math.abs(peakWatts)) {
-      return Optional.of(
-          new Infeasible(
-              peakWatts,
-              direction.getSign() * availableWatts,
-              profile.computeFullPowerMillis(direction, profile.startMillis())));
-    }
-    for (int point = 0; point < profile.watts().length; point++) {
-      long watts = direction.getMagnitude(profile.watts()[point]);
-      if (watts > 0) {
-        long[] shares = Proportions.divideTotal(watts, regionWatts);
-        for (int i = 0; i < shares.length; i++) {
-          levelWatts[i][point] = direction.getSign() * shares[i];
-        }
-      }
-    }
-    return Optional.empty();
   }
 
   /** Creates a split with one column, from {@code columnEncoder}, for each distinct level. */

@@ -397,7 +397,7 @@ public final class BatterySession {
             < enrolment.capacityWattHours();
   }
 
-  private long getUsableWattHours() {
+  long getUsableWattHours() {
     return (long) stateOfChargeWattHours - enrolment.reserveWattHours();
   }
 

@@ -212,7 +212,9 @@ final class GatewayReporter {
               scan.totals.meteredWatts,
               scan.totals.reportingBatteryCount,
               scan.totals.getOutput(),
-              region.missedIndex));
+              region.missedIndex,
+              scan.totals.belowReserveWattHours,
+              scan.totals.aboveCapacityWattHours));
     }
     sentMillis = clock.getNowMillis();
     environment.send(

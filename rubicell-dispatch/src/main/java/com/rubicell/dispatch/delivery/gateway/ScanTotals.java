@@ -5,6 +5,7 @@ import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.delivery.message.PackedBitmap;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.model.dispatch.PowerLimits;
+import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ final class ScanTotals {
 
   long meteredWatts;
   int reportingBatteryCount;
+  long belowReserveWattHours;
+  long aboveCapacityWattHours;
 
   private final IntArrayList limitedOffsets = new IntArrayList();
   private final ByteArrayOutputStream limits = new ByteArrayOutputStream();
@@ -41,6 +44,12 @@ final class ScanTotals {
     if (hasReading) {
       meteredWatts += session.meteredWatts;
       reportingBatteryCount++;
+    }
+    if (RegionAvailability.isAvailable(session.region.stateByOffset[session.offset])) {
+      long usableWattHours = session.getUsableWattHours();
+      belowReserveWattHours += Math.max(0, -usableWattHours);
+      aboveCapacityWattHours +=
+          Math.max(0, usableWattHours - session.getEnrolment().capacityWattHours());
     }
     byte sessionLimits = session.getPowerLimits();
     if (sessionLimits != PowerLimits.NONE) {

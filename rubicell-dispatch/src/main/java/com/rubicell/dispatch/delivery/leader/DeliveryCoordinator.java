@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery.leader;
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.dispatch.delivery.message.BarrierReport;
 import com.rubicell.dispatch.delivery.message.BatteryLookupRequest;
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
@@ -168,6 +169,10 @@ public final class DeliveryCoordinator {
   /** Returns what the gateways report of a region, on the leader. */
   public RegionOutput getRegionOutput(int regionIndex) {
     return leader == null ? RegionOutput.ZERO : leader.getTelemetry(regionIndex).output();
+  }
+
+  public ChargeOverrun sumChargeOverrun(int regionIndex) {
+    return leader == null ? ChargeOverrun.ZERO : leader.sumChargeOverrun(regionIndex);
   }
 
   /** Returns the limits that gateways report. A battery that two of them hold may have two. */

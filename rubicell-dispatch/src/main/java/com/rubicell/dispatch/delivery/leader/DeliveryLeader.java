@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
@@ -212,6 +213,17 @@ final class DeliveryLeader {
   RegionTelemetry getTelemetry(int regionIndex) {
     return telemetryByRegion.computeIfAbsent(
         regionIndex, _ -> TelemetryMerger.mergeSummaries(regionIndex, feeds.values()));
+  }
+
+  /** A silent gateway's last summary counts as long as its batteries may be available. */
+  ChargeOverrun sumChargeOverrun(int regionIndex) {
+    long belowWattHours = 0;
+    long aboveWattHours = 0;
+    for (GatewayFeed feed : feeds.values()) {
+      belowWattHours += feed.getSummary(regionIndex).belowReserveWattHours();
+      aboveWattHours += feed.getSummary(regionIndex).aboveCapacityWattHours();
+    }
+    return new ChargeOverrun(belowWattHours, aboveWattHours);
   }
 
   List<LearnedLimit> listLearnedLimits(int regionIndex) {

@@ -230,7 +230,7 @@ final class GatewayFeed {
   GatewayReport.RegionSummary getSummary(int regionIndex) {
     return regionIndex < summaries.size()
         ? summaries.get(regionIndex)
-        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0, RegionOutput.ZERO, 0);
+        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0, RegionOutput.ZERO, 0, 0, 0);
   }
 
   boolean hasRecentSummaries() {

@@ -28,13 +28,16 @@ public record GatewayReport(
    * The gateway's results for the region's entries below {@code finalBelowIndex} will not change.
    *
    * @param missedIndex an entry that has ended, although a battery may still follow an older one
+   * @param belowReserveWattHours with the next component, the gateway's {@link ChargeOverrun}
    */
   public record RegionSummary(
       long finalBelowIndex,
       long meteredWatts,
       int reportingBatteryCount,
       RegionOutput output,
-      @Since(3) long missedIndex) {}
+      @Since(3) long missedIndex,
+      @Since(5) long belowReserveWattHours,
+      @Since(5) long aboveCapacityWattHours) {}
 
   /**
    * The batteries of one region that are attached to the gateway.

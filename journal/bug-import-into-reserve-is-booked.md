@@ -1,0 +1,10 @@
+# An import that only refilled the owner's reserve was booked for export
+
+- **Found by** a model that tested bookings on real processes.
+- **Symptom.** Four batteries with a reserve of 500 Wh held 250 Wh. After a booked import of 200 Wh each, an export was offered and accepted. It delivered nothing, and was charged as non-delivery.
+- **Cause.** The journal's lowest charge level also stands for any charge below the reserve, and its highest for any above the capacity. The projection took each for one sixteenth.
+- **Fix.** Each gateway reports by how much a region's available batteries are below their reserves, and above their capacities. The projection adds those sums to its thresholds.
+- **Rejected.** Assuming that every battery at the lowest level lacks its whole reserve needs no message. But a fleet that rests at a reserve of 20% would be offered about a third less after a booked charge.
+- **Cost.** Two components of `GatewayReport` in format version 5. An older gateway reports 0.
+- **Remains.** The sums are not journaled, so a new leader lacks them until the gateways' first reports. They include excluded batteries, and stay with the present region of a battery that will move.
+- **Tests.** `EnergyProjectionTest.offersNoImportThatRefillsTheReserve` and `offersNoRoomThatAChargeAboveTheCapacityTakes`.

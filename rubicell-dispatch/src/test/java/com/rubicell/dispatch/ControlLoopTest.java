@@ -279,6 +279,27 @@ class ControlLoopTest {
     assertEquals(0, instructFrequentLevels(1_200, 150), 0.01);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "2, 1", "8, 1", "2, -1"})
+  void limitIsNoLossOnAFallingRampBelowIt(int delaySeconds, int sign) {
+    connectFleet(2);
+    for (TestInverter inverter : inverters) {
+      inverter.response = watts -> Math.clamp(watts, -3_000, 3_000);
+      inverter.delaySeconds = delaySeconds;
+    }
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "ramp",
+            fixture.simulation.getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.empty(),
+            new int[] {0, 20_000, 20_000, 80_000},
+            new long[] {sign * 8_000L, sign * 8_000L, sign * 5_500L, sign * 1_500L}));
+    fixture.runForMillis(50_000);
+    assertEquals(sign * 3_500, (double) fixture.sumPowerWatts("north"), 35);
+  }
+
   @Test
   void coversUndeclaredLimitsWithIdleBatteriesUnderFrequentLevels() {
     connectFleet(4);

@@ -52,6 +52,7 @@ final class ResponseMonitor {
   private boolean isSettled = true;
   private boolean isInterrupted;
   private int unsettledSeconds;
+  private int belowLimitSeconds;
 
   /** Whether the battery had settled to the previous command. */
   private boolean wasSettled = true;
@@ -108,6 +109,11 @@ final class ResponseMonitor {
         && disprovesLoss(joules, window.getPeakCommandWatts())) {
       replaceEvidence(RATIO_SCALE);
     }
+    // On a falling ramp, the output is never as high as a recent peak would allow.
+    belowLimitSeconds = isFollowingBelowLimit(joules, setpointWatts) ? belowLimitSeconds + 1 : 0;
+    if (belowLimitSeconds >= USUAL_RESPONSE_SECONDS) {
+      replaceEvidence(RATIO_SCALE);
+    }
     // A battery that does not settle renews no evidence, so its loss is tested against fewer
     // setpoints. A falling output may still be the ramp from an older one.
     if (unsettledSeconds > delaySeconds + DELAY_TOLERANCE_SECONDS && !isFalling) {
@@ -127,6 +133,16 @@ final class ResponseMonitor {
     long marginWatts = Math.min((peakWatts - expectedWatts) / 4 + peakWatts / 128, peakWatts / 16);
     return ratio < RATIO_SCALE
         && (long) Integer.signum(commandWatts) * joules > expectedWatts + marginWatts;
+  }
+
+  /** Returns whether the output has left the limit that it had reached, and shows no loss. */
+  private boolean isFollowingBelowLimit(int joules, int setpointWatts) {
+    long deliveredWatts = (long) Integer.signum(setpointWatts) * joules;
+    long magnitude = Math.abs((long) setpointWatts);
+    return ratio < ORDINARY_RATIO
+        && magnitude >= MIN_WATTS
+        && deliveredWatts < provenWatts - provenWatts / 64
+        && deliveredWatts >= magnitude - magnitude / 64;
   }
 
   private void replaceEvidence(int newRatio) {

@@ -82,10 +82,28 @@ public enum DispatchEntryType {
     return number;
   }
 
-  /** Returns whether a search for this type selects an entry with {@code headerType}. */
+  /**
+   * Returns whether a search for this type selects an entry with {@code headerType}. It includes
+   * the types that are later forms of this one, or that undo it.
+   */
   public boolean matchesHeaderType(int headerType) {
     return headerType == number
-        || (this == BATTERY_EXCLUSION && headerType == EXCLUSION_BY_ID.number);
+        || findByNumber(headerType).filter(type -> type.getBaseType() == this).isPresent();
+  }
+
+  private DispatchEntryType getBaseType() {
+    return switch (this) {
+      case IDENTITY_REVOCATION, SIGNING_KEY_RETIREMENT -> REVOCATION;
+      case RULESET_WITHDRAWAL -> RULESET;
+      case EXCLUSION_BY_ID, EXCLUSION_EXPIRY -> BATTERY_EXCLUSION;
+      case SPAN_INSTRUCTION -> INSTRUCTION;
+      case TRIMMED_RESPLIT -> RESPLIT;
+      case SPARSE_DELIVERY -> DELIVERY;
+      case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
+      case CARRIED_PRICES -> BID_OFFER_PRICES;
+      case FLEET_IMPORT_PART_WITH_RESERVES -> FLEET_IMPORT_PART;
+      default -> this;
+    };
   }
 
   public boolean hasPayloadType(Class<?> type) {

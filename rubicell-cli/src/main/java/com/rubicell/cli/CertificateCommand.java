@@ -152,6 +152,7 @@ public final class CertificateCommand {
       X509Certificate certificate =
           authority.issueCertificate(identity, publicKey, listHosts(directory, identity), validity);
       recordCertificate(directory, certificate);
+      authority.writeRsaCredentials(identity, listHosts(directory, identity), outputDirectory);
       writeCertificate(authority, certificate, outputDirectory);
       return 0;
     }

@@ -223,6 +223,15 @@ class NodeIdentityTest {
   }
 
   @Test
+  void issuesAGatewaysRsaCertificateToo(@TempDir Path issued) throws Exception {
+    TestCluster.runCommand(
+            cluster, "certificate", "issue", "--role=node", "--name=gateway-0", "--output", issued)
+        .requireSuccess();
+
+    assertTrue(Files.exists(issued.resolve("rsa").resolve(Credentials.CERTIFICATE_FILE)));
+  }
+
+  @Test
   void createsNoKeyForAHolderThatKeepsItsOwn(@TempDir Path issued) throws Exception {
     Files.copy(
         cluster

@@ -9,7 +9,9 @@ import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -28,7 +30,8 @@ public final class TlsProvider {
       SslContext server,
       SslContext client,
       SslContext admin,
-      DeviceContexts device) {}
+      DeviceContexts device,
+      Instant expiry) {}
 
   private final Path directory;
   private final List<Consumer<Credentials>> renewalListeners = new CopyOnWriteArrayList<>();
@@ -43,6 +46,11 @@ public final class TlsProvider {
 
   public Credentials getCredentials() {
     return contexts.credentials();
+  }
+
+  /** Returns when the first of the node's certificates expires. */
+  public Instant getExpiry() {
+    return contexts.expiry();
   }
 
   /** Returns the context for the next accepted connection. It requires a client certificate. */
@@ -109,19 +117,21 @@ public final class TlsProvider {
     List<X509Certificate> deviceAuthorities = listDeviceAuthorities(credentials, directory);
     SslContext ecdsa = credentials.createServerBuilder().trustManager(deviceAuthorities).build();
     Path rsaDirectory = directory.resolve(CertificateAuthority.RSA_DIRECTORY);
-    SslContext rsa =
-        Files.exists(rsaDirectory.resolve(Credentials.CERTIFICATE_FILE))
-            ? Credentials.load(rsaDirectory)
-                .createServerBuilder()
-                .trustManager(deviceAuthorities)
-                .build()
-            : ecdsa;
+    SslContext rsa = ecdsa;
+    Instant expiry = credentials.certificate().getNotAfter().toInstant();
+    if (Files.exists(rsaDirectory.resolve(Credentials.CERTIFICATE_FILE))) {
+      Credentials rsaCredentials = Credentials.load(rsaDirectory);
+      rsa = rsaCredentials.createServerBuilder().trustManager(deviceAuthorities).build();
+      expiry =
+          Collections.min(List.of(expiry, rsaCredentials.certificate().getNotAfter().toInstant()));
+    }
     return new Contexts(
         credentials,
         credentials.createServerContext(),
         credentials.createClientContext(),
         credentials.createServerBuilder().clientAuth(ClientAuth.OPTIONAL).build(),
-        new DeviceContexts(ecdsa, rsa));
+        new DeviceContexts(ecdsa, rsa),
+        expiry);
   }
 
   private static List<X509Certificate> listDeviceAuthorities(

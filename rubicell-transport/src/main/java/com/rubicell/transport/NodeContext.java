@@ -344,12 +344,7 @@ public final class NodeContext implements AutoCloseable {
         tls ->
             Gauge.builder(
                     "rubicell.certificate.expiry.timestamp.seconds",
-                    () ->
-                        tls.getCredentials()
-                            .certificate()
-                            .getNotAfter()
-                            .toInstant()
-                            .getEpochSecond())
+                    () -> tls.getExpiry().getEpochSecond())
                 .register(meterRegistry));
   }
 

@@ -1,0 +1,33 @@
+package com.rubicell.security;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsProviderTest {
+  @Test
+  void expiresWithTheEarlierOfAGatewaysCertificates(@TempDir Path directory) throws IOException {
+    var authority = CertificateAuthority.create(directory, "test");
+    var identity = new Identity(AccessRole.NODE, "gateway-0");
+    List<String> hosts = List.of("localhost");
+    Path nodeDirectory = directory.resolve("node");
+    authority.writeRsaCredentials(identity, hosts, nodeDirectory);
+    KeyPair keyPair = CertificateAuthority.generateKeyPair();
+    X509Certificate renewed =
+        authority.issueCertificate(identity, keyPair.getPublic(), hosts, Duration.ofDays(800));
+    new Credentials(authority.getCertificate(), renewed, keyPair.getPrivate()).save(nodeDirectory);
+
+    var provider = new TlsProvider(nodeDirectory);
+
+    assertEquals(
+        Credentials.load(nodeDirectory.resolve("rsa")).certificate().getNotAfter().toInstant(),
+        provider.getExpiry());
+  }
+}

@@ -33,6 +33,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -171,8 +172,9 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
         && ++silentSeconds > timeoutSeconds + ByteStream.getInputLagMillis() / 1000) {
       closeWithReason("the gateway did not respond for " + timeoutSeconds + " s");
     } else if (++ageSeconds % ATTACH_RETRY_SECONDS == 0) {
-      refusedSlots.stream().forEach(this::requestAttachment);
+      int[] slots = refusedSlots.stream().toArray();
       refusedSlots.clear();
+      Arrays.stream(slots).forEach(this::requestAttachment);
       trimBuffers();
     } else if (getExcessRoundTripMillis() > 0
         && ageSeconds >= 4
@@ -472,8 +474,19 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     }
   }
 
+  /** The gateway drops the records after an invalid one, so such a slot counts as refused. */
   private void requestAttachment(int slot) {
-    prepareRecord().writeAttach(slot, devices.get(slot).getBatteryId());
+    try {
+      String batteryId = devices.get(slot).getBatteryId();
+      if (!ProtocolLimits.BATTERY_ID.matcher(batteryId).matches()) {
+        throw new IllegalArgumentException(
+            "battery_id must match " + ProtocolLimits.BATTERY_ID + ", but was " + batteryId);
+      }
+      prepareRecord().writeAttach(slot, batteryId);
+    } catch (RuntimeException e) {
+      refusedSlots.set(slot);
+      client.reportDeviceFailure(slot, e);
+    }
   }
 
   private BitSet selectBacklogSlots() {

@@ -49,6 +49,10 @@ class BatteryClientTest {
   private final List<String> failures = new ArrayList<>();
   private final List<Boolean> attachmentChanges = new ArrayList<>();
   private final List<InetSocketAddress> attempts = new ArrayList<>();
+
+  /** The results of the next calls of {@code getBatteryId}, on any device. */
+  private final List<String> batteryIds = new ArrayList<>();
+
   private final BatteryClient client =
       new BatteryClient(
           loop.eventLoop(),
@@ -701,6 +705,24 @@ class BatteryClientTest {
     assertTrue(failures.getFirst().contains("slot must be"), failures::toString);
   }
 
+  @Test
+  void attachesTheOtherSlotsOfAHubAndRetriesAnInvalidBatteryId() {
+    batteryIds.addAll(List.of("client", "SN.0042"));
+
+    connectHub();
+
+    assertFalse(stream.hasSent("SN.0042"));
+    assertTrue(stream.hasSent("'slot':1,'battery_id':'b1'"));
+    assertTrue(failures.getLast().contains("SN.0042"), failures::toString);
+    sendCommand("{'type':'attached','slot':1}");
+    answersPings = true;
+    batteryIds.add("SN.0043");
+    runSeconds(31);
+    batteryIds.add("repaired");
+    runSeconds(30);
+    assertTrue(stream.hasSent("'battery_id':'repaired'"));
+  }
+
   /** Replaces {@link #client} with a hub of two slots. */
   private BatteryClient connectHub() {
     client.close();
@@ -843,7 +865,7 @@ class BatteryClientTest {
   private final class RecordingDevice implements BatteryDevice {
     @Override
     public String getBatteryId() {
-      return "b1";
+      return batteryIds.isEmpty() ? "b1" : batteryIds.removeFirst();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.rubicell.model.battery;
 
+import static com.rubicell.model.battery.ProtocolLimits.BATTERY_ID;
+
 import com.rubicell.protocol.FormatException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -12,7 +14,6 @@ import java.util.regex.Pattern;
  */
 public final class PayloadDecoder {
   private static final List<ConfirmationResult> RESULTS = List.of(ConfirmationResult.values());
-  private static final Pattern BATTERY_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
   /** A reading's binary code, or its JSON type or a field, which may be misspelled or escaped. */
   private static final Pattern READING_MARKER =

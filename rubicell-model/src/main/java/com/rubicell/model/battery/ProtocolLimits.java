@@ -1,9 +1,14 @@
 package com.rubicell.model.battery;
 
+import java.util.regex.Pattern;
+
 /** Limits of the battery protocol that both ends rely on. */
 public final class ProtocolLimits {
   /** The batteries that one hub connection may serve. */
   public static final int MAX_SLOT_COUNT = 1 << 14;
+
+  /** An {@code attach} with any other {@code battery_id} is invalid. */
+  public static final Pattern BATTERY_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
   /** The largest MQTT packet, fixed header included. */
   public static final int MAX_PACKET_BYTES = 256 * 1024;

@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadingSubmitter implements UploadListener {
   private static final int PACKET_ID_MASK = 0xFFFF;
+
+  /** Marks the token of backlog, of a resend, and of readings that were held. */
   private static final int BACKLOG_FLAG = 1 << 16;
+
   private static final int SECOND_SHIFT = 17;
   private static final long SECOND_MASK = 0x7FFF;
 
@@ -185,7 +188,7 @@ final class ReadingSubmitter implements UploadListener {
     long token =
         createMessageKey(getSource().id, packetId)
             | ((oldestSecond & SECOND_MASK) << SECOND_SHIFT)
-            | (isLive ? 0 : BACKLOG_FLAG);
+            | (isLive && !isResend ? 0 : BACKLOG_FLAG);
     if (held != null) {
       held.attachedSlots.or(attachedSlots);
       registerMessage(held);
@@ -305,7 +308,7 @@ final class ReadingSubmitter implements UploadListener {
     if (connection != null) {
       connection.responder.completeMessage(
           getPacketId(token),
-          (token & BACKLOG_FLAG) == 0 ? computeDelayMillis(token, connection) : 0);
+          isFirstTransmission(token) ? computeDelayMillis(token, connection) : 0);
     }
   }
 
@@ -323,6 +326,11 @@ final class ReadingSubmitter implements UploadListener {
       gateway.credits.postponeCredit(connection, gateway.getTickMillis());
     }
     return true;
+  }
+
+  @Override
+  public boolean isFirstTransmission(long token) {
+    return (token & BACKLOG_FLAG) == 0;
   }
 
   @Override

@@ -166,6 +166,28 @@ class BatteryHealthTest {
     assertNotEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
   }
 
+  /** MQTT.js resends one message at a time. */
+  @Test
+  void slowResendsAfterAChangeOfGatewayAreNoConflict() {
+    var previous = new JsonClient(fixture, fixture.startSecondGateway(), Optional.empty());
+    previous.sendPacket(JsonClient.createConnect("battery:b1").build());
+    previous.expectPacket("CONNACK", 0, "");
+    long firstSecond = fixture.getSecond();
+    for (int offset = 0; offset < 7; offset++) {
+      previous.runSeconds(1);
+      previous.sendReport(formatReading(0, firstSecond + offset, 0));
+    }
+    previous.runSeconds(1);
+
+    for (int offset = 0; offset < 7; offset++) {
+      battery.resendMessage("report", formatReading(0, firstSecond + offset, 0));
+      battery.runSeconds(1);
+    }
+    sendReports(3, 0, 0);
+
+    assertNotEquals(RegionAvailability.IDENTITY_CONFLICT, getAvailability());
+  }
+
   @Test
   void resendingEveryReadingIsNoConflict() {
     for (int count = 0; count < 10; count++) {

@@ -258,7 +258,7 @@ public final class ReadingUploader {
     }
   }
 
-  /** The duplicates in the answer to a repeated upload may be its own first copy. */
+  /** The duplicates in the answer to a repeated upload or a resend may be its own first copy. */
   private void detectConflicts(PendingUpload upload, BitSet duplicateRows) {
     long journalSecond = getJournalSecond();
     for (int row = 0; row < upload.slotByRow.length; row++) {
@@ -268,6 +268,8 @@ public final class ReadingUploader {
               batteryIndex, Math.min(upload.message.seconds()[row], journalSecond))
           && duplicateRows.get(row)
           && upload.sendCount == 1
+          && upload.slotByRow[row] != UploadQueue.NO_SLOT
+          && listener.isFirstTransmission(submissions.getToken(upload.slotByRow[row]))
           && conflicts.recordDuplicate(batteryIndex, journalSecond)) {
         listener.handleReadingConflict(batteryIndex);
       }

@@ -25,6 +25,9 @@ public interface UploadListener {
    */
   void handleReadingsCommitted(long token);
 
+  /** Returns whether the readings of {@code token} are live, and known not to be resent. */
+  boolean isFirstTransmission(long token);
+
   /** Reports that another source keeps reporting the battery's live seconds first. */
   void handleReadingConflict(int batteryIndex);
 }

@@ -195,6 +195,11 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   }
 
   @Override
+  public boolean isFirstTransmission(long token) {
+    return true;
+  }
+
+  @Override
   public void handleReadingConflict(int batteryIndex) {}
 
   @Override

@@ -131,7 +131,7 @@ final class DeviceConnection extends MqttConnection {
    * LibraryProbe} distinguishes it from a Paho hub that subscribes late.
    */
   boolean isBlockedOnResend() {
-    return isUnsubscribedHub()
+    return subscribedTopics == 0
         && (checksReasonCodes
             || probe == LibraryProbe.REASON_CODE_WRITTEN
             || MQTT_JS_DEFAULT_CLIENT_ID.matcher(getClientId()).matches());
@@ -140,7 +140,7 @@ final class DeviceConnection extends MqttConnection {
   /** Starts the {@link LibraryProbe}, at most once, if the client may be blocked on a resend. */
   void probeLibrary() {
     if (probe == LibraryProbe.NOT_SENT
-        && isUnsubscribedHub()
+        && subscribedTopics == 0
         && request != null
         && !request.clientId().isEmpty()) {
       probe = LibraryProbe.SENT;
@@ -553,10 +553,6 @@ final class DeviceConnection extends MqttConnection {
     return subscribed;
   }
 
-  private boolean isUnsubscribedHub() {
-    return getDevice().isHub && subscribedTopics == 0;
-  }
-
   private boolean isSubscriber() {
     return device != null && equals(device.findSubscriber());
   }
@@ -564,14 +560,23 @@ final class DeviceConnection extends MqttConnection {
   private boolean admitMessage(int packetId) {
     SlotHistory history = getDevice().slotHistory;
     if (history != null && isResend() && responder.skipResend(packetId, history)) {
-      limiter.refundPacket();
+      ignoreMessage();
       return false;
     }
     boolean isAdmitted = responder.admitMessage(packetId, isResend());
     if (!isAdmitted && responder.isDraining()) {
-      limiter.refundPacket();
+      ignoreMessage();
     }
     return isAdmitted;
+  }
+
+  /**
+   * Paho ends a connection if its PINGREQ waits behind a long queue. It sends none while it has
+   * input, such as the time.
+   */
+  private void ignoreMessage() {
+    limiter.refundPacket();
+    correctTime();
   }
 
   private void checkInputRate() {

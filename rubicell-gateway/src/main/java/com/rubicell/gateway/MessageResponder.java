@@ -227,7 +227,7 @@ final class MessageResponder {
   /** Rejects a message that could not be read. */
   void rejectInvalidMessage(
       int packetId, boolean isResend, boolean mayContainReading, Rejection rejection) {
-    if (packetId == NO_PACKET_ID || !mayContainReading || connection.checksReasonCodes()) {
+    if (packetId == NO_PACKET_ID || !mayContainReading || acceptsRejection(rejection)) {
       sendError(rejection);
       sendRejection(packetId, rejection);
     } else if (isResend || connection.receivesReplies()) {
@@ -244,7 +244,9 @@ final class MessageResponder {
       sendError(rejection);
     }
     hasWithheldWindow |= withheldRejections.size() >= CLIENT_WINDOW_SIZE;
-    if (rejection.code() == PubAck.NOT_AUTHORIZED && unansweredPacketIds.size() == 1) {
+    if (rejection.code() == PubAck.NOT_AUTHORIZED
+        && unansweredPacketIds.size() == 1
+        && connection.getDevice().isHub) {
       connection.probeLibrary();
     }
   }
@@ -286,11 +288,16 @@ final class MessageResponder {
   /** Returns whether the client keeps the readings of a message that gets this PUBACK. */
   boolean acceptsRejection(Rejection rejection) {
     return connection.checksReasonCodes()
-        || (rejection.code() == PubAck.NOT_AUTHORIZED && connection.isBlockedOnResend());
+        || (rejection.code() != PubAck.QUOTA_EXCEEDED && connection.isBlockedOnResend());
   }
 
   /** A new connection lets Paho send the messages that wait behind a window of withheld ones. */
   void checkBlocked(long nowMillis) {
+    answerBlockingInvalidMessage();
+    // A smaller window than Paho's default shows only as silence.
+    hasWithheldWindow |=
+        !withheldRejections.isEmpty()
+            && nowMillis - lastMessageMillis >= BLOCKED_TIMEOUT_MILLIS / 2;
     if ((withheldRejections.isEmpty() && skippedCount == 0)
         || nowMillis - lastMessageMillis < BLOCKED_TIMEOUT_MILLIS) {
       return;
@@ -300,6 +307,25 @@ final class MessageResponder {
         new Rejection(
             rejection.code(),
             rejection.reason() + "; set Request Problem Information to get this in a PUBACK"));
+  }
+
+  /** An invalid message has no held readings, so nothing else reconsiders its answer. */
+  private void answerBlockingInvalidMessage() {
+    if (unansweredPacketIds.size() != 1) {
+      return;
+    }
+    int packetId = unansweredPacketIds.iterator().nextInt();
+    Rejection rejection = withheldRejections.get(packetId);
+    if (rejection == null
+        || (rejection.code() != PubAck.PAYLOAD_FORMAT_INVALID
+            && rejection.code() != PubAck.TOPIC_NAME_INVALID)) {
+      return;
+    }
+    if (acceptsRejection(rejection)) {
+      sendRejection(packetId, rejection);
+    } else {
+      connection.probeLibrary();
+    }
   }
 
   /** Paho resends its whole queue in order, so resends that stay held would exclude all others. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hub that may take every PUBACK for success must get none for a reading that it has to keep. */
@@ -92,12 +93,39 @@ class HiddenReasonCodeTest {
     hub.awaitEvent("error");
   }
 
-  /** Connects without Request Problem Information. */
+  @ParameterizedTest
+  @CsvSource({"hub:h1, report, 0x99", "hub:h1, reports, 0x90", "battery:b1, report, 0x99"})
+  void answersAnInvalidResendOfMqttJs(String identity, String topicKind, int expectedCode) {
+    JsonClient client = connectClient(identity, "mqttjs_0123abcd");
+
+    client.resendMessage(topicKind, "[" + reading + ",7]");
+
+    client.runSeconds(1);
+    assertEquals(List.of(expectedCode), client.takeReasonCodes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hub:h1, true", "hub:h1, false", "battery:b1, true", "battery:b1, false"})
+  void answersAnInvalidResendOnlyIfTheProbeFindsMqttJs(String identity, boolean writesReasonCode) {
+    JsonClient client = connectClient(identity, "publisher");
+    client.resendMessage("report", "[" + reading + ",7]");
+
+    client.answerProbe(writesReasonCode);
+
+    client.runSeconds(12);
+    assertEquals(writesReasonCode ? List.of(0x99) : List.of(), client.takeReasonCodes());
+  }
+
   private JsonClient connectHub(String clientId) {
-    var hub = new JsonClient(fixture, Optional.empty());
-    hub.sendPacket(JsonClient.createConnect("hub:h1").clientId(clientId).build());
-    hub.expectPacket("CONNACK", 0, "");
-    return hub;
+    return connectClient("hub:h1", clientId);
+  }
+
+  /** Connects without Request Problem Information. */
+  private JsonClient connectClient(String identity, String clientId) {
+    var client = new JsonClient(fixture, Optional.empty());
+    client.sendPacket(JsonClient.createConnect(identity).clientId(clientId).build());
+    client.expectPacket("CONNACK", 0, "");
+    return client;
   }
 
   private void assertUnattachedReadingIsWithheld(JsonClient hub) {

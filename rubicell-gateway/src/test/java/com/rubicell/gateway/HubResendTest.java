@@ -406,6 +406,45 @@ class HubResendTest {
     assertFalse(hub.isOpen());
   }
 
+  /** Without input, Paho sends a PINGREQ behind its queue, and closes when that is unanswered. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void sendsTheTimeWhileItIgnoresAQueue(boolean isSkipped) {
+    if (isSkipped) {
+      assertFalse(resendQueue(4400, "b4").isOpen());
+    }
+    JsonClient hub = connectHub();
+    hub.sendSubscribe();
+    for (int count = 0; count < (isSkipped ? 300 : 4400); count++) {
+      hub.resendMessage("report", report);
+    }
+
+    for (int round = 0; round < 8; round++) {
+      while (hub.findEvent("time").isPresent()) {
+        hub.awaitEvent("time");
+      }
+      hub.resendMessage("report", report);
+      hub.runSeconds(3);
+      assertTrue(hub.findEvent("time").isPresent());
+    }
+  }
+
+  @Test
+  void refusesTheReadingsOfAFormerBatteryThatFillASmallWindow() {
+    fixture.importRows(GatewayFixture.createRow("b2", "h2"));
+    JsonClient hub = connectHub();
+    attachBatteries(hub, "b2", "b3");
+    hub.runSeconds(2);
+    for (int count = 0; count < 10; count++) {
+      hub.sendReport(formatReading(0, fixture.getSecond() - 1, 1));
+    }
+
+    hub.runSeconds(40);
+
+    assertEquals(Collections.nCopies(10, 0x83), hub.takeReasonCodes());
+    assertTrue(hub.isOpen());
+  }
+
   @Test
   void skipsNoResendOfALibraryThatWaitsForEachAnswer() {
     assertFalse(resendQueue(4400, "b4").isOpen());

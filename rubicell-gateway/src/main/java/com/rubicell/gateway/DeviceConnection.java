@@ -50,6 +50,7 @@ final class DeviceConnection extends MqttConnection {
   private static final int MIN_TIME_INTERVAL_MILLIS = 1250;
 
   private static final int FAILOVER_INTERVAL_MILLIS = 5000;
+  private static final int PING_RESPONSE_INTERVAL_MILLIS = 2000;
 
   /** The time after which a client with an unacknowledged message changes gateway. */
   private static final int MAX_ATTACHING_GRANT_AGE_MILLIS = 6000;
@@ -95,6 +96,7 @@ final class DeviceConnection extends MqttConnection {
   private long inputMillis;
   private long timeSentMillis;
   private long nextFailoverMillis;
+  private long nextPingResponseMillis;
   private long subscriberSeenMillis;
 
   DeviceConnection(
@@ -571,12 +573,15 @@ final class DeviceConnection extends MqttConnection {
   }
 
   /**
-   * Paho ends a connection if its PINGREQ waits behind a long queue. It sends none while it has
-   * input, such as the time.
+   * Paho ends a connection if its PINGREQ waits behind a long queue, whatever else it receives. So
+   * the gateway answers ahead of that request.
    */
   private void ignoreMessage() {
     limiter.refundPacket();
-    correctTime();
+    if (!checksReasonCodes && inputMillis >= nextPingResponseMillis) {
+      nextPingResponseMillis = inputMillis + PING_RESPONSE_INTERVAL_MILLIS;
+      sendPacket(MqttMessage.PINGRESP);
+    }
   }
 
   private void checkInputRate() {

@@ -406,10 +406,10 @@ class HubResendTest {
     assertFalse(hub.isOpen());
   }
 
-  /** Without input, Paho sends a PINGREQ behind its queue, and closes when that is unanswered. */
+  /** Paho sends its PINGREQ behind its queue, and closes when that is unanswered. */
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  void sendsTheTimeWhileItIgnoresAQueue(boolean isSkipped) {
+  void sendsPingResponsesWhileItIgnoresAQueue(boolean isSkipped) {
     if (isSkipped) {
       assertFalse(resendQueue(4400, "b4").isOpen());
     }
@@ -420,12 +420,12 @@ class HubResendTest {
     }
 
     for (int round = 0; round < 8; round++) {
-      while (hub.findEvent("time").isPresent()) {
-        hub.awaitEvent("time");
-      }
-      hub.resendMessage("report", report);
       hub.runSeconds(3);
-      assertTrue(hub.findEvent("time").isPresent());
+      int previousCount = hub.countPingResponses();
+      hub.resendMessage("report", report);
+      hub.resendMessage("report", report);
+      fixture.simulation.runFor(Duration.ofMillis(100));
+      assertEquals(previousCount + 1, hub.countPingResponses());
     }
   }
 

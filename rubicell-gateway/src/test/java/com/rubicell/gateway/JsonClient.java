@@ -48,6 +48,7 @@ final class JsonClient {
   private final EmbeddedChannel codec =
       new EmbeddedChannel(new MqttDecoder(1 << 20), MqttEncoder.INSTANCE);
   private final List<JsonNode> events = new ArrayList<>();
+  private int pingResponseCount;
   private int lastPacketId;
   private int gatewayWriteCount;
   private int largestWriteBytes;
@@ -176,6 +177,11 @@ final class JsonClient {
     }
   }
 
+  int countPingResponses() {
+    receiveEvents();
+    return pingResponseCount;
+  }
+
   void closeStream() {
     var _ = gatewayChannel.close();
     gatewayChannel.runPendingTasks();
@@ -297,6 +303,8 @@ final class JsonClient {
       } else if (message.fixedHeader().messageType() == MqttMessageType.PUBREL) {
         addPacket(
             message.fixedHeader().messageType().name(), (byte) 0, MqttProperties.NO_PROPERTIES);
+      } else if (message.fixedHeader().messageType() == MqttMessageType.PINGRESP) {
+        pingResponseCount++;
       } else if (message.variableHeader() instanceof MqttConnAckVariableHeader header) {
         addPacket("CONNACK", header.connectReturnCode().byteValue(), header.properties());
       } else if (message.variableHeader() instanceof MqttPubReplyMessageVariableHeader header) {

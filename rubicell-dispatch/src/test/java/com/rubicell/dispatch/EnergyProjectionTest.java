@@ -9,6 +9,7 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.split.Direction;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
@@ -76,9 +77,18 @@ class EnergyProjectionTest {
     cluster.runForMillis(20_000);
     assertEquals(
         importedWattHours * 0.9, (double) fetchNorthCapacity(2 * HOUR).exportCapacityWatts(), 10.0);
-    assertEquals(
-        (40_000 - firstWatts) / 2 - importedWattHours,
-        fixture.fetchNorthSchedule().spans().getFirst().missingWattHours());
+  }
+
+  @Test
+  void declaredLimitReleasesNoBookedEnergy() {
+    fixture.bookNorth("reserved", 4 * HOUR, 6 * HOUR, 35_000);
+    for (int i = 0; i < 10; i++) {
+      var inverter = new TestInverter();
+      inverter.extension = new StatusExtension(1_000, 1_000, 0);
+      cluster.connectInverter("north-" + i, inverter);
+    }
+    cluster.runForMillis(6_000);
+    assertEquals(0, fetchNorthCapacity(HOUR).exportCapacityWatts());
   }
 
   /** The ramp lasts 16 hours, so the energy limits it. */

@@ -47,13 +47,16 @@ public final class EnergyProjection {
     private long importedJoules;
     private long exportedJoules;
 
+    // What levels have above the power limits. It stays booked, because a limit may end, but the
+    // other direction must not rely on it.
+    private long excessImportJoules;
+    private long excessExportJoules;
+
     Balance(Storage storage) {
       this.storage = storage;
     }
 
-    /**
-     * Follows a ramp in one direction, and returns the energy for which it lacks power or charge.
-     */
+    /** Follows a ramp in one direction, and returns the energy that does not fit. */
     long followRamp(long firstWatts, long lastWatts, long durationMillis) {
       int sign = Long.signum(firstWatts + lastWatts);
       long limitWatts = sign > 0 ? storage.exportLimitWatts() : storage.importLimitWatts();
@@ -69,31 +72,45 @@ public final class EnergyProjection {
         excessJoules = Proportions.scaleValue(highWatts - limitWatts, excessMillis, 2000);
       }
       long joules = Proportions.scaleValue(lowWatts + highWatts, durationMillis, 2000);
-      return excessJoules + moveEnergy(sign * (joules - excessJoules));
+      return moveEnergy(sign * joules, joules - excessJoules);
     }
 
-    /** Moves as much of {@code joules} as fits, where export is positive, and returns the rest. */
-    private long moveEnergy(long joules) {
+    /**
+     * Moves as much of {@code joules} as fits, where export is positive, and returns the rest. The
+     * power limits allow a magnitude of {@code maxJoules}.
+     */
+    private long moveEnergy(long joules, long maxJoules) {
       if (joules > 0) {
         deductLosses();
       }
       long movedJoules =
           -deductThreshold(joules > 0 ? Direction.EXPORT : Direction.IMPORT).limitChange(-joules);
       storage = storage.addStored(-movedJoules);
-      long lossJoules = Math.max(0, -movedJoules) * LOSS_PERCENT / 100;
-      importedJoules += Math.max(0, -movedJoules) - lossJoules;
-      exportedJoules += Math.max(0, movedJoules);
-      pendingLossJoules += lossJoules;
+      long excessJoules = Math.max(0, Math.abs(movedJoules) - maxJoules);
+      if (movedJoules > 0) {
+        exportedJoules += movedJoules - excessJoules;
+        excessExportJoules += excessJoules;
+      } else {
+        long lossJoules = -movedJoules * LOSS_PERCENT / 100;
+        long storedExcessJoules = excessJoules - excessJoules * LOSS_PERCENT / 100;
+        importedJoules += Math.max(0, -movedJoules - lossJoules - storedExcessJoules);
+        excessImportJoules += storedExcessJoules;
+        pendingLossJoules += lossJoules;
+      }
       return Math.abs(joules - movedJoules);
     }
 
-    /** Returns the storage without the energy that only took batteries out of their last level. */
+    /**
+     * Returns the storage without the energy that only took batteries out of their last level, or
+     * that exceeded their power limits.
+     */
     Storage deductThreshold(Direction direction) {
       return storage.addStored(
           storage.limitChange(
               direction == Direction.EXPORT
-                  ? -Math.min(importedJoules, storage.exportThresholdJoules())
-                  : Math.min(exportedJoules, storage.importThresholdJoules())));
+                  ? -Math.min(importedJoules, storage.exportThresholdJoules()) - excessImportJoules
+                  : Math.min(exportedJoules, storage.importThresholdJoules())
+                      + excessExportJoules));
     }
 
     /** Adds batteries that have followed {@code source} until now. */

@@ -91,24 +91,26 @@ public final class RegionShares {
 
   /** Checks each level that lasts longer in {@code direction} than the profile does. */
   private Optional<Infeasible> checkRegionLevels(Direction direction) {
-    int peakIndex = profile.findPeakIndex(direction);
+    // Rounding can put a region's peak at another point than the profile's.
+    long[] peakWatts =
+        Arrays.stream(levelWatts)
+            .mapToLong(watts -> createLevel(watts).computePeakWatts(direction))
+            .toArray();
     long profileMillis = computeDurationMillis(profile.watts(), direction);
     long[] durationsMillis = new long[levelWatts.length];
     Arrays.setAll(
         durationsMillis,
         i -> {
-          long millis =
-              levelWatts[i][peakIndex] == 0 ? 0 : computeDurationMillis(levelWatts[i], direction);
+          long millis = peakWatts[i] == 0 ? 0 : computeDurationMillis(levelWatts[i], direction);
           return millis > profileMillis + profileMillis / ROUNDING_DIVISOR ? millis : profileMillis;
         });
     long[] regionWatts = source.computeWatts(direction, durationsMillis);
     Optional<Infeasible> refusal = Optional.empty();
     for (int i = 0; i < regionWatts.length; i++) {
-      long levelPeakWatts = Math.abs(levelWatts[i][peakIndex]);
-      if (durationsMillis[i] > profileMillis && levelPeakWatts > regionWatts[i]) {
+      if (durationsMillis[i] > profileMillis && peakWatts[i] > regionWatts[i]) {
         long watts =
             Proportions.scaleValue(
-                profile.computePeakWatts(direction), regionWatts[i], levelPeakWatts);
+                profile.computePeakWatts(direction), regionWatts[i], peakWatts[i]);
         refusal =
             selectStricter(
                 refusal,
@@ -121,7 +123,11 @@ public final class RegionShares {
   }
 
   private long computeDurationMillis(long[] watts, Direction direction) {
-    return new Profile(0, profile.offsetsMillis(), watts).computeFullPowerMillis(direction, 0);
+    return createLevel(watts).computeFullPowerMillis(direction, 0);
+  }
+
+  private Profile createLevel(long[] watts) {
+    return new Profile(0, profile.offsetsMillis(), watts);
   }
 
   private Infeasible createRefusal(Direction direction, long availableWatts, long durationMillis) {

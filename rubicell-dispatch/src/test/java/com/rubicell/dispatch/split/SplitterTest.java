@@ -137,6 +137,30 @@ class SplitterTest {
     }
   }
 
+  /** Rounding can give a region 1 W more at a lower point than at the profile's peak. */
+  @Test
+  void splitsRampThroughZeroAtTheLimitOfItsRegions() {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new SplittableRandom(seed);
+      DispatchState state = createFleet(random, 10_000);
+      var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of());
+      int[] offsetsMillis = {0, 60_000, random.nextInt(7_200_000, 36_000_000)};
+      long importWatts = -random.nextInt(1_000, 4_000);
+      // The bisection ends at the largest peak that is accepted.
+      for (long acceptedWatts = 1, refusedWatts = 1_000_000; refusedWatts - acceptedWatts > 1; ) {
+        long watts = (acceptedWatts + refusedWatts) / 2;
+        var profile = new Profile(0, offsetsMillis, new long[] {watts - 1, watts, importWatts});
+        if (splitter.splitInstruction(new int[] {0, 1, 2}, profile)
+            instanceof Splitter.Feasible(List<RegionSplit> splits)) {
+          splits.forEach(split -> assertArrayEquals(split.levelWatts(), split.sumSetpoints()));
+          acceptedWatts = watts;
+        } else {
+          refusedWatts = watts;
+        }
+      }
+    }
+  }
+
   @Test
   void countsRampAsHalfOfItsDuration() {
     var profile = new Profile(1_000, new int[] {0, 60_000, 120_000}, new long[] {0, 9_000, 9_000});

@@ -218,15 +218,18 @@ public final class InstructionProcessor {
   private void journalOvertakes(
       Submit submission, Set<String> predecessorIds, int[] regionIndexes, long timeMillis) {
     OperatorRequest request = submission.instruction();
+    // Overtakes expire in journal order, so a refused issue time must not delay that.
+    long issuedAtMillis =
+        regionIndexes.length > 0 || InstructionDecision.isTimelyStop(submission, log)
+            ? request.issuedAtMillis()
+            : Math.min(request.issuedAtMillis(), timeMillis + MAX_CLOCK_LEAD_MILLIS);
     SequencedSet<String> ids = submission.collectPredecessorIds();
     ids.addAll(predecessorIds);
     for (String id : ids.reversed()) {
-      boolean hasOvertake =
-          appended.getSchedule().getIssueOrder().hasOvertake(id, request.issuedAtMillis());
+      boolean hasOvertake = appended.getSchedule().getIssueOrder().hasOvertake(id, issuedAtMillis);
       if (hasOvertake || !isPredecessorDecided(id)) {
         appended.appendOvertake(
-            new Overtake(request.instructionId(), id, request.issuedAtMillis(), regionIndexes),
-            timeMillis);
+            new Overtake(request.instructionId(), id, issuedAtMillis, regionIndexes), timeMillis);
       }
       // The overtakes of an element of the batch cover the elements before it.
       if (hasOvertake && submission.precedingIds().contains(id)) {

@@ -104,6 +104,20 @@ class SubmissionOrderTest {
   }
 
   @Test
+  void overtakeOfARequestThatWasIssuedInTheFutureExpires() {
+    var future =
+        InstructionRequest.createConstant(
+            "future", issuedAtMillis + 3_600_000, List.of("north"), 0, 1_000, 60);
+    assertInstanceOf(
+        DispatchReply.Refused.class, cluster.awaitResult(startSubmission(future, "lost", 100)));
+    cluster.runForMillis(10_000);
+    InstructionRequest unrelated = cluster.createRequest("unrelated", 1_000, "north");
+    awaitIndex(startSubmission(cluster.createRequest("next", 1_000, "north"), "future", 100));
+
+    cluster.requireAccepted(unrelated);
+  }
+
+  @Test
   void waitsForBothItsBatchAndItsAfterId() {
     var second = startSubmission(createInstruction("second", "north"), "slow", 3_000, "first");
     var slow = startSubmission(createInstruction("slow", "north"), "", 100);

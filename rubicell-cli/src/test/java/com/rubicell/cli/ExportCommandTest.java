@@ -1,7 +1,11 @@
 package com.rubicell.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.ListedStatement;
 import com.rubicell.model.statement.StatementJson;
@@ -12,9 +16,12 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +79,40 @@ class ExportCommandTest {
       assertEquals(
           List.of("7-r0", "7-r1", "8-r0"),
           output.toString().lines().map(line -> Path.of(line).getFileName().toString()).toList());
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void takesNoStatementThatWasPublishedDuringTheSearchAndPrecedesTheEntry() throws IOException {
+    byte[] listing =
+        StatementJson.encodeValue(
+            new ListedStatement.Page(
+                ListedStatement.markSuperseded(List.of(ORIGINAL)), false, List.of()));
+    byte[] checkpoint = InvoiceCommandTest.formatCheckpoint("test", 100, 1).getBytes(UTF_8);
+    var checkpointRequestCount = new AtomicInteger();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            boolean isListing = exchange.getRequestURI().getPath().equals("/v1/statements");
+            byte[] body = isListing ? listing : checkpoint;
+            exchange.sendResponseHeaders(
+                !isListing && checkpointRequestCount.getAndIncrement() == 0 ? 404 : 200,
+                body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    server.start();
+    URI endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
+    try (var apiClient = new ApiClient(List.of(endpoint), Optional.empty())) {
+      var client = new StatementClient(apiClient);
+
+      IOException failure = assertThrows(IOException.class, () -> client.getStatementOfEntry(101));
+
+      assertEquals("no published statement covers entry 101", failure.getMessage());
     } finally {
       server.stop(0);
     }

@@ -170,7 +170,7 @@ class InvoiceCommandTest {
     }
   }
 
-  private static String formatCheckpoint(String clusterId, long treeSize, long sealNumber) {
+  static String formatCheckpoint(String clusterId, long treeSize, long sealNumber) {
     var checkpoint = new Checkpoint(clusterId, treeSize, Digest.ZERO, sealNumber);
     SigningKey key = SigningKey.generate(new SecureRandom());
     var signature =

@@ -177,9 +177,12 @@ public final class StatementClient {
     for (step /= 2; step > 0; step /= 2) {
       earlierPeriod += isClosedBeforeEntry(earlierPeriod + step, entryIndex) ? step : 0;
     }
-    return listStatements(earlierPeriod + 1, earlierPeriod + 1).stream()
-        .findFirst()
-        .orElseThrow(() -> new IOException("no published statement covers entry " + entryIndex));
+    List<StatementSummary> revisions = listStatements(earlierPeriod + 1, earlierPeriod + 1);
+    // The search takes a period that is not yet published for one that may hold the entry.
+    if (revisions.isEmpty() || isClosedBeforeEntry(earlierPeriod + 1, entryIndex)) {
+      throw new IOException("no published statement covers entry " + entryIndex);
+    }
+    return revisions.getFirst();
   }
 
   public BundleListing getBundleListing(long period, int revision) throws IOException {

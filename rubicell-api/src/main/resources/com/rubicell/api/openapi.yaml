@@ -330,7 +330,7 @@ paths:
       summary: Journal system prices
       x-roles: [administrator]
       parameters:
-        - {$ref: "#/components/parameters/DryRun"}
+        - {name: dry_run, in: query, description: "Journal nothing, and answer with what the import would do.", schema: {type: boolean, default: false}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -341,7 +341,7 @@ paths:
       summary: Journal baselines for periods that are not fixed
       x-roles: [administrator]
       parameters:
-        - {$ref: "#/components/parameters/DryRun"}
+        - {name: dry_run, in: query, description: "Journal nothing, and answer with what the import would do.", schema: {type: boolean, default: false}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -352,7 +352,7 @@ paths:
       summary: Journal bid and offer prices for periods that are not fixed
       x-roles: [administrator]
       parameters:
-        - {$ref: "#/components/parameters/DryRun"}
+        - {name: dry_run, in: query, description: "Journal nothing, and answer with what the import would do.", schema: {type: boolean, default: false}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -515,7 +515,6 @@ components:
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     Period: {name: period, in: path, required: true, description: Its start in Unix seconds divided by the period length., schema: {type: integer, format: int64}}
     Revision: {name: revision, in: path, required: true, schema: {type: string, pattern: "^([0-9]+|latest)$"}}
-    DryRun: {name: dry_run, in: query, description: "Journal nothing, and answer with what the import would do.", schema: {type: boolean, default: false}}
   requestBodies:
     Csv:
       required: true

@@ -33,6 +33,11 @@ A model that tested the restore then saw a cancelled booking, 10 kW from a basel
 If the span overlaps a period of `gb-balancing`, the replacement is now a cease at the original's start, which is no accepted span
 (`replacesADiscardedInstructionWithACeaseAtItsStartUnderGbBalancing`). An instruction that was running keeps its true end.
 
-Still open: that cease also ends the kept bookings after the original's end (`keepsALaterBookingUnderGbBalancing`, expected to fail).
-Only a cease is unpaid, and the released algorithm makes its cut infinite. Keeping the original's levels was not tried: it needs invented setpoints,
+That cease also ended the kept bookings after the original's end, because the released algorithm makes its cut infinite. Two more replacements are unpaid: no
+entry, and a span in which no second starts. Where a cease would cut more than the original did, the restore now takes the first of those that makes exactly its cuts
+(`keepsALaterBookingUnderGbBalancing`, `endsARunningInstructionAndKeepsALaterBookingUnderGbBalancing`).
+
+Still open: an instruction that delayed or removed a booking, or cut another instruction on a whole second, needs a cut in which a second starts, and every such span is paid.
+It still becomes a cease (`keepsALaterBookingIfTheDiscardedInstructionStartsOnAWholeSecond`, expected to fail). Starting 1 ms early was rejected, because a booking at a period's start
+would then fix the prices of the period before. Keeping the original's levels was not tried: it needs invented setpoints,
 and would bill an instruction that the report lists as lost. A `gb-balancing` ruleset that is published after the discarded entry is not considered.

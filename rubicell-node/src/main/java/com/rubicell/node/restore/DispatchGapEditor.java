@@ -1,5 +1,10 @@
 package com.rubicell.node.restore;
 
+import java.util.Arrays;
+import java.util.function.LongFunction;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.model.dispatch.Span;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.AvailabilityEntry;
@@ -40,6 +45,10 @@ final class DispatchGapEditor {
   private final List<RestoreReport.DiscardedEntry> discardedEntries = new ArrayList<>();
   private final Set<String> discardedInstructionIds = new LinkedHashSet<>();
   private final Map<Integer, Long> lastCeaseIndexByRegion = new HashMap<>();
+
+  /** The spans after the first gap, whose cease has ended the earlier ones. */
+  private final Schedule schedule = new Schedule(Schedule.Snapshot.EMPTY);
+
   private int[] regionSizesBeforeGap = {};
   private boolean isImportIncomplete;
   private boolean needsCease = true;
@@ -54,6 +63,15 @@ final class DispatchGapEditor {
    * as an empty one.
    */
   Entry editEntry(Entry entry) {
+    Entry edited = keepOrReplaceEntry(entry);
+    if (!replacedIndexes.isEmpty()) {
+      DispatchEntry.decode(edited)
+          .ifPresent(payload -> schedule.applyEntry(entry.header().index(), entry.header().timeMillis(), payload));
+    }
+    return edited;
+  }
+
+  private Entry keepOrReplaceEntry(Entry entry) {
     EntryHeader header = entry.header();
     if (journal.isLostEntry(header.index())) {
       if (replacedIndexes.isEmpty()) {
@@ -179,11 +197,6 @@ final class DispatchGapEditor {
     return substitutePayload(entry, cease);
   }
 
-  /**
-   * The replacement has the span of {@code payload}, so it makes the same cuts in other spans. But
-   * {@code gb-balancing} would pay that span for its difference from the baseline, so it gets a
-   * cease at the same start.
-   */
   private Entry replaceInstruction(Entry entry, DispatchEntry payload) {
     if (!needsCease) {
       return substitutePayload(entry, Optional.empty());
@@ -191,15 +204,51 @@ final class DispatchGapEditor {
     EntryHeader header = entry.header();
     Instruction original = payload.findInstruction().orElseThrow();
     boolean isCease =
-        (payload instanceof SpanInstruction span ? span : SpanInstruction.of(original)).isCease()
-            || dependencies.usesMarketInputs(original);
+        (payload instanceof SpanInstruction span ? span : SpanInstruction.of(original)).isCease();
     boolean usesSpanRule =
         payload instanceof SpanInstruction && dependencies.hasSpanRule(header.timeMillis());
+    Optional<ProfilePoints> points;
+    if (!isCease && !dependencies.usesMarketInputs(original)) {
+      // The same span makes the same cuts in other spans.
+      points = Optional.of(ProfilePoints.createConstant(0, (int) (original.getEndMillis() - original.startMillis())));
+    } else if (!isCease && usesSpanRule) {
+      points = selectUnpaidPoints(original, header.timeMillis());
+    } else {
+      points = Optional.of(FleetCease.createCeasePoints());
+    }
     return substitutePayload(
         entry,
-        FleetCease.createReplacement(
-                dependencies.state(), formatInstructionId(header), original, isCease)
+        points.flatMap(present -> FleetCease.createReplacement(
+                dependencies.state(), formatInstructionId(header), original, present))
             .map(replacement -> usesSpanRule ? SpanInstruction.of(replacement) : replacement));
+  }
+
+  /**
+   * {@code gb-balancing} pays each second that starts within a span of 0 W for its difference from
+   * the baseline. This returns what is unpaid and makes the cuts of {@code original}: a cease,
+   * nothing, or 1 ms in which no second starts. If none does, it returns a cease.
+   */
+  private Optional<ProfilePoints> selectUnpaidPoints(Instruction original, long timeMillis) {
+    long startMillis = original.startMillis();
+    List<Span> spans =
+        Arrays.stream(original.getRegionIndexes())
+            .mapToObj(schedule::getLevels)
+            .flatMap(List::stream)
+            .filter(level -> !replacedIndexes.contains(level.instructionIndex()))
+            .map(Schedule.Level::span)
+            .toList();
+    LongFunction<List<Span>> remaindersOfCutEnd =
+        endMillis -> spans.stream().map(span -> span.cut(startMillis, endMillis, timeMillis)).toList();
+    List<Span> remainders = remaindersOfCutEnd.apply(original.getEndMillis());
+    if (!remainders.equals(remaindersOfCutEnd.apply(Span.INFINITE_MILLIS))) {
+      if (remainders.equals(spans)) {
+        return Optional.empty();
+      }
+      if (startMillis % 1000 != 0 && remainders.equals(remaindersOfCutEnd.apply(startMillis + 1))) {
+        return Optional.of(ProfilePoints.createConstant(0, 1));
+      }
+    }
+    return Optional.of(FleetCease.createCeasePoints());
   }
 
   private Entry substitutePayload(Entry entry, Optional<DispatchEntry> replacement) {

@@ -26,23 +26,22 @@ final class FleetCease {
   }
 
   /**
-   * Returns {@code original} at 0 W, or a cease at its start, in those of its regions that exist,
+   * Returns the 0 W {@code points} from the start of {@code original}, in those of its regions that exist,
    * if there are any.
    */
   static Optional<Instruction> createReplacement(
-      DispatchReplica state, String instructionId, Instruction original, boolean isCease) {
-    int durationMillis = (int) (original.getEndMillis() - original.startMillis());
+      DispatchReplica state, String instructionId, Instruction original, ProfilePoints points) {
     return createIdleInstruction(
         state,
         instructionId,
         original.issuedAtMillis(),
         original.startMillis(),
         original.requestedStartMillis().filter(millis -> millis == original.startMillis()),
-        isCease ? createCeasePoints() : ProfilePoints.createConstant(0, durationMillis),
+        points,
         region -> IntStream.of(original.getRegionIndexes()).anyMatch(index -> index == region));
   }
 
-  private static ProfilePoints createCeasePoints() {
+  static ProfilePoints createCeasePoints() {
     return new ProfilePoints(new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS}, new long[2]);
   }
 

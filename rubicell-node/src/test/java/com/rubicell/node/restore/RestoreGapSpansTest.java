@@ -92,8 +92,31 @@ class RestoreGapSpansTest extends RestoreFixture {
   void keepsALaterBookingUnderGbBalancing() throws IOException {
     List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
 
+    assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog));
+    assertEquals(Optional.empty(), DispatchEntry.decode(restoredLog.getLast()));
+  }
+
+  @Test
+  void endsARunningInstructionAndKeepsALaterBookingUnderGbBalancing() throws IOException {
+    timeMillis += 250;
+    appendEntry(dispatchLog, 1, SpanInstruction.of(createInstruction("cut", 0, 60_000, 1000)));
+
+    List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
+
+    assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog));
+    Span span = DispatchEntry.decode(restoredLog.getLast()).orElseThrow().findInstruction().orElseThrow().getSpan();
+    assertEquals(Math.ceilDiv(span.startMillis(), 1000), Math.ceilDiv(span.endMillis(), 1000));
+  }
+
+  @Test
+  void keepsALaterBookingIfTheDiscardedInstructionStartsOnAWholeSecond() throws IOException {
+    appendEntry(dispatchLog, 1, SpanInstruction.of(createInstruction("cut", 0, 60_000, 1000)));
+
+    List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
+
+    assertTrue(((SpanInstruction) DispatchEntry.decode(restoredLog.getLast()).orElseThrow()).isCease());
     KnownIssue.expectFailure(
-        "under gb-balancing/2, an instruction that a restore discards ends later bookings",
+        "under gb-balancing/2, a discarded instruction that cut another on a whole second ends later bookings",
         () -> assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog)));
   }
 

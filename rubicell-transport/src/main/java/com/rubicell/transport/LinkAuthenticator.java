@@ -20,6 +20,7 @@ final class LinkAuthenticator {
   private final Revocations revocations;
   private final Installations installations;
   private final EpochFence fence;
+  private volatile boolean isDiskBlank;
 
   LinkAuthenticator(
       NodeId localNode,
@@ -103,6 +104,28 @@ final class LinkAuthenticator {
   void recordAnswer(NodeId peer, LinkHello hello) {
     if (peer.role() == NodeRole.DISPATCH || peer.role() == NodeRole.METERING) {
       fence.recordEpoch(peer, hello.epoch());
+    }
+  }
+
+  void setDiskBlank(boolean isDiskBlank) {
+    this.isDiskBlank = isDiskBlank;
+  }
+
+  /**
+   * Throws {@link FormatException} if the answer to {@code hello} would end the peer's epoch,
+   * although only this replica's configuration has a later one, as after an abandoned restore.
+   */
+  void checkAnswer(LinkHello hello) {
+    if (isDiskBlank && hasEarlierEpoch(hello)) {
+      throw new FormatException(
+          localNode
+              + " has an empty disk and epoch "
+              + settings.epoch()
+              + " in cluster.toml, but "
+              + hello.source()
+              + " has epoch "
+              + hello.epoch()
+              + "; if that restore was abandoned, follow 'Abandoning a restore' in docs/restore.md");
     }
   }
 

@@ -291,6 +291,11 @@ public final class NodeContext implements AutoCloseable {
     this.linkDetailsSource = linkDetailsSource;
   }
 
+  /** Sets whether this replica started on an empty disk and has not recovered since. */
+  public void setDiskBlank(boolean isDiskBlank) {
+    linkAuthenticator.setDiskBlank(isDiskBlank);
+  }
+
   /** Must be called by the {@link RoleStarter}. */
   public void setResumeHandler(ResumeHandler resumeHandler) {
     this.resumeHandler = resumeHandler;

@@ -392,6 +392,7 @@ final class PeerLinks {
     private void handleHello(Channel channel, LinkHello hello) {
       var acceptedKey = new LinkKey(hello.source(), hello.lane());
       if (key == null) {
+        authenticator.checkAnswer(hello);
         // Also tells a replaced peer why it is refused. A peer of an earlier epoch, which
         // checkEpoch refuses, must get this epoch even if its certificate is revoked.
         sendHello(channel, acceptedKey, !authenticator.hasEarlierEpoch(hello));

@@ -274,6 +274,19 @@ class NodeContextTest {
     assertFalse(isAnswered(credentials, createHello(), new Echo(new byte[0])));
   }
 
+  @ParameterizedTest(name = "isDiskBlank={0}")
+  @ValueSource(booleans = {false, true})
+  void answersAnEarlierEpochUnlessItsDiskIsBlank(boolean isDiskBlank) throws Exception {
+    stopNodes();
+    nodes.clear();
+    startRestoredNode(SERVER).setDiskBlank(isDiskBlank);
+
+    try (Socket socket =
+        sendMessages(issueCredentials(AccessRole.NODE, CLIENT.toString()), createHello())) {
+      assertEquals(isDiskBlank, socket.getInputStream().read() < 0);
+    }
+  }
+
   @ParameterizedTest(name = "epoch={0}")
   @ValueSource(ints = {1, 2})
   void remainsFencedAfterARestartUntilItHasTheRestoredEpoch(int epoch) throws Exception {

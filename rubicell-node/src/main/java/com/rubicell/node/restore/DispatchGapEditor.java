@@ -1,10 +1,6 @@
 package com.rubicell.node.restore;
 
-import java.util.Arrays;
-import java.util.function.LongFunction;
 import com.rubicell.dispatch.schedule.Schedule;
-import com.rubicell.model.dispatch.Span;
-import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.AvailabilityEntry;
@@ -18,11 +14,14 @@ import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.PowerLimitEntry;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.SealDelay;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /**
  * Continues the dispatch journal after a gap. Each entry keeps its index, and its payload unless it
@@ -66,7 +66,10 @@ final class DispatchGapEditor {
     Entry edited = keepOrReplaceEntry(entry);
     if (!replacedIndexes.isEmpty()) {
       DispatchEntry.decode(edited)
-          .ifPresent(payload -> schedule.applyEntry(entry.header().index(), entry.header().timeMillis(), payload));
+          .ifPresent(
+              payload ->
+                  schedule.applyEntry(
+                      entry.header().index(), entry.header().timeMillis(), payload));
     }
     return edited;
   }
@@ -210,7 +213,10 @@ final class DispatchGapEditor {
     Optional<ProfilePoints> points;
     if (!isCease && !dependencies.usesMarketInputs(original)) {
       // The same span makes the same cuts in other spans.
-      points = Optional.of(ProfilePoints.createConstant(0, (int) (original.getEndMillis() - original.startMillis())));
+      points =
+          Optional.of(
+              ProfilePoints.createConstant(
+                  0, (int) (original.getEndMillis() - original.startMillis())));
     } else if (!isCease && usesSpanRule) {
       points = selectUnpaidPoints(original, header.timeMillis());
     } else {
@@ -218,8 +224,11 @@ final class DispatchGapEditor {
     }
     return substitutePayload(
         entry,
-        points.flatMap(present -> FleetCease.createReplacement(
-                dependencies.state(), formatInstructionId(header), original, present))
+        points
+            .flatMap(
+                present ->
+                    FleetCease.createReplacement(
+                        dependencies.state(), formatInstructionId(header), original, present))
             .map(replacement -> usesSpanRule ? SpanInstruction.of(replacement) : replacement));
   }
 
@@ -238,7 +247,8 @@ final class DispatchGapEditor {
             .map(Schedule.Level::span)
             .toList();
     LongFunction<List<Span>> remaindersOfCutEnd =
-        endMillis -> spans.stream().map(span -> span.cut(startMillis, endMillis, timeMillis)).toList();
+        endMillis ->
+            spans.stream().map(span -> span.cut(startMillis, endMillis, timeMillis)).toList();
     List<Span> remainders = remaindersOfCutEnd.apply(original.getEndMillis());
     if (!remainders.equals(remaindersOfCutEnd.apply(Span.INFINITE_MILLIS))) {
       if (remainders.equals(spans)) {

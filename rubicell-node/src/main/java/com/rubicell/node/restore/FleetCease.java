@@ -26,8 +26,8 @@ final class FleetCease {
   }
 
   /**
-   * Returns the 0 W {@code points} from the start of {@code original}, in those of its regions that exist,
-   * if there are any.
+   * Returns the 0 W {@code points} from the start of {@code original}, in those of its regions that
+   * exist, if there are any.
    */
   static Optional<Instruction> createReplacement(
       DispatchReplica state, String instructionId, Instruction original, ProfilePoints points) {

@@ -14,6 +14,7 @@ import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.history.ArchivedHistory;
+import com.rubicell.settler.history.RetryingFileSource;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.settler.signing.KeyRing;
 import com.rubicell.verifier.trust.TrustInputs;
@@ -210,7 +211,10 @@ final class RestoreSources {
             + ". If it is lost, pass --accept-gaps to restore without it");
   }
 
-  /** Returns {@code sources}, followed by each settler's directory that exists. */
+  /**
+   * Returns {@code sources}, followed by each settler's directory that exists. All resume a failed
+   * read.
+   */
   private List<FileSource> addDirectories(
       List<FileSource> sources, Function<NodeId, Path> directoryOfSettler) {
     Stream<FileSource> directories =
@@ -218,6 +222,9 @@ final class RestoreSources {
             .map(directoryOfSettler)
             .filter(directory -> !Files.notExists(directory))
             .map(DirectoryArchive::new);
-    return Stream.concat(sources.stream(), directories).distinct().toList();
+    return Stream.concat(sources.stream(), directories)
+        .map(RetryingFileSource::wrapSource)
+        .distinct()
+        .toList();
   }
 }

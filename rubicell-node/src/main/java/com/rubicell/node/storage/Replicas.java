@@ -89,6 +89,10 @@ public final class Replicas {
           marker.getJournalMarker().writeFile();
         });
     context.setStatusSource(() -> describeStatus(replica.getStatus()));
+    Runnable blankStateReporter = () -> context.setDiskBlank(replica.getStatus().isBlank());
+    // Runs once the caller has started the replica, and before the node accepts a link.
+    environment.execute(blankStateReporter);
+    environment.scheduleRepeating(METRICS_INTERVAL_NANOS, blankStateReporter);
     context.setResumeHandler(
         (caller, reason) -> {
           ResumeResult result = replica.resumeFromDisk(caller, reason);

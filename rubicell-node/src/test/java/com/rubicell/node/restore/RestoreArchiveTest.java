@@ -1,6 +1,7 @@
 package com.rubicell.node.restore;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.Receipt;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores a cluster with two signed seals from an archive that is unreliable or absent. */
 class RestoreArchiveTest extends RestoreFixture {
@@ -74,6 +77,23 @@ class RestoreArchiveTest extends RestoreFixture {
     assertFailure(
         "cannot read " + path,
         () -> openRestorer(new FailingArchive(path, Integer.MAX_VALUE), true).checkRestore());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifests/", "restrictions/", "snapshots/"})
+  void repeatsEveryRequestThatFailsOnce(String pathPrefix) throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    var failedPaths = new HashSet<String>();
+    FileSource archive =
+        path -> {
+          if (path.startsWith(pathPrefix) && failedPaths.add(path)) {
+            throw new IOException("connection reset");
+          }
+          return getArchive().openFile(path);
+        };
+
+    assertEquals(2, openRestorer(archive, false).checkRestore().lastSeal());
+    assertFalse(failedPaths.isEmpty());
   }
 
   @Test

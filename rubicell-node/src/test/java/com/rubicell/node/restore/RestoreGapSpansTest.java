@@ -104,7 +104,12 @@ class RestoreGapSpansTest extends RestoreFixture {
     List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
 
     assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog));
-    Span span = DispatchEntry.decode(restoredLog.getLast()).orElseThrow().findInstruction().orElseThrow().getSpan();
+    Span span =
+        DispatchEntry.decode(restoredLog.getLast())
+            .orElseThrow()
+            .findInstruction()
+            .orElseThrow()
+            .getSpan();
     assertEquals(Math.ceilDiv(span.startMillis(), 1000), Math.ceilDiv(span.endMillis(), 1000));
   }
 
@@ -114,7 +119,8 @@ class RestoreGapSpansTest extends RestoreFixture {
 
     List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
 
-    assertTrue(((SpanInstruction) DispatchEntry.decode(restoredLog.getLast()).orElseThrow()).isCease());
+    assertTrue(
+        ((SpanInstruction) DispatchEntry.decode(restoredLog.getLast()).orElseThrow()).isCease());
     KnownIssue.expectFailure(
         "under gb-balancing/2, a discarded instruction that cut another on a whole second ends later bookings",
         () -> assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog)));
@@ -179,12 +185,13 @@ class RestoreGapSpansTest extends RestoreFixture {
         .skip(KEPT_INDEX - 1)
         .flatMap(
             entry ->
-                schedule
-                    .applyEntry(
-                        entry.header().index(),
-                        entry.header().timeMillis(),
-                        DispatchEntry.decode(entry).orElseThrow())
-                    .stream())
+                DispatchEntry.decode(entry).stream()
+                    .flatMap(
+                        payload ->
+                            schedule
+                                .applyEntry(
+                                    entry.header().index(), entry.header().timeMillis(), payload)
+                                .stream()))
         .map(Schedule.Cut::remainder)
         .toList();
   }

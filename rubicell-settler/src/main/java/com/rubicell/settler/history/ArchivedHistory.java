@@ -56,7 +56,7 @@ public final class ArchivedHistory {
   public ArchivedHistory(List<FileSource> sources, TrustFile trustFile) throws IOException {
     stores =
         sources.stream()
-            .<FileSource>map(RetryingFileSource::new)
+            .map(RetryingFileSource::wrapSource)
             .sorted(Comparator.comparingInt(ArchivedHistory::readStoreEpoch).reversed())
             .toList();
     this.trustFile = trustFile;

@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * Resumes a read that fails, at the same offset. A persistent failure is an {@link IOException}
  * that names the file, and is never an {@link java.io.EOFException}.
  */
-record RetryingFileSource(FileSource source) implements FileSource {
+public record RetryingFileSource(FileSource source) implements FileSource {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   @FunctionalInterface
   private interface Operation<T> {
     T run() throws IOException;
+  }
+
+  /** Returns {@code source} itself if it already resumes. */
+  public static FileSource wrapSource(FileSource source) {
+    return source instanceof RetryingFileSource ? source : new RetryingFileSource(source);
   }
 
   @Override

@@ -390,7 +390,8 @@ public final class Settler {
       hasRepeatedDigests = true;
     }
     long sealNumber = archiver.getLastArchivedSeal();
-    if (sealNumber > lastReportedSeal) {
+    // Replicas delete their entries up to the reported indexes.
+    if (sealNumber > lastReportedSeal && store.confirmSeal(sealNumber)) {
       long[] cutIndexes =
           catalog.getManifest(sealNumber).cutIndexes().stream()
               .mapToLong(Long::longValue)

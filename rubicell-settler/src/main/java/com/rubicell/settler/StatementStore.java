@@ -8,6 +8,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.BundleListing.Document;
@@ -33,9 +34,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -55,6 +59,7 @@ final class StatementStore implements PublishedContent {
   private final ReproducedFiles reproducedFiles;
   private final Set<StatementDigest> missingStatements = ConcurrentHashMap.newKeySet();
   private final Set<StatementDigest> signedStatements = ConcurrentHashMap.newKeySet();
+  private final NavigableMap<Long, Digest> journaledHashBySeal = new ConcurrentSkipListMap<>();
   private volatile boolean isCaughtUp;
   private final AtomicLong lastReceivedIndex = new AtomicLong();
   private volatile long commitIndexAtStart = Long.MAX_VALUE;
@@ -105,6 +110,10 @@ final class StatementStore implements PublishedContent {
     if (entry.header().journalId() == JournalIds.DISPATCH) {
       if (entry.header().type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
         missingStatements.add(RecordCodec.of(StatementDigest.class).decode(entry.payload()));
+      } else if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
+        journaledHashBySeal.put(
+            RecordCodec.of(Seal.class).decode(entry.payload()).number(),
+            entry.header().computeHash());
       }
       // Each replay session starts again at the last complete seal.
       lastReceivedIndex.accumulateAndGet(entry.header().index(), Math::max);
@@ -114,6 +123,22 @@ final class StatementStore implements PublishedContent {
   /** Records a statement that a quorum has signed, which a peer may publish first. */
   void recordSignedStatement(StatementDigest digest) {
     signedStatements.add(digest);
+  }
+
+  /**
+   * Returns whether the journal has delivered the signed seal {@code sealNumber} or a later one,
+   * and forgets the earlier ones. After an abandoned restore, the archive may hold another
+   * journal's.
+   */
+  boolean confirmSeal(long sealNumber) throws IOException {
+    journaledHashBySeal.headMap(sealNumber).clear();
+    Map.Entry<Long, Digest> journaled = journaledHashBySeal.ceilingEntry(sealNumber);
+    return journaled != null
+        && catalog.findManifest(journaled.getKey()).stream()
+            .flatMap(manifest -> manifest.statements().stream())
+            .anyMatch(
+                statement ->
+                    statement.parseAttestation().claim().sealHash().equals(journaled.getValue()));
   }
 
   /**

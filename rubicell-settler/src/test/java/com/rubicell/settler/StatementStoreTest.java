@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.attestation.Attestation;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.StatementClaim;
@@ -12,6 +13,8 @@ import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
@@ -20,11 +23,14 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileCache;
+import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.TestStore;
 import com.rubicell.settler.signing.KeyRing;
 import com.rubicell.settler.signing.SignatureOffer;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.Simulation;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -162,6 +168,89 @@ class StatementStoreTest {
         new StatementClaim("test", 5, 0, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO, Digest.ZERO),
         List.of(),
         new StatementSummary(5, 0, 1, Digest.ZERO.toHex(), "", "", 1, "0", 0, 0, List.of()));
+  }
+
+  @Test
+  void confirmsASealOnceTheJournalHasDeliveredItOrALaterOne() throws IOException {
+    addManifest(1, createSealEntry(1, /* term= */ 1));
+    addManifest(2, createSealEntry(2, /* term= */ 1));
+    assertFalse(store.confirmSeal(1));
+
+    store.recordEntry(createSealEntry(2, /* term= */ 1));
+    store.recordEntry(createSealEntry(3, /* term= */ 1));
+
+    assertTrue(store.confirmSeal(1));
+    assertTrue(store.confirmSeal(2));
+  }
+
+  @Test
+  void doesNotConfirmTheSealOfAnAbandonedRestore() throws IOException {
+    addManifest(1, createSealEntry(1, /* term= */ 2));
+
+    store.recordEntry(createSealEntry(1, /* term= */ 1));
+
+    assertFalse(store.confirmSeal(1));
+    List<StatementSummary> statements = store.listStatements(0, 10).statements();
+    KnownIssue.expectFailure(
+        "the old machines serve the statements that an abandoned restore has archived",
+        () -> assertEquals(List.of(), statements));
+  }
+
+  private static Entry createSealEntry(long sealNumber, long term) {
+    var seal =
+        new Seal(
+            sealNumber,
+            Digest.ZERO,
+            sealNumber,
+            sealNumber,
+            List.of(new Cut(0, 0, Digest.ZERO), new Cut(1, 0, Digest.ZERO)),
+            new long[] {sealNumber},
+            false,
+            Digest.ZERO);
+    return Entry.create(
+        JournalIds.DISPATCH,
+        sealNumber,
+        term,
+        0,
+        seal.getType(),
+        seal.getHeaderPeriod(),
+        seal.encode(),
+        Digest.ZERO);
+  }
+
+  private void addManifest(long sealNumber, Entry sealEntry) throws IOException {
+    var claim =
+        new StatementClaim(
+            "test",
+            sealNumber,
+            0,
+            sealNumber,
+            sealEntry.header().computeHash(),
+            Digest.ZERO,
+            Digest.ZERO,
+            Digest.ZERO);
+    var statement =
+        new SealManifest.PublishedStatement(
+            new StatementSummary(
+                sealNumber, 0, sealNumber, Digest.ZERO.toHex(), "", "", 1, "0", 0, 0, List.of()),
+            new String(
+                new Attestation(claim, List.of(new byte[64])).encodeEnvelope(),
+                StandardCharsets.UTF_8),
+            List.of());
+    String frontier = MerkleFrontier.EMPTY.format();
+    store
+        .getCatalog()
+        .openSeal(
+            new SealManifest(
+                sealNumber,
+                List.of(0L, 0L),
+                frontier,
+                frontier,
+                "",
+                List.of(),
+                List.of(statement),
+                List.of()));
+    store.getCatalog().completeSeal(sealNumber);
   }
 
   private void recordDigest(long index, long period) {

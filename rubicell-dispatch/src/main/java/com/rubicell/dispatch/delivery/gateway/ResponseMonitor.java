@@ -111,9 +111,6 @@ final class ResponseMonitor {
     }
     // On a falling ramp, the output is never as high as a recent peak would allow.
     belowLimitSeconds = isFollowingBelowLimit(joules, setpointWatts) ? belowLimitSeconds + 1 : 0;
-    if (belowLimitSeconds >= USUAL_RESPONSE_SECONDS) {
-      replaceEvidence(RATIO_SCALE);
-    }
     // A battery that does not settle renews no evidence, so its loss is tested against fewer
     // setpoints. A falling output may still be the ramp from an older one.
     if (unsettledSeconds > delaySeconds + DELAY_TOLERANCE_SECONDS && !isFalling) {
@@ -235,6 +232,10 @@ final class ResponseMonitor {
    * Returns the magnitude by which the battery is expected to miss a setpoint once it has settled.
    */
   long estimateLossWatts(int setpointWatts) {
+    // The evidence stays, because a late battery with a real loss also meets falling setpoints.
+    if (belowLimitSeconds >= USUAL_RESPONSE_SECONDS) {
+      return 0;
+    }
     if (Integer.signum(setpointWatts) != Integer.signum(commandWatts) && ratio < ORDINARY_RATIO) {
       return 0;
     }

@@ -7,4 +7,6 @@
 - **Rejected.** Assuming that every battery at the lowest level lacks its whole reserve needs no message. But a fleet that rests at a reserve of 20% would be offered about a third less after a booked charge.
 - **Cost.** Two components of `GatewayReport` in format version 5. An older gateway reports 0.
 - **Remains.** The sums are not journaled, so a new leader lacks them until the gateways' first reports. They include excluded batteries, and stay with the present region of a battery that will move.
+- **Open regression.** A second tester found that a large battery far below its reserve cancels an import that others take, even if it is excluded or can hardly import: 2,500 W were offered instead of 20,000 W.
+  That only refuses, and sells nothing twice. No fix has been tried, and it has no test.
 - **Tests.** `EnergyProjectionTest.offersNoImportThatRefillsTheReserve` and `offersNoRoomThatAChargeAboveTheCapacityTakes`.

@@ -5,5 +5,5 @@
 - **Cause.** The projection limited a level only by energy.
 - **Fix.** `Storage` also sums the batteries' power limits. What a level has above them stays booked, but the other direction cannot use it.
 - **Failed attempt.** Moving only the energy within the limits, and counting the rest as missing. A second tester found that a declared limit of a few seconds then let another booking take an accepted export's energy.
-- **Remains.** A booking that lacks only power shows no `missing_wh` itself. A later one that depends on it does.
+- **Remains.** A booking that lacks only power shows no `missing_wh` itself. A later one that depends on it does. The sum of the limits includes full batteries, which can so hide a lack of power for an import.
 - **Test.** `EnergyProjectionTest.countsNoImportBeyondThePowerOfTheRemainingBatteries` and `declaredLimitReleasesNoBookedEnergy`.

@@ -11,10 +11,12 @@ import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -312,6 +314,88 @@ class UnsentInstructionTest {
     fixture.simulation.getNetwork().unblockAllLinks();
     fixture.runForMillis(500);
     fixture.requireAccepted(fixture.createRequest("recovered", 1_000, "north"));
+  }
+
+  @Test
+  void newLeaderWithoutARegisteredGatewayRefusesPowerAfterTwoSeconds() {
+    fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+    fixture.runForMillis(1_500);
+    fixture.restartReplica(leader);
+    fixture.runForMillis(2_000);
+
+    assertEquals(
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        assertInstanceOf(
+                Refused.class, fixture.submitRequest(fixture.createRequest("late", 1_000, "north")))
+            .reason());
+    fixture.requireAccepted(fixture.createRequest("stop", 0, "north"));
+
+    fixture.simulation.getNetwork().unblockAllLinks();
+    fixture.runForMillis(500);
+    fixture.requireAccepted(fixture.createRequest("recovered", 1_000, "north"));
+  }
+
+  @Test
+  void newLeaderAcceptsPowerBeforeADeregisteredGatewayReachesIt() {
+    fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+    fixture.runForMillis(900);
+    fixture.restartReplica(leader);
+    fixture.requireAccepted(fixture.createRequest("early", 1_000, "north"));
+
+    fixture.simulation.getNetwork().unblockAllLinks();
+    fixture.runForMillis(1_000);
+    assertEquals(1_000, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
+  void reportsACancellationWhoseStopsReachedNoBattery() {
+    fixture.requireAccepted(fixture.createRequest("running", 1_000, "north"));
+    fixture.runForMillis(4_000);
+    fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+    var outcome = new CompletableFuture<DispatchReply.Outcome>();
+    fixture.client.submitInstruction(
+        new DispatchRequest.Submit(
+            "operator:test",
+            new CancellationRequest("cancel", fixture.simulation.getTimeMillis(), "running"),
+            Optional.empty()),
+        outcome::complete);
+    assertInstanceOf(DispatchReply.Accepted.class, fixture.awaitResult(outcome));
+    fixture.runForMillis(4_000);
+    assertEquals(1_000, fixture.sumPowerWatts("north"));
+    fixture.runForMillis(60_000);
+
+    boolean isReported = hasDeliveryFailureEvent();
+    KnownIssue.expectFailure(
+        "a cancellation whose stops reach no battery gets no event", () -> assertTrue(isReported));
+  }
+
+  @Test
+  void reportsACeaseThatMissedOneOfItsRegions() {
+    connectInverters();
+    fixture.requireAccepted(fixture.createRequest("running", 1_000, "west"));
+    fixture.runForMillis(4_000);
+    fixture.disconnectBattery("west-0");
+    fixture.disconnectBattery("west-1");
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "cease", fixture.simulation.getTimeMillis(), List.of("north", "west"), 0, 0, 1));
+    fixture.runForMillis(4_000);
+    assertTrue(inverters.getFirst().state.getPowerWatts(fixture.getUptimeMillis()) > 0);
+    fixture.runForMillis(60_000);
+
+    boolean isReported = hasDeliveryFailureEvent();
+    KnownIssue.expectFailure(
+        "a cease that misses only some of its regions gets no event", () -> assertTrue(isReported));
+  }
+
+  private boolean hasDeliveryFailureEvent() {
+    return fixture.listEvents().stream()
+        .map(DispatchReply.EventStatus::event)
+        .anyMatch(
+            event ->
+                event instanceof DispatchEvent.InstructionsUnsent
+                    || event instanceof DispatchEvent.InstructionsUnconfirmed
+                    || event instanceof DispatchEvent.InstructionsPartlyUnsent);
   }
 
   private void connectInverters() {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,22 @@ class WrongJournalTimeTest {
       fixture.restartReplica(fixture.awaitLeader());
     }
     assertRefused(RefusalReason.OUT_OF_ORDER, delayed);
+  }
+
+  @Test
+  void correctInstructionIsAcceptedWhenJournalTimeNearsACeaseThatWasAhead() {
+    stepAllClocks(55_000);
+    InstructionRequest cease = createCease(55_000, "north");
+    fixture.requireAccepted(cease);
+    stepAllClocks(0);
+    fixture.runForMillis(cease.issuedAtMillis() - 500 - fixture.simulation.getTimeMillis());
+
+    var outcome = fixture.submitRequest(fixture.createRequest("early", 10_000, "north"));
+    KnownIssue.expectFailure(
+        "instructions are out of order in the second before the issued_at of a fast cease",
+        () -> assertInstanceOf(DispatchReply.Accepted.class, outcome, outcome::toString));
+    fixture.runForMillis(500);
+    fixture.requireAccepted(fixture.createRequest("next", 10_000, "north"));
   }
 
   private void stepAllClocks(long offsetMillis) {

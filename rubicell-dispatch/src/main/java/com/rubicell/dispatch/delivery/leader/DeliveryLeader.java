@@ -236,8 +236,11 @@ final class DeliveryLeader {
     return reconnectionWindow.coversEntry(startIndex, setpointIndex);
   }
 
+  /** A new leader without feeds gives deregistered gateways as long to reach it as other ones. */
   boolean isStalled() {
-    return !feeds.isEmpty() && feeds.values().stream().allMatch(GatewayFeed::isStalled);
+    return feeds.isEmpty()
+        ? tickCount * TICK_MILLIS >= DeliveryTiming.STALL_MILLIS
+        : feeds.values().stream().allMatch(GatewayFeed::isStalled);
   }
 
   boolean isStopRequested(DeliveryKey latest) {

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,6 +24,13 @@ import java.util.concurrent.TimeoutException;
  */
 public final class TimeoutArchive implements Archive {
   private static final int MAX_THREAD_COUNT = 256;
+
+  /**
+   * Each this many blocked threads double a probe's timeout. Calls into a detached mount may never
+   * return, and a thread must remain to find its replacement.
+   */
+  private static final int THREADS_PER_PROBE_BACKOFF = 16;
+
   private static final int MAX_READ_BYTES = 256 << 10;
 
   /** An upload gets the timeout once more for each this many bytes. */
@@ -32,7 +38,7 @@ public final class TimeoutArchive implements Archive {
 
   private final Archive archive;
   private final Duration timeout;
-  private final Executor executor =
+  private final ThreadPoolExecutor executor =
       new ThreadPoolExecutor(
           0,
           MAX_THREAD_COUNT,
@@ -121,7 +127,10 @@ public final class TimeoutArchive implements Archive {
 
   private synchronized void startProbe() {
     if (probe.isDone()) {
-      probe = submitCall(() -> archive.hasFile(UnreadableObjects.ABSENT_PATH), timeout);
+      probe =
+          submitCall(
+              () -> archive.hasFile(UnreadableObjects.ABSENT_PATH),
+              timeout.multipliedBy(1L << (executor.getActiveCount() / THREADS_PER_PROBE_BACKOFF)));
     }
   }
 

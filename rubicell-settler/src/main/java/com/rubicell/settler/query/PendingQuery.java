@@ -23,6 +23,12 @@ final class PendingQuery {
   static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_UNANSWERED_RETRIES = 15;
 
+  /** After this many retries with a majority, a settler that is still reading counts as down. */
+  private static final int MAX_LISTING_MAJORITY_RETRIES = 25;
+
+  /** The same for other queries, for which a settler may have to read the archive. */
+  private static final int MAX_CONTENT_MAJORITY_RETRIES = 225;
+
   private final Environment environment;
   private final SettlerQuery query;
   private final List<NodeId> settlers;
@@ -32,6 +38,7 @@ final class PendingQuery {
   private final Map<NodeId, String> failures = new TreeMap<>();
   private int queriedCount;
   private int unansweredRetryCount;
+  private int majorityRetryCount;
 
   /** Completes {@code result} with the answers that have content; none means not found. */
   PendingQuery(
@@ -54,7 +61,10 @@ final class PendingQuery {
 
   void retryQuery() {
     // Even with a majority, the other settlers get one retry in which to answer.
-    if (++unansweredRetryCount > (hasMajority() ? 1 : MAX_UNANSWERED_RETRIES)) {
+    if (++unansweredRetryCount > (hasMajority() ? 1 : MAX_UNANSWERED_RETRIES)
+        || (hasMajority()
+            && ++majorityRetryCount
+                > (isListing ? MAX_LISTING_MAJORITY_RETRIES : MAX_CONTENT_MAJORITY_RETRIES))) {
       completeQuery();
       return;
     }

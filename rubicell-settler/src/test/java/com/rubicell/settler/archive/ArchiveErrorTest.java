@@ -217,6 +217,32 @@ class ArchiveErrorTest {
     }
   }
 
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void usesANewMountAfterALongOutageWhoseCallsNeverReturn() throws Exception {
+    var limited = new TimeoutArchive(archive, Duration.ofMillis(1));
+    var oldMountPermission = new CompletableFuture<Boolean>();
+    archive.readPermission = oldMountPermission;
+    try {
+      for (int callCount = 0; callCount < 1_000; callCount++) {
+        assertThrows(IOException.class, () -> limited.hasFile("absent"));
+        Thread.sleep(1);
+      }
+
+      archive.readPermission = CompletableFuture.completedFuture(true);
+      while (true) {
+        try {
+          assertFalse(limited.hasFile("absent"));
+          return;
+        } catch (IOException _) {
+          Thread.sleep(10);
+        }
+      }
+    } finally {
+      oldMountPermission.complete(true);
+    }
+  }
+
   private TestStore createEmptyStore(Path mountPoint, FileSource peers) throws IOException {
     Archive unmountedArchive =
         new ArchiveConfiguration(mountPoint.toString(), null, null, null, null, null)
@@ -227,7 +253,7 @@ class ArchiveErrorTest {
   private final class FaultyArchive implements Archive {
     final Set<String> unreadablePaths = new HashSet<>();
     final Set<String> requestedPaths = ConcurrentHashMap.newKeySet();
-    CompletableFuture<Boolean> readPermission = CompletableFuture.completedFuture(true);
+    volatile CompletableFuture<Boolean> readPermission = CompletableFuture.completedFuture(true);
     boolean isUnavailable;
     boolean isReadOnly;
     boolean ignoresConditions;

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PendingQueryTest {
   private static final List<NodeId> SETTLERS =
@@ -54,6 +56,38 @@ class PendingQueryTest {
     assertFalse(result.isDone());
     retryUntilDone(query);
     assertEquals(Map.of(SETTLERS.get(1), page, SETTLERS.get(2), page), result.resultNow());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 3", "1000, 2"})
+  void listingWithAMajorityWaitsForASlowSettlerButNotForAHungOne(
+      int slowRetryCount, int expectedPageCount) {
+    var page =
+        new SettlerAnswer.Page(new StatementPage(List.of(), false, List.of()), List.of(), false);
+    PendingQuery query = sendQuery(new SettlerQuery.ListStatements(0, 9));
+    query.handleAnswer(SETTLERS.get(1), page);
+    query.handleAnswer(SETTLERS.get(2), page);
+    retryWhileInProgress(query, slowRetryCount);
+    if (!result.isDone()) {
+      query.handleAnswer(SETTLERS.get(0), page);
+    }
+    assertEquals(expectedPageCount, result.resultNow().size());
+  }
+
+  @Test
+  void reportsAbsenceFromAMajorityWhenOneSettlerIsHung() {
+    PendingQuery query = sendQuery(new SettlerQuery.GetProof(1, 2));
+    query.handleAnswer(SETTLERS.get(1), new SettlerAnswer.NotFound());
+    query.handleAnswer(SETTLERS.get(2), new SettlerAnswer.NotFound());
+    retryWhileInProgress(query, 1000);
+    assertEquals(Map.of(), result.resultNow());
+  }
+
+  private void retryWhileInProgress(PendingQuery query, int maxRetryCount) {
+    for (int retryCount = 0; retryCount < maxRetryCount && !result.isDone(); retryCount++) {
+      query.retryQuery();
+      query.handleAnswer(SETTLERS.get(0), new SettlerAnswer.InProgress());
+    }
   }
 
   private void retryUntilDone(PendingQuery query) {

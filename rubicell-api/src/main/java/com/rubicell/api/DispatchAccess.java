@@ -260,11 +260,18 @@ public final class DispatchAccess {
                 command,
                 request.findCertificate(),
                 Optional.of(ticket),
-                reply ->
+                reply -> {
+                  if (reply.isPresent()) {
+                    request.resume(() -> replyHandler.accept(reply.get()));
+                  } else {
+                    ApiException problem =
+                        client.hasQuorum() ? createOverloaded() : createNoQuorum();
                     request.resume(
-                        () ->
-                            replyHandler.accept(
-                                reply.orElseThrow(DispatchAccess::createNoQuorum)))));
+                        () -> {
+                          throw problem;
+                        });
+                  }
+                }));
   }
 
   public long getWallClockMillis() {
@@ -273,6 +280,13 @@ public final class DispatchAccess {
 
   public static ApiException createRejection(String detail) {
     return new ApiException(422, "rejected", detail);
+  }
+
+  private static ApiException createOverloaded() {
+    return new ApiException(
+        503,
+        "overloaded",
+        "the dispatch leader did not admit or answer the change in time; it may still commit, and the request may be repeated");
   }
 
   private static ApiException createNoQuorum() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import com.rubicell.dispatch.request.CallerCertificate;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Committed;
@@ -19,6 +20,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class CallPreconditionsTest {
@@ -74,6 +76,35 @@ class CallPreconditionsTest {
     fixture.appendEntry(new Revocation("administrator:test", CERTIFICATE.serialNumber()));
     assertInstanceOf(Revoked.class, fixture.awaitResult(heldReply));
     assertInstanceOf(Accepted.class, fixture.awaitResult(startRequest(accepted, CERTIFICATE)));
+  }
+
+  @Test
+  void doesNotRefuseTheResendOfACommittedChangeAsRevoked() {
+    var dropsAnswers = new AtomicBoolean(true);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(message instanceof DispatchAnswer && dropsAnswers.get()));
+    var reply = new CompletableFuture<Optional<DispatchReply>>();
+    fixture.client.sendRequest(
+        "",
+        new DispatchRequest.Append(new Revocation(CALLER, CERTIFICATE.serialNumber())),
+        Optional.of(CERTIFICATE),
+        Optional.empty(),
+        reply::complete);
+    fixture.runForMillis(50);
+    var laterReply = new CompletableFuture<Optional<DispatchReply>>();
+    fixture.client.sendRequest(
+        "",
+        createChange(BatteryAction.RETIRE, "north-0"),
+        Optional.of(CERTIFICATE),
+        Optional.of(Ticket.NONE),
+        laterReply::complete);
+    fixture.restartReplica(fixture.awaitLeader());
+    dropsAnswers.set(false);
+
+    assertEquals(Optional.empty(), fixture.awaitResult(reply));
+    assertEquals(Optional.of(new Revoked()), fixture.awaitResult(laterReply));
   }
 
   @Test

@@ -88,6 +88,7 @@ public final class DispatchClient {
     private final long timeoutNanos;
     private final Consumer<Optional<DispatchReply>> callback;
     private boolean wasSent;
+    private boolean wasResent;
     private long lastSendNanos;
     private long lastSendTerm;
     private @Nullable NodeId lastDestination;
@@ -260,6 +261,7 @@ public final class DispatchClient {
 
   private void sendCall(Call call) {
     if (leader != null && canSend(call)) {
+      call.wasResent = call.wasSent;
       call.wasSent = true;
       call.lastSendNanos = elapsedNanos;
       call.lastSendTerm = leaderTerm;
@@ -338,8 +340,17 @@ public final class DispatchClient {
     Call call = openCalls.get(answer.requestId());
     if (call != null) {
       removeCall(call);
-      call.callback.accept(Optional.of(answer.reply()));
+      boolean isOutcomeUnknown =
+          answer.reply() instanceof DispatchReply.Revoked && mayHaveCommittedEarlier(call);
+      call.callback.accept(isOutcomeUnknown ? Optional.empty() : Optional.of(answer.reply()));
     }
+  }
+
+  /** A leader answers for one copy of a command. It runs none whose ticket is {@code NONE}. */
+  private static boolean mayHaveCommittedEarlier(Call call) {
+    return call.wasResent
+        && call.request instanceof DispatchRequest.Command
+        && !call.ticket.equals(Optional.of(DispatchReply.Ticket.NONE));
   }
 
   private void handleTick(long intervalNanos) {

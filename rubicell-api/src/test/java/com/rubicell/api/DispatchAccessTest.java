@@ -1,0 +1,100 @@
+package com.rubicell.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.consensus.JournalReplica;
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.consensus.ReplicaOptions;
+import com.rubicell.dispatch.DispatchReplica;
+import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.security.Identity;
+import com.rubicell.testkit.SimulatedDisk;
+import com.rubicell.testkit.SimulatedEnvironment;
+import com.rubicell.testkit.Simulation;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.ClientAuth;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DispatchAccessTest {
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(
+          "test", 1, 3, 2, 3, 30, 5, 5, Simulation.START_TIME_MILLIS / 1000, 250, 15, 60);
+  private static final int MAX_OPEN_CALL_COUNT = 1024;
+
+  private final Vertx vertx = HttpListeners.createVertx();
+
+  @AfterEach
+  void stopServer() {
+    vertx.close().await();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, overloaded", "false, no_quorum"})
+  void changeBeyondTheLimitOfOpenCallsIsNoQuorumOnlyWithoutALeader(
+      boolean hasLeader, String expectedReason) throws Exception {
+    var router = new ApiRouter(vertx, (_, _) -> Identity.parse("administrator:test"));
+    router.addGet(
+        "/change", ApiRouter.ADMINISTRATORS, request -> sendExcessChange(request, hasLeader));
+    int port =
+        HttpListeners.createServer(
+                vertx, HttpListeners.createOptions(Optional.empty(), ClientAuth.NONE))
+            .requestHandler(router.getRouter())
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      HttpResponse<String> response =
+          client.send(
+              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/change")).build(),
+              HttpResponse.BodyHandlers.ofString());
+      assertEquals(503, response.statusCode(), response.body());
+      assertTrue(response.body().contains(expectedReason), response.body());
+    }
+  }
+
+  /** Runs a whole simulated cluster on the HTTP thread. */
+  private static void sendExcessChange(ApiRequest request, boolean hasLeader) {
+    var simulation = new Simulation(1);
+    if (hasLeader) {
+      SETTINGS.getDispatchReplicas().forEach(nodeId -> startReplica(simulation, nodeId));
+    }
+    SimulatedEnvironment environment = simulation.startNode(NodeId.parse("api-0"));
+    var client =
+        new DispatchClient(environment, SETTINGS, new LeaderTracker(environment, SETTINGS));
+    simulation.runFor(Duration.ofSeconds(5));
+    for (int i = 0; i < MAX_OPEN_CALL_COUNT; i++) {
+      client.sendQuery(new DispatchRequest.ListRulesets(), DispatchReply.Rulesets.class, _ -> {});
+    }
+    new DispatchAccess(environment, client)
+        .sendCommand(
+            request, new DispatchRequest.Append(new Revocation("administrator:test", "a1")));
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private static void startReplica(Simulation simulation, NodeId nodeId) {
+    var disk = new SimulatedDisk(simulation);
+    JournalReplica.format(disk, SETTINGS, nodeId);
+    SimulatedEnvironment environment = simulation.startNode(nodeId);
+    disk.attach(environment);
+    var journal =
+        new JournalReplica(
+            environment, SETTINGS, ReplicaOptions.createSmall(SETTINGS, JournalIds.DISPATCH), disk);
+    journal.start(new DispatchReplica(environment, SETTINGS, journal));
+  }
+}

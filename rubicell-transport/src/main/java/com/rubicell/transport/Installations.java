@@ -43,10 +43,10 @@ final class Installations {
     }
     if (!timeMillisByNode.containsKey(localNode) || (isNewData && !hasStartedOnData(file))) {
       // Format version 1 has no file, but the first start in a directory has always created its
-      // lock.
+      // lock. One with content is from a restore.
       Path lockFile = nodeDirectory.resolve(NodeContext.LOCK_FILE);
       long startMillis = System.currentTimeMillis();
-      if (Files.notExists(file) && Files.exists(lockFile)) {
+      if (Files.notExists(file) && Files.exists(lockFile) && Files.size(lockFile) == 0) {
         startMillis = Math.min(startMillis, Files.getLastModifiedTime(lockFile).toMillis());
       }
       long timeMillis = Math.max(startMillis, getTimeMillis(localNode) + 1);

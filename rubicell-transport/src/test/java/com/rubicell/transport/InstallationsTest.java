@@ -35,6 +35,14 @@ class InstallationsTest {
     assertTrue(loadInstallationMillis() > FIRST_START_MILLIS);
   }
 
+  @Test
+  void doesNotDateAnInstallationByTheLockOfAnInterruptedRestore() throws IOException {
+    Files.setLastModifiedTime(
+        Files.writeString(directory.resolve(NodeContext.LOCK_FILE), "restore\n"),
+        FileTime.fromMillis(FIRST_START_MILLIS));
+    assertTrue(loadInstallationMillis() > FIRST_START_MILLIS);
+  }
+
   private long loadInstallationMillis() throws IOException {
     return new Installations(directory, NODE, /* isNewData= */ true, Runnable::run)
         .getTimeMillis(NODE);

@@ -7,6 +7,7 @@ import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,7 +18,10 @@ import java.util.List;
 final class NodeLocks implements AutoCloseable {
   private final List<FileChannel> channels = new ArrayList<>();
 
-  /** Deleted at the end, because a lock file dates the first start of its node. */
+  /**
+   * Deleted at the end. An empty lock file dates the first start of its node, so these have content
+   * in case the restore is interrupted.
+   */
   private final List<Path> createdFiles = new ArrayList<>();
 
   /** Fails if a node is running. Unless {@code createsFiles}, skips nodes that have never run. */
@@ -40,6 +44,7 @@ final class NodeLocks implements AutoCloseable {
       boolean isLocked = channels.getLast().tryLock() != null;
       if (isLocked && isNewFile) {
         createdFiles.add(file);
+        channels.getLast().write(StandardCharsets.UTF_8.encode("created by a restore\n"));
       }
       return isLocked;
     } catch (OverlappingFileLockException _) {

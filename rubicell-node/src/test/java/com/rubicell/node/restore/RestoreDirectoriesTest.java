@@ -2,6 +2,7 @@ package com.rubicell.node.restore;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.consensus.storage.TestMetadata;
@@ -121,6 +122,16 @@ class RestoreDirectoriesTest extends RestoreFixture {
       assertFailure("gateway-0 is running", () -> openRestorer().checkRestore());
     }
     assertEquals(2, openRestorer().restoreCluster().epoch());
+  }
+
+  @Test
+  void marksItsLockFilesSoThatTheyDateNoInstallationAfterAnInterruption() throws IOException {
+    Path lockFile = cluster.getNodeDirectory(NodeId.parse("gateway-0")).resolve("node.lock");
+    try (var locks = new NodeLocks()) {
+      locks.acquireLocks(cluster, /* createsFiles= */ true);
+      assertTrue(Files.size(lockFile) > 0);
+    }
+    assertTrue(Files.notExists(lockFile));
   }
 
   @Test

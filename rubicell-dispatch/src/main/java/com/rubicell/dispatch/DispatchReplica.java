@@ -223,9 +223,10 @@ public final class DispatchReplica implements StateMachine {
     delivery.beginEntry(header);
     instructions.removeEndedLevels(header.timeMillis());
     state.getWear().sampleNextRegion(state.getFleet(), state.getSchedule(), header.timeMillis());
-    delivery.invalidateBatteries(
-        state.getFleet().applyDueChanges(state.getPeriod(header.timeMillis()), header.index()),
-        /* endsSession= */ true);
+    long period = state.getPeriod(header.timeMillis());
+    if (state.getFleet().hasDueChange(period)) {
+      delivery.applyDepartures(() -> state.getFleet().applyDueChanges(period, header.index()));
+    }
     DispatchEntry.decode(entry)
         .ifPresent(
             payload -> {

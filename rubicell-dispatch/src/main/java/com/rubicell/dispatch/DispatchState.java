@@ -233,6 +233,11 @@ public final class DispatchState implements DeliveryHost, SealContext {
   }
 
   @Override
+  public BitSet getVacatedOffsets(int regionIndex) {
+    return fleet.getRegion(regionIndex).getVacatedOffsets();
+  }
+
+  @Override
   public void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record) {
     unsent.applyDelivery(instructionIndex, record);
   }

@@ -76,7 +76,7 @@ final class InstructionApplier {
       state.getUnsent().addEndedSpan(level, level.span());
       if (!state.getSchedule().isAssigned(level)) {
         state.addClosedDelivery(
-            level.instructionIndex(), new DeliveryCounts(0, 0, level.setpointCount(), 0, 0, 0, 0));
+            level.instructionIndex(), new DeliveryCounts(0, 0, countSetpoints(level), 0, 0, 0, 0));
       }
     }
   }
@@ -154,6 +154,12 @@ final class InstructionApplier {
             refusal.detail()));
   }
 
+  /** Counts the setpoints of an unstarted level, except those at vacated offsets. */
+  private int countSetpoints(Level level) {
+    return level.setpointCount()
+        - state.getVacatedOffsets(level.regionIndex()).get(0, level.setpointCount()).cardinality();
+  }
+
   private List<Displacement> cutSchedule(EntryHeader header, DispatchEntry payload) {
     Schedule schedule = state.getSchedule();
     List<Schedule.Cut> cuts = schedule.applyEntry(header.index(), header.timeMillis(), payload);
@@ -165,7 +171,7 @@ final class InstructionApplier {
       if (!schedule.isAssigned(cut.level())) {
         state.addClosedDelivery(
             cut.level().instructionIndex(),
-            new DeliveryCounts(0, cut.level().setpointCount(), 0, 0, 0, 0, 0));
+            new DeliveryCounts(0, countSetpoints(cut.level()), 0, 0, 0, 0, 0));
       }
     }
     return recordCuts(

@@ -218,8 +218,8 @@ function describePresentState(delivery, ceaseIndex, regionId, fleet, haveLeasesE
 }
 
 /**
- * A re-split, as after a move, counts its region's batteries again, and a battery that has left a
- * region remains as an undelivered setpoint. Such counts cannot show that all have stopped.
+ * A re-split, as after a move, counts its region's batteries again, and a battery that leaves during
+ * the cease keeps its setpoint. Such counts cannot show that all have stopped.
  * @param {Delivery} delivery
  * @param {number} batteryCount of the ceased regions
  * @param {boolean} haveOthersStopped whether every lease has ended, and no battery is offline

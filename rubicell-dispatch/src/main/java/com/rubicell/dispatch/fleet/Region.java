@@ -78,6 +78,11 @@ public final class Region {
     return reachableOffsets;
   }
 
+  /** Returns the offsets whose batteries have moved or retired, without copying. */
+  public BitSet getVacatedOffsets() {
+    return vacatedOffsets;
+  }
+
   /** Writes the battery's limits at its offset, which may be the next new one. */
   void putBattery(Battery battery, int reserveWattHours) {
     int offset = battery.regionOffset();

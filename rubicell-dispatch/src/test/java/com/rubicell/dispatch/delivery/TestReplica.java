@@ -237,6 +237,11 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   }
 
   @Override
+  public BitSet getVacatedOffsets(int regionIndex) {
+    return new BitSet();
+  }
+
+  @Override
   public void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record) {}
 
   @Override

@@ -18,9 +18,11 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,16 @@ public final class DeliveryCoordinator {
       feedState.recordFleetChange(batteryIndexes, endsSession);
       scheduleUpdates();
     }
+  }
+
+  /** Runs {@code fleetChange}, which returns the batteries that it moved or retired. */
+  public void applyDepartures(Supplier<int[]> fleetChange) {
+    List<BitSet> formerVacatedOffsets =
+        IntStream.range(0, host.getRegionCount())
+            .mapToObj(regionIndex -> (BitSet) host.getVacatedOffsets(regionIndex).clone())
+            .toList();
+    invalidateBatteries(fleetChange.get(), /* endsSession= */ true);
+    ledger.closeDepartedSetpoints(formerVacatedOffsets);
   }
 
   public void applyRegistration(GatewayRegistration registration) {

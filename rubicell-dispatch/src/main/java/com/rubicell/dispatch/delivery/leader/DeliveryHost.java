@@ -33,6 +33,9 @@ public interface DeliveryHost {
   /** Returns the offsets whose state is neither offline nor slow link, without copying. */
   BitSet getReachableOffsets(int regionIndex);
 
+  /** Returns the offsets whose batteries have moved or retired, without copying. */
+  BitSet getVacatedOffsets(int regionIndex);
+
   /** Receives each provisional or final record of the instruction's setpoints. */
   void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record);
 

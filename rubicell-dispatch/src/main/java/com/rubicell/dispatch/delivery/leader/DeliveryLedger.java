@@ -86,10 +86,39 @@ final class DeliveryLedger {
     int unconfirmed = countBits(delivery.unconfirmed());
     int idle = countBits(region.idle());
     int continued = countBits(region.continued());
-    int undelivered = open.batteryCount() - applied - superseded - unconfirmed - idle - continued;
+    BitSet vacatedOffsets =
+        selectVacatedOffsets(
+            open,
+            List.of(
+                delivery.applied(),
+                delivery.superseded(),
+                delivery.unconfirmed(),
+                region.idle(),
+                region.continued()));
+    int setpointCount = open.batteryCount() - vacatedOffsets.cardinality();
+    int undelivered = setpointCount - applied - superseded - unconfirmed - idle - continued;
     host.addClosedDelivery(
         open.instructionIndex(),
         new DeliveryCounts(applied, superseded, undelivered, unconfirmed, 0, idle, continued));
+  }
+
+  /**
+   * Counts as undelivered the open setpoints of unreachable batteries that have just left their
+   * regions. Later, their offsets cannot be told from those that were vacated before the entry.
+   *
+   * @param formerVacatedOffsets the vacated offsets before those departures, by region index
+   */
+  void closeDepartedSetpoints(List<BitSet> formerVacatedOffsets) {
+    for (OpenDelivery open : deliveries.values()) {
+      int regionIndex = open.key().regionIndex();
+      BitSet offsets = selectVacatedOffsets(open);
+      offsets.andNot(formerVacatedOffsets.get(regionIndex));
+      offsets.andNot(host.getReachableOffsets(regionIndex));
+      if (!offsets.isEmpty()) {
+        host.addClosedDelivery(
+            open.instructionIndex(), new DeliveryCounts(0, 0, offsets.cardinality(), 0, 0, 0, 0));
+      }
+    }
   }
 
   DeliveryCounts countOpenSetpoints(long instructionIndex) {
@@ -99,7 +128,8 @@ final class DeliveryLedger {
         int applied = countBits(open.applied());
         int idle = countBits(open.idle());
         int continued = countBits(open.continued());
-        int pending = open.batteryCount() - applied - idle - continued;
+        int setpointCount = open.batteryCount() - selectVacatedOffsets(open).cardinality();
+        int pending = setpointCount - applied - idle - continued;
         counts = counts.add(new DeliveryCounts(applied, 0, 0, 0, pending, idle, continued));
       }
     }
@@ -127,6 +157,20 @@ final class DeliveryLedger {
   void restoreSnapshot(DeliverySnapshot snapshot) {
     deliveries.clear();
     snapshot.openDeliveries().forEach(this::putDelivery);
+  }
+
+  private BitSet selectVacatedOffsets(OpenDelivery open) {
+    return selectVacatedOffsets(
+        open, List.of(open.applied(), open.unconfirmed(), open.idle(), open.continued()));
+  }
+
+  /** Returns the vacated offsets of {@code open} that are in none of {@code outcomeBitmaps}. */
+  private BitSet selectVacatedOffsets(OpenDelivery open, List<byte[]> outcomeBitmaps) {
+    BitSet offsets = host.getVacatedOffsets(open.key().regionIndex()).get(0, open.batteryCount());
+    if (!offsets.isEmpty()) {
+      outcomeBitmaps.forEach(bitmap -> offsets.andNot(BitSet.valueOf(bitmap)));
+    }
+    return offsets;
   }
 
   private void putDelivery(OpenDelivery delivery) {

@@ -9,10 +9,10 @@
 **Fix.** The journal already kept a fleet import's counts under an id, which the api node drew at random. It now derives that id from the caller's `import_id` and the request,
 and `FileImport` sends one id with every attempt.
 
-Market results are not replicated, and new snapshot state takes two releases. So `FileImport` first asks for a dry run, which uses the leader's existing preview, and reports that
-if it had to repeat the import. If the numbers of refused values differ, a period began or became fixed in between, and it warns as before. So it does with an api node that refuses the new parameters.
+**Still open** for market files, whose import only warns. Their results are not replicated, and new snapshot state takes two releases.
 
-**Cost.** With several api nodes, a market file is uploaded twice, and its first commit waits for one round trip to the leader for each period. On a busy machine that was about 30 s of 87 s for 720 periods. A repeated import reports the values
-from before its dry run, even if another administrator has changed one since.
+**Failed attempt.** The command first asked for a dry run of a market file, and reported that if it had to repeat the import. A model that tested this found two regressions, so it was undone.
+The first commit waited for one round trip for each period, about 30 s for 720 periods on a busy machine, so a period could begin without its value. And if a period began between the attempts, the report
+listed a value that was never journaled.
 
-**Test.** `FleetImportTest.countsTheChangesOfAnAttemptWhoseAnswerWasLost` and `ApiClientTest`.
+**Tests.** `FleetImportTest.countsTheChangesOfAnAttemptWhoseAnswerWasLost`, whose market part is expected to fail, and `ApiClientTest`.

@@ -329,8 +329,6 @@ paths:
       operationId: importSystemPrices
       summary: Journal system prices
       x-roles: [administrator]
-      parameters:
-        - {name: dry_run, in: query, description: "Journal nothing, and answer with what the import would do.", schema: {type: boolean, default: false}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -340,8 +338,6 @@ paths:
       operationId: importBaselines
       summary: Journal baselines for periods that are not fixed
       x-roles: [administrator]
-      parameters:
-        - {name: dry_run, in: query, description: "Journal nothing, and answer with what the import would do.", schema: {type: boolean, default: false}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -351,8 +347,6 @@ paths:
       operationId: importBidOfferPrices
       summary: Journal bid and offer prices for periods that are not fixed
       x-roles: [administrator]
-      parameters:
-        - {name: dry_run, in: query, description: "Journal nothing, and answer with what the import would do.", schema: {type: boolean, default: false}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}

@@ -49,7 +49,7 @@ final class MarketImportReport {
 
   /** Adds the result for a later period than any so far. */
   void addResult(MarketImport result) {
-    lastIndex = Math.max(lastIndex, result.index());
+    lastIndex = result.index();
     for (MarketImport.Value value : result.values()) {
       PeriodRange range = lastRangeByRegion.get(value.regionIndex());
       if (range == null || range.endPeriod != result.period() || !range.value.equals(value)) {

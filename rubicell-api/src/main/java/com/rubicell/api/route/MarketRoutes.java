@@ -25,7 +25,6 @@ import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 
 /**
  * Imports and shows the market inputs of {@code gb-balancing}. An invalid file journals nothing.
@@ -44,7 +43,6 @@ public final class MarketRoutes {
 
   private record Upload(
       ApiRequest request,
-      boolean isDryRun,
       long firstPeriod,
       Iterator<? extends DispatchEntry> entries,
       MarketImportReport report) {}
@@ -61,7 +59,7 @@ public final class MarketRoutes {
     for (Input input : Input.values()) {
       String path = "/v1/market/" + input.name().toLowerCase(Locale.ROOT).replace('_', '-');
       router.addPost(
-          path + "?dry_run",
+          path,
           ApiRouter.ADMINISTRATORS,
           MAX_BODY_BYTES,
           request ->
@@ -88,7 +86,6 @@ public final class MarketRoutes {
   }
 
   private Upload parseUpload(ApiRequest request, Input input, FleetStatus fleet) {
-    boolean isDryRun = request.getBooleanParameter("dry_run");
     int periodSeconds = settings.periodSeconds();
     long firstSecond =
         input == Input.SYSTEM_PRICES
@@ -112,7 +109,6 @@ public final class MarketRoutes {
     }
     return new Upload(
         request,
-        isDryRun,
         firstSecond / periodSeconds + (input == Input.SYSTEM_PRICES ? 0 : 1),
         entries.iterator(),
         new MarketImportReport(periodSeconds, regionIds, skippedUnits));
@@ -139,18 +135,14 @@ public final class MarketRoutes {
           if (reply instanceof DispatchReply.Rejected rejected) {
             throw DispatchAccess.createRejection(rejected.detail());
           }
-          // A session's first command journals nothing.
-          Optional<MarketImport> outcome =
-              upload.isDryRun()
-                  ? Optional.of((MarketImport) reply)
-                  : session.handleReply(
-                      (MarketImport) reply, DispatchAccess.getResultTerm(upload.request()));
-          outcome.ifPresentOrElse(
-              result -> {
-                upload.report().addResult(result);
-                sendNextEntry(upload);
-              },
-              () -> sendEntry(upload, session));
+          session
+              .handleReply((MarketImport) reply, DispatchAccess.getResultTerm(upload.request()))
+              .ifPresentOrElse(
+                  result -> {
+                    upload.report().addResult(result);
+                    sendNextEntry(upload);
+                  },
+                  () -> sendEntry(upload, session));
         });
   }
 

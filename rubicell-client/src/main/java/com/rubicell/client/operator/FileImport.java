@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
-/** One import of a fleet or market file, whose answer covers all of its attempts. */
+/** One import of a fleet or market file, which is repeated if its api node fails. */
 final class FileImport {
   private final ApiClient client;
   private final String path;
@@ -24,37 +24,19 @@ final class FileImport {
   }
 
   JsonNode importFile() throws IOException {
-    return path.startsWith("/v1/market/") ? importMarketFile() : importFleetFile();
+    return path.startsWith("/v1/market/") ? importWithoutId() : importFleetFile();
   }
 
   /** The dispatch journal keeps the counts of an import under its id. */
   private JsonNode importFleetFile() throws IOException {
     ApiResponse response = sendFile(appendParameter("import_id=" + UUID.randomUUID()));
-    return refusesParameter(response, "import_id")
-        ? addInterruptionWarning(parseResult(sendFile(path)))
+    return refusesImportId(response)
+        ? importWithoutId()
         : parseResult(response);
   }
 
-  /** The journaled state has only the latest values, so a dry run reads the previous ones first. */
-  private JsonNode importMarketFile() throws IOException {
-    Optional<ObjectNode> preview = Optional.empty();
-    if (client.getEndpoints().size() > 1) {
-      ApiResponse response =
-          client.sendToAnyNode(
-              "POST", appendParameter("dry_run=true"), "text/csv", content, _ -> {});
-      if (!refusesParameter(response, "dry_run")) {
-        preview = Optional.of(parseResult(response));
-      }
-    }
-    ObjectNode result = parseResult(sendFile(path));
-    // A period that began or became fixed after the dry run did not get its value.
-    if (!interruptedEndpoints.isEmpty()
-        && preview.isPresent()
-        && preview.get().path("refused_count").equals(result.path("refused_count"))) {
-      return result.setAll(
-          preview.get().retain("added_count", "changed_count", "changed", "unchanged_count"));
-    }
-    return addInterruptionWarning(result);
+  private JsonNode importWithoutId() throws IOException {
+    return addInterruptionWarning(parseResult(sendFile(path)));
   }
 
   private ApiResponse sendFile(String pathWithQuery) throws IOException {
@@ -79,10 +61,10 @@ final class FileImport {
   }
 
   /** An api node of format version 4 or earlier refuses the parameter, and imports nothing. */
-  private static boolean refusesParameter(ApiResponse response, String name) {
+  private static boolean refusesImportId(ApiResponse response) {
     return response.status() == 400
         && new String(response.body(), StandardCharsets.UTF_8)
-            .contains("unknown query parameter '" + name + "'");
+            .contains("unknown query parameter 'import_id'");
   }
 
   private static ObjectNode parseResult(ApiResponse response) throws IOException {

@@ -1,4 +1,5 @@
 package com.rubicell.client.operator;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -77,28 +78,20 @@ class ApiClientTest {
     assertEquals(expectedWarningCount, result.path("warnings").size());
   }
 
+  /** A request before the import would delay it, perhaps past the start of its first period. */
   @ParameterizedTest
-  @CsvSource({"200, 0, 0, 0", "0, 0, 2, 0", "0, 1, 0, 1"})
-  void reportsTheDryRunOnlyForARepeatedImportWithTheSameRefusals(
-      int firstStatus, int refusedCount, int expectedChangedCount, int expectedWarningCount)
-      throws IOException {
-    var isFirst = new AtomicBoolean(true);
+  @CsvSource({"200, 1, 0", "0, 2, 1"})
+  void sendsAMarketFileAtOnceAndWarnsOfARepetition(
+      int firstStatus, int expectedRequestCount, int expectedWarningCount) throws IOException {
+    var requestCount = new AtomicInteger();
     handleRequests("/v1/regions", _ -> createResponse(200, ""));
     handleRequests(
         MARKET_PATH,
-        query ->
-            query.equals("dry_run=true")
-                ? createResponse(200, "{\"index\": 0, \"changed_count\": 2, \"refused_count\": 0}")
-                : createResponse(
-                    isFirst.getAndSet(false) ? firstStatus : 200,
-                    "{\"index\": 9, \"changed_count\": 0, \"refused_count\": "
-                        + refusedCount
-                        + "}"));
+        _ -> createResponse(requestCount.getAndIncrement() == 0 ? firstStatus : 200, "{}"));
 
     JsonNode result = client.importFile(MARKET_PATH, new byte[1]);
 
-    assertEquals(9, result.path("index").asInt());
-    assertEquals(expectedChangedCount, result.path("changed_count").asInt());
+    assertEquals(expectedRequestCount, requestCount.get());
     assertEquals(expectedWarningCount, result.path("warnings").size());
   }
 

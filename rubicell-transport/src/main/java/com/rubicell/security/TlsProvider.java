@@ -113,7 +113,7 @@ public final class TlsProvider {
 
   private static Contexts loadContexts(Path directory) throws IOException {
     Credentials credentials = Credentials.load(directory);
-    checkKeyMatchesCertificate(credentials, directory);
+    checkKeyMatchesCertificate(credentials, CertificateAuthority.SIGNATURE_ALGORITHM, directory);
     List<X509Certificate> deviceAuthorities = listDeviceAuthorities(credentials, directory);
     SslContext ecdsa = credentials.createServerBuilder().trustManager(deviceAuthorities).build();
     Path rsaDirectory = directory.resolve(CertificateAuthority.RSA_DIRECTORY);
@@ -121,6 +121,7 @@ public final class TlsProvider {
     Instant expiry = credentials.certificate().getNotAfter().toInstant();
     if (Files.exists(rsaDirectory.resolve(Credentials.CERTIFICATE_FILE))) {
       Credentials rsaCredentials = Credentials.load(rsaDirectory);
+      checkKeyMatchesCertificate(rsaCredentials, "SHA256withRSA", rsaDirectory);
       rsa = rsaCredentials.createServerBuilder().trustManager(deviceAuthorities).build();
       expiry =
           Collections.min(List.of(expiry, rsaCredentials.certificate().getNotAfter().toInstant()));
@@ -143,10 +144,10 @@ public final class TlsProvider {
         : List.of(credentials.authorityCertificate());
   }
 
-  private static void checkKeyMatchesCertificate(Credentials credentials, Path directory)
-      throws IOException {
+  private static void checkKeyMatchesCertificate(
+      Credentials credentials, String algorithm, Path directory) throws IOException {
     try {
-      var signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
+      var signature = Signature.getInstance(algorithm);
       signature.initSign(credentials.privateKey());
       byte[] proof = signature.sign();
       signature.initVerify(credentials.certificate().getPublicKey());
@@ -160,7 +161,7 @@ public final class TlsProvider {
       }
     } catch (GeneralSecurityException e) {
       throw new IOException(
-          "the credentials in " + directory + " must use an elliptic-curve key", e);
+          "the credentials in " + directory + " must use a key for " + algorithm, e);
     }
   }
 

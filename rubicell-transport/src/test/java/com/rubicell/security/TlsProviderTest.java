@@ -1,8 +1,12 @@
 package com.rubicell.security;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
+import static org.junit.jupiter.api.Assertions.assertSame;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
@@ -12,6 +16,32 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsProviderTest {
+  @Test
+  void keepsItsRsaCredentialsUntilTheNewKeyArrives(@TempDir Path directory) throws IOException {
+    var authority = CertificateAuthority.create(directory, "test");
+    var identity = new Identity(AccessRole.NODE, "gateway-0");
+    List<String> hosts = List.of("localhost");
+    Path nodeDirectory = directory.resolve("node");
+    Path issued = directory.resolve("issued");
+    authority.issueCredentials(identity, hosts).save(nodeDirectory);
+    authority.writeRsaCredentials(identity, hosts, nodeDirectory);
+    authority.writeRsaCredentials(identity, hosts, issued);
+    var provider = new TlsProvider(nodeDirectory);
+    DeviceContexts original = provider.getDeviceContexts();
+
+    Files.copy(
+        issued.resolve("rsa/certificate.pem"),
+        nodeDirectory.resolve("rsa/certificate.pem"),
+        REPLACE_EXISTING);
+    provider.reloadIfModified();
+    assertSame(original, provider.getDeviceContexts());
+
+    Files.copy(
+        issued.resolve("rsa/key.pem"), nodeDirectory.resolve("rsa/key.pem"), REPLACE_EXISTING);
+    provider.reloadIfModified();
+    assertNotSame(original, provider.getDeviceContexts());
+  }
+
   @Test
   void expiresWithTheEarlierOfAGatewaysCertificates(@TempDir Path directory) throws IOException {
     var authority = CertificateAuthority.create(directory, "test");

@@ -7,7 +7,6 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 
 /** One import of a fleet or market file, which is repeated if its api node fails. */
@@ -30,9 +29,7 @@ final class FileImport {
   /** The dispatch journal keeps the counts of an import under its id. */
   private JsonNode importFleetFile() throws IOException {
     ApiResponse response = sendFile(appendParameter("import_id=" + UUID.randomUUID()));
-    return refusesImportId(response)
-        ? importWithoutId()
-        : parseResult(response);
+    return refusesImportId(response) ? importWithoutId() : parseResult(response);
   }
 
   private JsonNode importWithoutId() throws IOException {

@@ -111,7 +111,8 @@ public final class DispatchStateBenchmark {
     measureOperation(
         name + ": split, parallel",
         runCount,
-        () -> new Splitter(state, PARALLEL, _ -> List.of()).splitInstruction(regionIndexes, profile));
+        () ->
+            new Splitter(state, PARALLEL, _ -> List.of()).splitInstruction(regionIndexes, profile));
     List<byte[]> columns =
         result.regions().stream().flatMap(split -> split.columns().stream()).toList();
     long setpointCount =
@@ -162,7 +163,9 @@ public final class DispatchStateBenchmark {
           0,
           new ArrayList<>());
     }
-    var planner = new BookingPlanner(state, schedule, new PlannedTransfers(state), _ -> ChargeOverrun.ZERO, 0);
+    var planner =
+        new BookingPlanner(
+            state, schedule, new PlannedTransfers(state), _ -> ChargeOverrun.ZERO, 0);
     Profile urgent = Profile.createConstant(0, 1_800_000, 15 * regionWatts);
     measureOperation(
         "bookings at risk, all regions",

@@ -52,7 +52,8 @@ final class InMemoryGateway implements BatterySink {
     this.roundTripMillis = roundTripMillis;
     chargeWattHours = new int[batteries.size()];
     delivery =
-        new GatewayDelivery(environment, settings, new LeaderTracker(environment, settings), this, List::of);
+        new GatewayDelivery(
+            environment, settings, new LeaderTracker(environment, settings), this, List::of);
     for (FleetRow battery : batteries) {
       delivery.lookUpBattery(
           battery.batteryId(),

@@ -171,8 +171,7 @@ public final class Splitter {
                 ? Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4)
                 : 0;
       }
-      // Present setpoints already fit the energy, but new ones must not empty a few batteries
-      // first.
+      // Present setpoints already fit the energy. New ones must not empty a few batteries first.
       if (cause == Cause.NEW_LEVEL) {
         capacity = capacity.reduceTowards(sureCapacity, Math.abs(peakWatts));
       }

@@ -2,8 +2,7 @@ package com.rubicell.dispatch.delivery.gateway;
 
 /**
  * Finds the power at which one battery's output in one direction stays below its setpoints. Unlike
- * a loss, this needs no settled setpoint. See
- * journal/bug-frequent-levels-exceed-inverter-limits.md.
+ * a loss, this needs no settled setpoint.
  */
 final class SaturationDetector {
   /** The saturated readings that give a limit. Nearly all batteries respond in fewer seconds. */

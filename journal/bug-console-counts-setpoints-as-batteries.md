@@ -17,5 +17,5 @@ entry counts that offset as an undelivered setpoint. So every later cease of tha
 
 The counts cannot decide it: 4 stopped of 7 can also hide a battery that no split reached. Leases can, because a superseded setpoint lasts at most `hold_timeout_s`. The dialog now also turns green
 once it has seen a quorum and no level for that time plus 2 s, if a setpoint was confirmed and no battery is offline. Such a cease is amber for 17 s. Leaving vacated offsets out of the counts
-was rejected: a battery that has just left may still run, and the replicated state does not record when it left.
+was rejected: a battery that has just left may still run, and the replicated state does not record when it left. [A later fix](bug-vacated-offset-counts-as-undelivered.md) leaves them out, at that cost.
 Test: `ConsoleLabelsTest.turnsGreenOnceAResplitHasStoppedEveryBattery`.

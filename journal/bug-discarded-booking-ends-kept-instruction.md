@@ -35,7 +35,8 @@ If the span overlaps a period of `gb-balancing`, the replacement is now a cease 
 
 That cease also ended the kept bookings after the original's end, because the released algorithm makes its cut infinite. Two more replacements are unpaid: no
 entry, and a span in which no second starts. Where a cease would cut more than the original did, the restore now takes the first of those that makes exactly its cuts
-(`keepsALaterBookingUnderGbBalancing`, `endsARunningInstructionAndKeepsALaterBookingUnderGbBalancing`).
+(`keepsALaterBookingUnderGbBalancing`, `endsARunningInstructionAndKeepsALaterBookingUnderGbBalancing`). Both were first run without the fix in a later review, and failed.
+The next test fails if a span of 1 ms may start on a whole second.
 
 Still open: an instruction that delayed or removed a booking, or cut another instruction on a whole second, needs a cut in which a second starts, and every such span is paid.
 It still becomes a cease (`keepsALaterBookingIfTheDiscardedInstructionStartsOnAWholeSecond`, expected to fail). Starting 1 ms early was rejected, because a booking at a period's start

@@ -46,3 +46,6 @@ dispatch journal, which needs a leader. With five settlers, the earlier signers 
 
 `SettlerReadinessTest.doesNotOmitStatementsOnTwoNewHostsWithEmptyArchives`, `SettlerClientTest`, `StatementStoreTest.namesAStatementAsMissingOnceAPeerMayHavePublishedIt`
 and `SignatureExchangeTest.completesOnlyOnceAMajorityHasSeenTheQuorum`.
+
+A later review first ran the new cases of `StatementStoreTest` without their fixes. The one above failed, and its last assertion, after the peer's restart, is expected to fail.
+`doesNotNameAStatementWhoseCheckpointHasNoQuorum` failed with the first version.

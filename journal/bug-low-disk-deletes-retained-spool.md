@@ -17,3 +17,5 @@ on every attempt. Waiting for all journals before any replay would let one shard
 
 **Test.** `RestoreSpoolTest.keepsTheSpooledEntriesOnALowDiskWhileAReplicaLags`, `deletesOnlyTheEarlierCopyForWhichTheDiskHasNoSpace` and
 `replaysOnALowDiskIfTheEarlierCopyHasAnUncertainEnd`. On real processes, a settler with 3 MB free kept its 6 MB beside a lagging replica, and was ready 10 s after the others returned.
+A later review first ran them without the fix. The first two failed, as did `countsTheEarlierCopiesOfAllJournalsAgainstHalfTheFreeSpace`. The third passed, since it guards
+against waiting too long: both its cases fail without the checks of the epoch and the first header. They test the spool alone, not the new subscription in `ReplaySession`.

@@ -16,3 +16,4 @@ tell at adoption. Discarding signed statements automatically once the journal di
 **Cost.** After a restart, a settler's first report waits for one entry from the dispatch journal.
 
 **Test.** `StatementStoreTest.doesNotConfirmTheSealOfAnAbandonedRestore`, whose last assertion is expected to fail, and `confirmsASealOnceTheJournalHasDeliveredItOrALaterOne`.
+Both were first run without the fix in a later review, and failed. The first also fails if only the comparison of the hashes is removed. They test the store alone, not the report in `Settler`.

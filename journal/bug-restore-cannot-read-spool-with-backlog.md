@@ -17,3 +17,5 @@ renames and compaction of a seal without a backlog can still leave that settler'
 
 **Test.** `RestoreSpoolTest.readsTheSpoolOfASettlerWithABacklogOfSeals` and `readsTheSpoolAfterEachSealOfABacklog`. On real processes, with a backlog of over 20 seals,
 the restore kept all 154 instructions and every reading.
+A later review first ran them without the fix. The first failed, with 8 of 17 entries. The second passed, so it does not show the bug. It guards the fix: all its cases fail
+if an emptied file gets no hole.

@@ -6,4 +6,4 @@
 - **Fix.** The metric gives the earlier expiry of the two certificates that the gateway has loaded. `certificate issue` writes the RSA certificate, and the guide names it.
   `certificate list` is unchanged, because it cannot see which files a host has.
 - **Cost.** `certificate issue --request` for a gateway writes one private key, that of the RSA certificate. It has no role.
-- **Tests.** `TlsProviderTest` and `NodeIdentityTest.issuesAGatewaysRsaCertificateToo`. The second was not run without the fix.
+- **Tests.** `TlsProviderTest` and `NodeIdentityTest.issuesAGatewaysRsaCertificateToo`. The second was first run without the fix in a later review, and failed.

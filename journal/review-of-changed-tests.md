@@ -81,6 +81,25 @@ A third such model compared the changes from `c58124f4` to `8b3be9cb`. No Spin m
 
 That model wrote the fix and the new cases in `UsableEnergyTest` itself, which this table does not cover.
 
+## Changes up to format version 5
+
+A fourth such model compared the changes from `af039b7f` to `2e57d983`. No Spin model, checker, golden vector or stored fixture was modified, and no fault test's limits, timing, workload or seed.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `StatementStoreTest` names a statement as missing after a quorum of signatures, not after its own | It follows the changed rule, but what remains of the bug had no expected failure. | It has one, for a restart of the other signer. |
+| `RestoreSpoolTest` no longer expects a low disk to delete a copy at the first entry | Those two tests had required the bug. One no longer checked which copies are kept. | It checks that again. |
+| `ConsoleLabelsTest` expects green once every lease has ended, not at once | Looser in timing: the expected failure was green 17 s sooner, which the counts cannot justify. Five states must not be green. | None |
+| `FleetImportTest` expects the first attempt's counts instead of a warning | Stricter. A market file keeps the warning and the expected failure. | None |
+| `ApiClientTest` answers as an earlier release | The same three cases and assertions, and two for a fleet file | None |
+| The expected failures of `SubmissionOrderTest`, `RestoreGapSpansTest`, `MissedStopTest` and `SpanAuditTest` name narrower cases | The former cases are plain tests, or are still the expected failure. | None |
+| `RestoreGapSpansTest` skips entries without a payload | As strict. A replacement may now be empty, and the kept spans are still compared. | None |
+| `BookingStartTest` sums all regions; `SignatureExchangeTest`, `SplitterTest` and `StoredFormatTest`; expected failures that became plain tests | Stricter | None |
+| The seeded bug `setpoints-before-commit`, fixtures and changed signatures | The same faults and assertions | None |
+
+That model also undid the fixes behind new cases of `StatementStoreTest`, `RestoreSpoolTest`, `RestoreGapSpansTest` and `NodeIdentityTest`, which had never been seen to fail.
+Each bug had a case that failed. `readsTheSpoolAfterEachSealOfABacklog` [passes without its fix](bug-restore-cannot-read-spool-with-backlog.md).
+
 ## Promises that became narrower
 
 - Without Request Problem Information, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.
@@ -110,5 +129,15 @@ That model wrote the fix and the new cases in `UsableEnergyTest` itself, which t
 - Revoking a renewal's serial number also covers its siblings' renewals, from the 17th on.
 - The verifiers do not search snapshot and trash directories, such as `.snapshots` and `lost+found`, for bundles.
 - `net_pence` saturates at 64 bits.
+- A silent hub's readings from after a change of hub are refused after 15 s, not only once 20 PUBACKs are withheld.
+- A resend, or a reading that a gateway has held, is no evidence of an identity conflict.
+- Delivery counts omit a battery that had left its region. So a cease can be complete while a disconnected former battery runs until its lease ends.
+- The cease dialog can turn green with unconfirmed setpoints, once every lease has ended.
+- A resent change of a revoked caller gets 503, not 403.
+- Once a majority has answered, a settler that is still reading counts as down after 5 s for a listing, and after 45 s otherwise.
+- A replica on an empty disk does not tell machines of an earlier epoch about a restore.
+- The old machines can take over from an abandoned restore only if no battery has connected to it.
+- `certificate issue --request` for a gateway writes a private key, that of the RSA certificate.
+- A setpoint of 0 W may have `instruction_index` 0, and a gateway may send a PINGRESP that no PINGREQ has asked for.
 - Three contradictions were settled for the narrower statement: a final refusal binds the content rather than the id, an acceptance
   stops only what it displaced, and a reading may be journaled twice after every replica has lost an interval file.

@@ -121,6 +121,13 @@ class StatementStoreTest {
         List.of(new StatementDigest(5, 0, 1, Digest.ZERO)), store.listMissingStatements(5, 5));
     assertEquals(List.of(), store.listMissingStatements(0, 4));
     assertThrows(IOException.class, () -> store.findBundle(5, 0, false));
+
+    StatementStore restartedStore = createEmptyStore(store.getDirectory());
+    restartedStore.setCommitIndexAtStart(0);
+    List<StatementDigest> missingStatements = restartedStore.listMissingStatements(5, 5);
+    KnownIssue.expectFailure(
+        "a listing omits an unjournaled statement if its publisher fails and the other signer restarts",
+        () -> assertEquals(1, missingStatements.size()));
   }
 
   @Test

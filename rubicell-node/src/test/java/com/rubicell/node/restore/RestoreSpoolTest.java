@@ -169,6 +169,7 @@ class RestoreSpoolTest extends RestoreFixture {
 
     assertEquals(2, spool.getNextIndex(JournalIds.DISPATCH));
     assertEquals(1, spool.getNextIndex(SHARD));
+    assertEquals(List.of("retained.0.headers", "retained.1.headers"), listRetainedHeaders());
   }
 
   @Test

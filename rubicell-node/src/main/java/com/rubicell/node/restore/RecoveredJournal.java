@@ -284,18 +284,23 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
     return gap == null ? getLastIndex() : gap.getValue().firstIndex() - 1;
   }
 
-  /** Returns whether the replicas of {@code epoch} include a member of every majority. */
+  /**
+   * Returns whether the replicas of {@code epoch} include a member of every majority. If none of
+   * them has the signed end, they are old copies.
+   */
   boolean intersectsEveryMajority(int replicaCount, int epoch) {
-    return replicas.stream()
-                .filter(
-                    replica ->
-                        replica.epoch() == epoch
-                            && replica.hasRun()
-                            && !replica.log().getMetadata().voterState().blank())
-                .map(SurvivingReplica::node)
-                .distinct()
-                .count()
+    List<SurvivingReplica> voters =
+        replicas.stream()
+            .filter(
+                replica ->
+                    replica.epoch() == epoch
+                        && replica.hasRun()
+                        && !replica.log().getMetadata().voterState().blank())
+            .toList();
+    return voters.stream().map(SurvivingReplica::node).distinct().count()
             >= replicaCount - replicaCount / 2
+        && voters.stream()
+            .anyMatch(replica -> replica.log().getLastBoundary().index() >= signedEnd.index())
         && gapByLastIndex.higherEntry(getLastIndex()) == null;
   }
 

@@ -86,6 +86,24 @@ class ClusterRestorerTest extends RestoreFixture {
     assertLogStartsWith(shardLog, "metering-0-2");
   }
 
+  /** Every majority has a member with the signed entries, unless the disks are old copies. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void isCompleteOnlyIfASurvivingLogReachesTheLastSeal(boolean hasCurrentLog) throws IOException {
+    var oldLog = new ArrayList<>(dispatchLog);
+    appendEntry(dispatchLog, 1, new BatteryExclusion("a", false, new int[] {0}));
+    appendReadings(0);
+    appendSeal(1);
+    publishSeals(directory.resolve("archive"));
+    for (int i = 0; i < 3; i++) {
+      writeReplica("dispatch-" + i, i == 0 && hasCurrentLog ? dispatchLog : oldLog, 2);
+    }
+
+    RestoreReport report = openRestorer().restoreCluster();
+
+    assertEquals(hasCurrentLog, report.journals().getFirst().complete());
+  }
+
   @Test
   void endsTheFeedPositionsIfTheDirectoryMissedARestore() throws IOException {
     settings =

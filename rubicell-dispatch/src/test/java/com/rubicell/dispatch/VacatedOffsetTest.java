@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,93 @@ class VacatedOffsetTest {
     assertEquals(new DeliveryCounts(7, 0, 1, 0, 0, 0, 0), fetchCounts("open"));
     fixture.runUntil(3 * PERIOD_SECONDS + 5);
     assertEquals(new DeliveryCounts(7, 0, 1, 0, 0, 0, 0), fetchCounts("open"));
+  }
+
+  @Test
+  void gatewayFailureAfterALeaderChangeAddsNoSetpointForAFormerBattery() {
+    fixture.dispatchNow("later", 20, 0, "north");
+    cluster.runForMillis(3_000);
+    assertEquals(new DeliveryCounts(8, 0, 0, 0, 0, 0, 0), fetchCounts("later"));
+
+    restartLeaderAndGateway();
+
+    DeliveryCounts counts = fetchFinalCounts("later");
+    assertEquals(8, counts.applied());
+    KnownIssue.expectFailure(
+        "a vacated offset counts as unconfirmed if a gateway fails after a change of leader",
+        () -> assertEquals(0, counts.unconfirmed()));
+  }
+
+  /** The battery counts as reachable for 6 s after its gateway has failed. */
+  @Test
+  void countsTheSetpointOfABatteryThatLeavesBeforeItIsOffline() {
+    retireBattery("north-2");
+    fixture.runUntil(2 * PERIOD_SECONDS - 5);
+    cluster.restartGateway();
+    cluster.runForMillis(1_200);
+    for (int offset = 3; offset < 10; offset++) {
+      cluster.connectBattery("north-" + offset, 8_000);
+    }
+    fixture.runUntil(2 * PERIOD_SECONDS - 3);
+    fixture.dispatchNow("open", 10, 0, "north");
+    fixture.runUntil(2 * PERIOD_SECONDS - 1);
+    assertEquals(new DeliveryCounts(7, 0, 0, 0, 1, 0, 0), fetchCounts("open"));
+
+    DeliveryCounts counts = fetchFinalCounts("open");
+    assertEquals(7, counts.applied());
+    KnownIssue.expectFailure(
+        "the counts omit the setpoint of a disconnected battery that leaves before it is offline",
+        () -> assertEquals(1, counts.undelivered()));
+  }
+
+  /** The battery confirms, disconnects and leaves before the provisional record. */
+  @Test
+  void countsAnAppliedSetpointOnceIfItsBatteryLeavesWhileOffline() {
+    retireBattery("north-2");
+    fixture.runUntil(2 * PERIOD_SECONDS - 1);
+    cluster.runForMillis(400);
+    fixture.dispatchNow("open", 10, 0, "north");
+    cluster.runForMillis(50);
+    cluster.disconnectBattery("north-2");
+
+    DeliveryCounts counts = fetchFinalCounts("open");
+    assertEquals(8, counts.applied());
+    KnownIssue.expectFailure(
+        "an applied setpoint also counts as undelivered if its battery leaves while offline",
+        () -> assertEquals(0, counts.undelivered()));
+  }
+
+  /** The south region has no offset that was vacated before the instruction. */
+  @Test
+  void countsAnUnconfirmedSetpointOnceIfItsBatteryLeavesWhileOffline() {
+    cluster.disconnectBattery("south-2");
+    retireBattery("south-2");
+    fixture.runUntil(2 * PERIOD_SECONDS - 10);
+    fixture.dispatchNow("open", 15, 44_000, "south");
+    fixture.runUntil(2 * PERIOD_SECONDS + 2);
+
+    restartLeaderAndGateway();
+
+    // The battery north-0 has moved to this region, and has not reconnected.
+    DeliveryCounts counts = fetchFinalCounts("open");
+    assertEquals(9, counts.applied());
+    KnownIssue.expectFailure(
+        "an unconfirmed setpoint also counts as undelivered if its battery leaves while offline",
+        () -> assertEquals(2, counts.undelivered() + counts.unconfirmed()));
+  }
+
+  private void restartLeaderAndGateway() {
+    cluster.restartReplica(cluster.awaitLeader());
+    cluster.awaitLeader();
+    cluster.runForMillis(1_000);
+    cluster.restartGateway();
+  }
+
+  private DeliveryCounts fetchFinalCounts(String instructionId) {
+    fixture.runUntil(4 * PERIOD_SECONDS);
+    DeliveryCounts counts = fetchCounts(instructionId);
+    assertEquals(0, counts.pending());
+    return counts;
   }
 
   private DeliveryCounts fetchCounts(String instructionId) {

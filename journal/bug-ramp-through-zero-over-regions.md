@@ -9,5 +9,5 @@
 - **Regression, never released.** The check first read each region's level at the profile's peak. Rounding can give a region 1 W more at a lower point, which then exceeded its capacity and stopped the leader.
   A second tester found that. The check now uses each level's own peak (`SplitterTest.splitsRampThroughZeroAtTheLimitOfItsRegions`).
 - **Cost.** Such a profile computes capacities up to three times. Its `available_w` is the better of the two divisions, and a third might allow more.
-- **Remains.** Regions with unequal shares still move power against each other near the crossing. An entry has only the operator's points.
-- **Test.** `EnergyProjectionTest.rampThroughZeroFitsTheEnergyOfEachRegion`.
+- **Remains.** Regions with unequal shares still move power against each other near the crossing. An entry has only the operator's points (`EnergyProjectionTest.rampThroughZeroMovesNoPowerBetweenRegions`, expected to fail).
+- **Test.** `EnergyProjectionTest.rampThroughZeroFitsTheEnergyOfEachRegion`. `RandomAcceptanceTest` submits random profiles to random fleets; 300 seeds found nothing further.

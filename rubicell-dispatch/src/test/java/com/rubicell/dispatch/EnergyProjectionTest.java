@@ -10,9 +10,11 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.split.Direction;
 import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -79,6 +81,80 @@ class EnergyProjectionTest {
         importedWattHours * 0.9, (double) fetchNorthCapacity(2 * HOUR).exportCapacityWatts(), 10.0);
   }
 
+  /**
+   * Three empty batteries remain, and import 12 kWh. Each of four others has 0 or 1 kWh free, and
+   * 14 or 12 kWh stored.
+   */
+  @ParameterizedTest
+  @CsvSource({"15500, 66800", "13500, 62400"})
+  void countsNoImportPowerOfBatteriesThatLackFreeCapacity(
+      int chargeWattHours, int expectedWattHours) {
+    connectBatteries("north", 0, 6, 1_000);
+    connectBatteries("north", 6, 10, chargeWattHours);
+    fixture.bookNorth("import", HOUR, 2 * HOUR, -24_000);
+    IntStream.range(0, 3).forEach(i -> cluster.disconnectBattery("north-" + i));
+    cluster.runForMillis(20_000);
+    assertEquals(expectedWattHours, (double) fetchExportWattHours(2 * HOUR), 200.0);
+  }
+
+  @Test
+  void countsImportPowerOfFullBatteriesAfterABookedExport() {
+    connectBatteries("north", 0, 10, 15_000);
+    fixture.bookNorth("export", HOUR, 4 * HOUR, 40_000);
+    fixture.bookNorth("import", 4 * HOUR, 5 * HOUR, -40_000);
+    assertEquals(20_000 + 36_000, (double) fetchExportWattHours(5 * HOUR), 200.0);
+  }
+
+  @Test
+  void smallBatteriesAtTheSameChargeLevelHideNoMissingPower() {
+    cluster.importRegion("north", 4, new BatteryRating(4_000, 5_000, 1_600, ""));
+    connectBatteries("north", 0, 4, 100);
+    connectBatteries("north", 4, 10, 1_000);
+    fixture.bookNorth("import", HOUR, 2 * HOUR, -24_000);
+    IntStream.range(4, 7).forEach(i -> cluster.disconnectBattery("north-" + i));
+    cluster.runForMillis(20_000);
+    long wattHours = fetchExportWattHours(2 * HOUR);
+    KnownIssue.expectFailure(
+        "small batteries hide missing power from the projection of their charge level",
+        () -> assertTrue(wattHours <= 0.9 * (12_000 + 4 * 1_300), "wattHours=" + wattHours));
+  }
+
+  /** The battery north-0 lacks 30 kWh of its reserve, and can import 1 kWh of the 20 kWh. */
+  @ParameterizedTest
+  @CsvSource({"true, 18000", "false, 17000"})
+  void reserveTakesNoMoreThanItsBatteryCanImport(boolean isExcluded, int expectedWattHours) {
+    bookImportBesideMissingReserve(isExcluded, 1_000);
+    assertEquals(expectedWattHours, (double) fetchExportWattHours(2 * HOUR), 200.0);
+  }
+
+  /** The lowest charge level takes 1 kWh of each of the nine other batteries. */
+  @Test
+  void excludedReserveTakesNoImportFromBatteriesAtTheLowestLevel() {
+    bookImportBesideMissingReserve(/* isExcluded= */ true, 0);
+    long wattHours = fetchExportWattHours(2 * HOUR);
+    KnownIssue.expectFailure(
+        "an excluded battery's missing reserve counts for others at the lowest charge level",
+        () -> assertEquals(9_000, (double) wattHours, 200.0));
+  }
+
+  @Test
+  void rampThroughZeroMovesNoPowerBetweenRegions() {
+    connectBatteries("north", 0, 10, 12_000);
+    connectBatteries("south", 0, 10, 4_000);
+    cluster.requireAccepted(createRamp(10_000, /* isBooking= */ true));
+    Profile north = fetchLastLevel("north");
+    Profile south = fetchLastLevel("south");
+    long crossingMillis = 8_000L * HOUR;
+    KnownIssue.expectFailure(
+        "on a ramp through 0 W over unequally charged regions, some export while others import",
+        () ->
+            assertEquals(
+                0,
+                (double) Math.abs(north.computeWatts(crossingMillis))
+                    + Math.abs(south.computeWatts(crossingMillis)),
+                10.0));
+  }
+
   @Test
   void declaredLimitReleasesNoBookedEnergy() {
     fixture.bookNorth("reserved", 4 * HOUR, 6 * HOUR, 35_000);
@@ -141,14 +217,37 @@ class EnergyProjectionTest {
         new long[] {watts, -watts});
   }
 
-  private void assertLevelFits(String regionId, int chargeWattHours) {
+  private void bookImportBesideMissingReserve(boolean isExcluded, int chargeWattHours) {
+    var rating = new BatteryRating(1_000, 5_000, 50_000, "");
+    cluster.importRows(
+        List.of(new FleetImportPart.Row("north-0", "north", rating, Optional.of(30_000))), true);
+    connectBatteries("north", 0, 1, 0);
+    connectBatteries("north", 1, 10, chargeWattHours);
+    if (isExcluded) {
+      cluster.runCommand(
+          new DispatchRequest.ChangeBatteries(
+              "administrator:test", DispatchRequest.BatteryAction.EXCLUDE, List.of("north-0")));
+    }
+    fixture.bookNorth("import", HOUR, 2 * HOUR, -20_000);
+  }
+
+  /** Asks for ten hours, so that no power limit applies. */
+  private long fetchExportWattHours(int startSecond) {
+    return 10 * fetchNorthCapacity(startSecond, 10 * HOUR).exportCapacityWatts();
+  }
+
+  private Profile fetchLastLevel(String regionId) {
     ProfilePoints points =
         cluster
             .runQuery(new DispatchRequest.GetSchedule(regionId), DispatchReply.RegionSchedule.class)
             .spans()
             .getLast()
             .level();
-    var level = new Profile(0, points.offsetsMillis(), points.watts());
+    return new Profile(0, points.offsetsMillis(), points.watts());
+  }
+
+  private void assertLevelFits(String regionId, int chargeWattHours) {
+    Profile level = fetchLastLevel(regionId);
     for (Direction direction : Direction.values()) {
       long wattHours =
           level.computePeakWatts(direction)
@@ -170,10 +269,14 @@ class EnergyProjectionTest {
   }
 
   private DispatchReply.RegionStatus fetchNorthCapacity(int startSecond) {
+    return fetchNorthCapacity(startSecond, HOUR);
+  }
+
+  private DispatchReply.RegionStatus fetchNorthCapacity(int startSecond, int durationSeconds) {
     return cluster
         .runQuery(
             new DispatchRequest.GetFleet(
-                HOUR, Optional.of(fixture.originMillis + startSecond * 1000L)),
+                durationSeconds, Optional.of(fixture.originMillis + startSecond * 1000L)),
             DispatchReply.FleetStatus.class)
         .regions()
         .getFirst();

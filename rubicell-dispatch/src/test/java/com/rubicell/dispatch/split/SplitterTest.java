@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.DispatchFixture;
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.PlannedTransfers;
+import com.rubicell.dispatch.schedule.BookingPlanner;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryRating;
@@ -16,6 +19,7 @@ import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.testkit.KnownIssue;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -159,6 +163,62 @@ class SplitterTest {
         }
       }
     }
+  }
+
+  /** Bisects the peak of a random profile, so that the last splits are at the regions' limit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void splitsRandomProfilesAtTheLimitOfTheirRegions(boolean isBooking) {
+    int[] regionIndexes = {0, 1, 2};
+    int feasibleCount = 0;
+    for (int seed = 0; seed < 1_000; seed++) {
+      var random = new SplittableRandom(seed);
+      int maxRating = new int[] {10_000, 10_000, 20, BatteryRating.MAX_VALUE}[seed % 4];
+      DispatchState state = createFleet(random, maxRating);
+      var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of());
+      var planner =
+          new BookingPlanner(
+              state, state.getSchedule(), new PlannedTransfers(state), _ -> ChargeOverrun.ZERO, 0);
+      int[] offsetsMillis = new int[random.nextInt(2, 6)];
+      for (int point = 1; point < offsetsMillis.length; point++) {
+        offsetsMillis[point] =
+            offsetsMillis[point - 1]
+                + random.nextInt(1, random.nextBoolean() ? 20_000 : 20_000_000);
+      }
+      // A negative value is a power against the peak, and any other a distance below the peak.
+      long[] shape =
+          random
+              .longs(offsetsMillis.length, -maxRating, 2L * maxRating)
+              .map(value -> value < 0 ? value : value % 3)
+              .toArray();
+      int sign = random.nextBoolean() ? 1 : -1;
+      for (long acceptedWatts = 2, refusedWatts = 100L * maxRating;
+          refusedWatts - acceptedWatts > 1; ) {
+        long peakWatts = (acceptedWatts + refusedWatts) / 2;
+        long[] watts =
+            Arrays.stream(shape)
+                .map(value -> sign * (value < 0 ? value : peakWatts - value))
+                .toArray();
+        var profile = new Profile(60_000, offsetsMillis, watts);
+        Splitter.Result result =
+            isBooking
+                ? planner.splitBooking(regionIndexes, profile, ParallelLoop.SEQUENTIAL)
+                : splitter.splitInstruction(regionIndexes, profile);
+        if (result instanceof Splitter.Feasible(List<RegionSplit> splits)) {
+          long[] totalWatts = new long[watts.length];
+          for (RegionSplit split : splits) {
+            assertArrayEquals(split.levelWatts(), split.sumSetpoints(), "seed " + seed);
+            Arrays.setAll(totalWatts, point -> totalWatts[point] + split.levelWatts()[point]);
+          }
+          assertArrayEquals(watts, totalWatts, "seed " + seed);
+          acceptedWatts = peakWatts;
+          feasibleCount++;
+        } else {
+          refusedWatts = peakWatts;
+        }
+      }
+    }
+    assertTrue(feasibleCount > 5_000, "feasibleCount is " + feasibleCount);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
@@ -121,6 +122,22 @@ class BookedEnergyTest {
     // The booking takes 25 Wh from each battery, and each battery's power is rounded down.
     assertEquals(24_500 - 25, (double) regions.getFirst().exportCapacityWatts(), 14);
     assertEquals(6 * (6_975 / 4), regions.getLast().exportCapacityWatts());
+  }
+
+  /** A limit of 2 kW leaves 9 Wh of the booking for each of the four batteries that move. */
+  @Test
+  void movedBatteriesBringNoImportAboveTheirPowerLimits() {
+    moveSouthBatteriesNorth();
+    cluster.requireAccepted(fixture.createBooking("before", 12, 30, -40_000, "south"));
+    for (int i = 0; i < 10; i++) {
+      var inverter = new TestInverter();
+      inverter.extension = new StatusExtension(2_000, 5_000, 0);
+      cluster.connectInverter("south-" + i, inverter);
+    }
+    cluster.runForMillis(6_000);
+    assertEquals(
+        14 * ((14 * 7_000 + 4 * 9) / 14 / 2),
+        fetchCapacity(HOUR, 2 * HOUR).getFirst().exportCapacityWatts());
   }
 
   @Test

@@ -164,12 +164,24 @@ public final class EnergyProjection {
       presentByLevel = List.of();
     }
 
-    /** Adds batteries that have followed {@code source} until now. */
+    /** Adds batteries, given by their present storage, that follow {@code source} until now. */
     void addArrival(Storage arrival, Balance source) {
-      storage = storage.add(arrival);
+      Storage projected = source.projectPart(arrival, 0);
+      storage = storage.add(projected);
+      excessImportJoules +=
+          projected.storedJoules()
+              - source.projectPart(arrival, -source.excessImportJoules).storedJoules();
+      excessExportJoules +=
+          projected.freeJoules()
+              - source.projectPart(arrival, source.excessExportJoules).freeJoules();
       presentByLevel = List.of();
       importedJoules += Math.min(source.importedJoules, arrival.exportThresholdJoules());
       exportedJoules += Math.min(source.exportedJoules, arrival.importThresholdJoules());
+    }
+
+    /** Projects a part of {@code present}, as if the region had {@code addedJoules} more. */
+    private Storage projectPart(Storage part, long addedJoules) {
+      return present.computeShiftTo(storage.addStored(addedJoules)).applyTo(part);
     }
 
     void deductLosses() {
@@ -276,11 +288,9 @@ public final class EnergyProjection {
               : transferMillis;
       followLevels(balance, levels, transferMillis, arrivalMillis, missingJoules);
       for (PlannedTransfers.Transfer arrival : transfers.listArrivals(regionIndex)) {
-        int sourceIndex = arrival.getSourceIndex();
-        Balance source = projectSchedule(sourceIndex, transferMillis - 1, Direction.EXPORT);
-        Storage.ChargeShift sourceShift =
-            fleet.getRegion(sourceIndex).sumStorage().computeShiftTo(source.storage);
-        balance.addArrival(sourceShift.applyTo(arrival.getStorage()), source);
+        balance.addArrival(
+            arrival.getStorage(),
+            projectSchedule(arrival.getSourceIndex(), transferMillis - 1, Direction.EXPORT));
       }
       followLevels(balance, levels, arrivalMillis, untilMillis, missingJoules);
     }

@@ -10,5 +10,5 @@
   A region now keeps its sums for each charge level, and each level's limits count only as far as its projected energy or room sustains them. That costs up to 16 steps for each projected ramp.
   That tester also read that a battery that moves took the energy above its limits along as usable. `addArrival` now carries its share of the excess (`BookedEnergyTest.movedBatteriesBringNoImportAboveTheirPowerLimits`; shown in simulation only).
 - **Open.** Batteries at one charge level are still summed, so small ones with a high rating can hide missing power (`smallBatteriesAtTheSameChargeLevelHideNoMissingPower`, expected to fail).
-  After a planned move or retirement in a region, only the region's sum is known, as before. An exact sum would visit every class of batteries for each ramp, in each step of a bisection; that was not tried.
+  After a planned move or retirement in a region, only the region's sum is known, as before (`fullBatteriesHideNoMissingPowerAfterAPlannedRetirement`, expected to fail). An exact sum would visit every class of batteries for each ramp, in each step of a bisection; that was not tried.
 - **Test.** `EnergyProjectionTest.countsNoImportBeyondThePowerOfTheRemainingBatteries`, `countsNoImportPowerOfBatteriesThatLackFreeCapacity`, `countsImportPowerOfFullBatteriesAfterABookedExport` and `declaredLimitReleasesNoBookedEnergy`.

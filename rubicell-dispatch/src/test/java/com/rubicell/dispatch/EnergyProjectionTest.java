@@ -156,6 +156,40 @@ class EnergyProjectionTest {
   }
 
   @Test
+  void fullBatteriesHideNoMissingPowerAfterAPlannedRetirement() {
+    connectBatteries("north", 0, 6, 1_000);
+    connectBatteries("north", 6, 10, 15_500);
+    fixture.bookNorth("import", HOUR, 2 * HOUR, -24_000);
+    IntStream.range(0, 3).forEach(i -> cluster.disconnectBattery("north-" + i));
+    cluster.runForMillis(10_000);
+    cluster.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-9")));
+    long wattHours = fetchExportWattHours(2 * HOUR);
+    KnownIssue.expectFailure(
+        "full batteries hide missing power in a region with a planned move or retirement",
+        () -> assertTrue(wattHours <= 3 * 14_000 + 0.9 * 12_000, "wattHours=" + wattHours));
+  }
+
+  @Test
+  void refusalOfRampThroughZeroNamesTheGreatestAcceptedPower() {
+    connectBatteries("north", 0, 10, 8_000);
+    connectBatteries("south", 0, 10, 7_000);
+    long watts = 1_000_000;
+    for (int attempt = 0; attempt < 2; attempt++) {
+      if (cluster.submitRequest(createRamp(watts, /* isBooking= */ true))
+          instanceof DispatchReply.Refused refused) {
+        watts = Math.abs(refused.availableWatts());
+      }
+    }
+    DispatchReply.Outcome outcome =
+        cluster.submitRequest(createRamp(watts + 20, /* isBooking= */ true));
+    KnownIssue.expectFailure(
+        "available_w of a ramp through 0 W can be below the most that would be accepted",
+        () -> assertInstanceOf(DispatchReply.Refused.class, outcome));
+  }
+
+  @Test
   void declaredLimitReleasesNoBookedEnergy() {
     fixture.bookNorth("reserved", 4 * HOUR, 6 * HOUR, 35_000);
     for (int i = 0; i < 10; i++) {

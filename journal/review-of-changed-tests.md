@@ -83,7 +83,7 @@ That model wrote the fix and the new cases in `UsableEnergyTest` itself, which t
 
 ## Changes up to format version 5
 
-A fourth such model compared the changes from `af039b7f` to `2e57d983`. No Spin model, checker, golden vector or stored fixture was modified, and no fault test's limits, timing, workload or seed.
+A fourth such model compared the changes from `af039b7f` to `aafe9706`. No Spin model, checker, golden vector or stored fixture was modified, and no fault test's limits, timing, workload or seed.
 
 | Change | Verdict | Action |
 |---|---|---|
@@ -137,6 +137,7 @@ Each bug had a case that failed. `readsTheSpoolAfterEachSealOfABacklog` [passes 
 - Once a majority has answered, a settler that is still reading counts as down after 5 s for a listing, and after 45 s otherwise.
 - A replica on an empty disk does not tell machines of an earlier epoch about a restore.
 - The old machines can take over from an abandoned restore only if no battery has connected to it.
+- A restore reports a journal as complete only if a surviving log reaches the last signed seal.
 - `certificate issue --request` for a gateway writes a private key, that of the RSA certificate.
 - A setpoint of 0 W may have `instruction_index` 0, and a gateway may send a PINGRESP that no PINGREQ has asked for.
 - Three contradictions were settled for the narrower statement: a final refusal binds the content rather than the id, an acceptance

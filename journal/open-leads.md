@@ -4,31 +4,43 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Dispatch and delivery
 
-- After a failover, the trim is inferred from magnitudes, which may be wrong for 2 s on a limited ramp with losses (`TrimController`).
-- A gateway that is paused through a whole instruction may still report a half-open session's battery as idle.
-- A change of hub sends no revocation to a battery that is disconnected, or among over 50,000 changed ones. `GatewayDelivery.detach` forgets the indexes of a
-  battery's earlier ended session.
-- After an outage across a booking's start, regions beyond the first 200,000 batteries, or with a due move, start a tick after the first grant.
-- A batch element that was `overloaded`, and is repeated with a new `issued_at` within 1 s of the stop that passed it, may get a final `out_of_order`.
-- With one of three dispatch replicas down, a cut between a settler and the leader causes no handover.
-- In one run under faults, an instruction reached no battery and had no `unsent` event. It was not traced.
+- In one run under faults, an instruction reached no battery and had no `unsent` event. A later run showed a likely cause: the event comes only when all spans have ended.
+- A leader that keeps its term through a pause of all replicas, or has under 256 MiB free, may not report a late start. Six such pauses each changed the term.
+- An instruction of 2 s for 2 batteries once had 20 setpoints in its `delivery`, probably the stops of batteries that moved in later.
+- When a site's partition heals, a settler that reconnects after its local replica may cause one needless handover.
+- A battery whose only setpoint is at a later point of a profile, and that goes offline, may cause no re-split until the next rotation.
+
+## Power and energy
+
+- Inverters that lose 7% only in export delivered about 97% under reversing instructions 1.2 s apart.
+- Two fleets of imperfect inverters lacked 3.8% and 7.2% of their energy with learned limits, against 2.0% and 3.7% without, in one run each. A learned limit may fall step by step.
+- The projection counts an import for batteries whose export limit is 0, frees 10% of an import as capacity after any export, and does not carry a moved battery's excess.
+- For a profile in both directions, a refusal's `available_w` is the export's even if the import is stricter.
+- A booking that needs all energy has no spare capacity for batteries whose gateway cannot send.
 
 ## Readings
 
 - libmosquitto's `mosquitto_loop_forever` returned when a DISCONNECT for withheld messages was due, and the hub did not reconnect. Seen once.
+- A libmosquitto hub without Request Problem Information whose window is full of invalid messages may get no later one through.
 - The slot file's packet ids are up to 60 s old, so a gateway that restarts together with a hub may miss the hub's restart.
 - A Paho hub that keeps withheld messages until its packet ids wrap gets `MQTT_ERR_QUEUE_SIZE` for those ids.
-- A hub with a withheld PUBACK gets one QoS 2 probe, although it was granted QoS 0 (MQTT-3.8.4-8).
+- A client with a withheld PUBACK gets one QoS 2 probe, although it was granted QoS 0 (MQTT-3.8.4-8).
 - After a standby replaces a stalled session, a late attachment of the stalled one may make `BatteryClient` return to it.
+- A gateway whose directory is read-only does not start.
 
 ## Settlement and restore
 
 - A payload file above 2 GiB has not been through a cluster's export or archive.
-- A restore trusts a settler's spool whatever its epoch. A second one before the next signed seal may take an old machine's entries.
-- After one failed replay, a settler stayed not ready although it had its spool again. Seen twice; by the code it lasts a minute.
-- The automatic `pay-as-instructed/3` keeps its period when the booking that postponed it is cancelled.
+- A spool that format version 4 wrote has no epoch, and ranks last. A second restore could then prefer an old machine's settler that was already upgraded.
+- A settler that crashes between moving a seal's payloads and writing its seal file leaves them where a restore does not look.
+- `restore` and `journal history` have no timeout for a hung directory mount.
+- No test covers the calls of `confirmSeal` in `Settler` or the resubscription in `ReplaySession`; their parts have tests.
 
 ## Clients and certificates
 
-- A market import takes 10 ms a period when idle and 90 ms on a busy machine, so a year of half hours can exceed the command's 5 minutes.
-- A renewal always lasts 397 days. No command rotates a receipt key or the renewal authority.
+- A market import takes two heartbeats a period, so 200,000 periods could take 5 of the command's 6 hours. Over HTTP/1.1, a silently dropped import is awaited that long.
+- `OperatorClient.fetchStatus` waits 60 s for a paused api node before it asks the other.
+- A revoked caller's resent change gets 503 with the reason `overloaded`, which is not its cause.
+- `ruleset withdraw` suggests withdrawing the automatic `pay-as-instructed/3`, which is refused.
+- A renewal, and a gateway's RSA certificate, always last 397 days. No command rotates a receipt key or the renewal authority.
+- EST answers 500 on an api node with a full disk.

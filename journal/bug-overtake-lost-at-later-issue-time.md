@@ -15,6 +15,8 @@
 - **Rejected without trying.** Inheriting at every issue time would also cover what remains. To be complete it needs overtakes for 11 s instead of 5 s, and one more entry for
   every instruction of a pipeline in the 6 s after each timeout. Each decision of an equal issue time reads that whole chain, which is what
   [stalled ceases](bug-stale-overtakes-stall-ceases.md) before. Refusing A wherever its issue time was accepted needs no history, but refuses an overloaded batch that is sent again with a new issue time.
+- **Cost.** A model that tested this fix found that a corrected retry of A is refused too, if its new issue time equals that of C. The leader sees the same requests in both cases,
+  and an explicit refusal is safer than a wrong order, so the fix stays.
 - **Remains.** The leader has no such history after a change of leader. And if a further request between A and B is missing too, nothing that has arrived names A.
 - **Tests.** `keepsAChainInOrderAcrossARequestThatWasIssuedEarlier` and `acceptsAnOvertakenRequestWhoseSuccessorsWereIssuedEarlierOrForOtherRegions`.
   `keepsAChainInOrderWhoseFirstTwoRequestsAreMissingBeforeOneThatWasIssuedEarlier` is expected to fail.

@@ -10,6 +10,6 @@
   gives negative counts if a record later has one as `unconfirmed` or `superseded`. Journaling them as `idle` keeps the wrong total.
 - **Remains**, from reading the code. A gateway that fails after a change of leader makes every offset `unconfirmed`, vacated ones too. A setpoint from about the last second before a departure
   can be omitted, if it never started, or counted twice, if its battery went offline before its outcome was journaled. Counts that closed before the upgrade stay as they were.
-- **Cost.** A cease no longer waits for a battery that left before it, although a disconnected one may run until its lease ends (`bug-departed-battery-runs-on.md`).
+- **Cost.** A cease's counts omit a battery that left before it, so [the console waits for its lease](bug-cease-green-while-departed-battery-runs.md).
   During a rolling upgrade, old and new replicas give different counts.
 - **Test.** `VacatedOffsetTest`.

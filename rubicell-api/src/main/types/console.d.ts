@@ -9,6 +9,7 @@ interface View {
 interface Overview {
   now_ms: number;
   journal_time_ms: number;
+  period_s: number;
   hold_timeout_s: number;
   /** Absent until the first sample. */
   status?: ClusterStatus;

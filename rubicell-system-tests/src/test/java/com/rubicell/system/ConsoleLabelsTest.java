@@ -93,6 +93,34 @@ final class ConsoleLabelsTest {
     browser.waitForText("dialog .success", "2 of 4 setpoints.*all batteries have stopped");
   }
 
+  @Test
+  void waitsForTheLeaseOfABatteryThatMayHaveLeftAtThePeriodsStart() throws Exception {
+    editAnswers(
+        "if (body.delivery) body.delivery = {applied: 2, superseded: 0, undelivered: 0, unconfirmed: 0, idle: 0, continued: 0, pending: 0}");
+    browser.driver.executeScript(
+        """
+        window.periodMillis = 1000;
+        window.pollCount = 0;
+        const periodStartMillis = Math.floor(Date.now() / 1_800_000) * 1_800_000;
+        const originalFetch = fetch;
+        window.fetch = async (path, options) => {
+          const response = await originalFetch(path, options);
+          if (path !== '/overview' || !response.ok) return response;
+          const body = await response.json();
+          pollCount++;
+          return Response.json({...body, period_s: 1800, journal_time_ms: periodStartMillis + periodMillis});
+        };
+        """);
+    browser.clickText("control-room", "Cease north");
+    browser.submitCease();
+    browser.waitForText("dialog .warning", "2 of 2 batteries.*left at the start of this period");
+
+    assertCeaseIsNotGreenAfter("periodMillis = 16_000");
+
+    browser.driver.executeScript("periodMillis = 18_000");
+    browser.waitForText("dialog .success", "2 of 2 batteries");
+  }
+
   /** Waits for three answers, because the first may have been read before {@code script} ran. */
   private static void assertCeaseIsNotGreenAfter(String script) throws Exception {
     browser.driver.executeScript(script + "; pollCount = 0");

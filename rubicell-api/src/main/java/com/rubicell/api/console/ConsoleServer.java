@@ -107,6 +107,7 @@ public final class ConsoleServer {
                 ConsoleOverview.formatOverview(
                         monitor.pollSamples(), request.findParameter("region"), getCurrentTime())
                     .put("journal_time_ms", monitor.estimateJournalTimeMillis())
+                    .put("period_s", node.getSettings().periodSeconds())
                     .put("hold_timeout_s", node.getSettings().holdTimeoutSeconds())));
     var access = new DispatchAccess(node.getEnvironment(), client);
     new RulesetRoutes(access, node.getSettings().periodSeconds()).registerListing(router);

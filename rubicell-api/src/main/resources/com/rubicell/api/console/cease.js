@@ -8,6 +8,10 @@ const TIMEOUT_MILLIS = 10_000;
 /** Covers the delivery window, and the age of the api node's sample. */
 const LEASE_MARGIN_MILLIS = 2_000;
 
+/** Moves and retirements take effect at a period's start, and the counts omit those batteries. */
+const DEPARTURE_WARNING =
+  "A battery that left at the start of this period may run until its lease ends.";
+
 const EXPLANATION =
   "The batteries go to 0 W. Every instruction and booking here ends, and none resumes. " +
   "It is journaled with your name. A later instruction dispatches the batteries again.";
@@ -152,19 +156,23 @@ export class CeaseDialog {
         : "");
     this.#showResult("warning", `${prefix} Waiting for the batteries…`);
     let lastLevelMillis = performance.now();
+    /** @type {number | undefined} */
+    let periodStartMillis;
     this.#deliveryPoller = new Poller(
       500,
       async (signal) => {
         /** @type {Required<Outcome>} */
         const { delivery } = await fetchJson(`/v1/instructions/${instructionId}`, signal);
         /** @type {Overview} */
-        const { status, hold_timeout_s: holdTimeoutSeconds } = await fetchJson("/overview", signal);
+        const overview = await fetchJson("/overview", signal);
+        const { status, journal_time_ms: journalMillis } = overview;
+        const leaseMillis = 1000 * overview.hold_timeout_s + LEASE_MARGIN_MILLIS;
+        periodStartMillis ??= journalMillis - (journalMillis % (1000 * overview.period_s));
         const regions = selectRegions(status?.fleet, this.regionId);
         if (!status?.has_quorum || !regions?.every((region) => region.instructed_w === 0)) {
           lastLevelMillis = performance.now();
         }
-        const haveLeasesEnded =
-          performance.now() - lastLevelMillis > 1000 * holdTimeoutSeconds + LEASE_MARGIN_MILLIS;
+        const haveLeasesEnded = performance.now() - lastLevelMillis > leaseMillis;
         const [severity, text] = describePresentState(
           delivery,
           index,
@@ -172,7 +180,13 @@ export class CeaseDialog {
           status?.fleet,
           haveLeasesEnded,
         );
-        this.#showResult(skippedRegions ? "error" : severity, `${prefix} ${text}`);
+        if (skippedRegions) {
+          this.#showResult("error", `${prefix} ${text}`);
+        } else if (severity === "success" && journalMillis < periodStartMillis + leaseMillis) {
+          this.#showResult("warning", `${prefix} ${text} ${DEPARTURE_WARNING}`);
+        } else {
+          this.#showResult(severity, `${prefix} ${text}`);
+        }
       },
       (message) => {
         lastLevelMillis = performance.now();

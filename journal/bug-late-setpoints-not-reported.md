@@ -26,6 +26,20 @@ That re-split would have ended the [wait for returning batteries](bug-gateway-re
 
 **Cost.** If the gateways' results of a timely start are lost too, as when every node fails within a second of it, the instruction is reported as `partly_unsent`.
 
-**Not covered** (read, not run). A leader that keeps its term through a pause of all replicas may grant before its next check, and under 256 MiB free it journals no such re-split.
+**Not covered** (read, not run). Under 256 MiB free, the leader journals no such re-split.
 
 **Tests.** In `UnsentInstructionTest`: `reportsSetpointsThatAnOutageOfTheReplicasDelayed` and `doesNotReportTimelySetpointsWhoseResultsAnOutageOfTheReplicasDelayed`.
+
+## After a pause of all replicas without an election (fixed)
+
+**Found by** reading the fix above, and shown in the simulator. A model that tested the gateways did not reproduce it on real processes: its instruction was uncommitted, so the leader stepped down.
+
+**Symptom.** All replicas paused for 4 s between an instruction's commit and its update to the gateway. It started 4 s late without an event if a disk operation took 10 ms, but not at 2 ms.
+
+**Cause.** The leader kept its term and appended the re-split at once. A grant needs no disk write, so it overtook that commit, and the gateway sent the original entry.
+
+**Fix.** After 1 s between two ticks, the leader waits for due re-splits as a new leader does.
+
+**Cost.** Grants then wait for that commit, for at most 500 ms. Without a due re-split they do not wait. A shorter pause that crosses the 3 s limit can still hide a start that is up to about 1 s beyond it.
+
+**Tests.** In `UnsentInstructionTest`: `reportsSetpointsThatAPauseOfAllReplicasDelayed` and `doesNotReportTimelySetpointsWhoseResultsAPauseOfAllReplicasDelayed`.

@@ -47,6 +47,9 @@ final class DispatchLeader {
   /** A start that cannot be journaled, as on a full disk, must not stop the other regions. */
   private static final long MAX_START_WAIT_NANOS = 500_000_000;
 
+  /** An interval between ticks from which the leader counts as having been paused. */
+  private static final long MIN_PAUSE_NANOS = 1_000_000_000;
+
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final DispatchState state;
@@ -71,6 +74,7 @@ final class DispatchLeader {
   private long setupIndex;
 
   private long lastTickIndex;
+  private long lastTickNanos;
 
   DispatchLeader(
       Environment environment,
@@ -107,6 +111,7 @@ final class DispatchLeader {
         new ResplitPlanner(
             log, state, instructions.getAppendedSchedule(), fleetChanges, splitter, delivery);
     appendSetupEntries(settings, firstAlgorithmVersion);
+    lastTickNanos = environment.getMonotonicNanos();
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
   }
 
@@ -205,13 +210,14 @@ final class DispatchLeader {
   }
 
   /** The starts of a large fleet, or of a region with a due move, take several ticks. */
-  private void resumeFeeds(long electionIndex, long deadlineNanos) {
+  private void resumeFeeds(long suspensionIndex, long deadlineNanos) {
     if (environment.getMonotonicNanos() < deadlineNanos
         && IntStream.range(0, state.getRegionCount())
             .mapToObj(state.getSchedule()::findAssignment)
             .flatMap(Optional::stream)
-            .anyMatch(latest -> latest.setpointIndex() <= electionIndex && needsResplit(latest))) {
-      log.schedule(START_POLL_NANOS, () -> resumeFeeds(electionIndex, deadlineNanos));
+            .anyMatch(
+                latest -> latest.setpointIndex() <= suspensionIndex && needsResplit(latest))) {
+      log.schedule(START_POLL_NANOS, () -> resumeFeeds(suspensionIndex, deadlineNanos));
     } else {
       delivery.setFeedsSuspended(false);
     }
@@ -273,6 +279,13 @@ final class DispatchLeader {
 
   private void handleTick() {
     log.schedule(TICK_INTERVAL_NANOS, this::handleTick);
+    long nowNanos = environment.getMonotonicNanos();
+    if (nowNanos - lastTickNanos >= MIN_PAUSE_NANOS) {
+      // As after an election, the re-splits that fell due must precede the next grant.
+      delivery.setFeedsSuspended(true);
+      resumeFeeds(log.getAppliedIndex(), nowNanos + MAX_START_WAIT_NANOS);
+    }
+    lastTickNanos = nowNanos;
     resplits.planResplits();
     commands.processQueue();
     if (log.isOpen()) {

@@ -281,6 +281,32 @@ class UnsentInstructionTest {
   }
 
   @Test
+  void reportsSetpointsThatAPauseOfAllReplicasDelayed() {
+    long commitIndex = leader.journal().getStatus().commitIndex();
+    var _ = fixture.startSubmission(request, Optional.empty());
+    fixture.simulation.runUntil(
+        () -> leader.journal().getStatus().commitIndex() > commitIndex, Duration.ofSeconds(1));
+    long term = leader.journal().getStatus().term();
+    pauseAllReplicasWithSlowDisks();
+    assertEquals(0, fixture.sumPowerWatts(""));
+    fixture.runForMillis(200);
+    assertEquals(20_000, fixture.sumPowerWatts(""));
+    fixture.runForMillis(23_000);
+    assertEquals(term, leader.journal().getStatus().term());
+    assertInstanceOf(
+        DispatchEvent.InstructionsPartlyUnsent.class, fixture.listEvents().getLast().event());
+  }
+
+  @Test
+  void doesNotReportTimelySetpointsWhoseResultsAPauseOfAllReplicasDelayed() {
+    fixture.requireAccepted(request);
+    fixture.simulation.runUntil(() -> fixture.sumPowerWatts("") == 20_000, Duration.ofSeconds(1));
+    pauseAllReplicasWithSlowDisks();
+    fixture.runForMillis(23_000);
+    assertFalse(hasDeliveryFailureEvent());
+  }
+
+  @Test
   void doesNotReportSetpointsWhoseConfirmationsWereReportedLate() {
     long endMillis = fixture.simulation.getTimeMillis() + 5_000;
     fixture
@@ -425,6 +451,16 @@ class UnsentInstructionTest {
     fixture.getReplicas().stream()
         .filter(replica -> !replica.equals(leader))
         .forEach(replica -> replica.environment().pause());
+  }
+
+  /** Pauses for 4 s. A commit then takes longer than the confirmation of a grant. */
+  private void pauseAllReplicasWithSlowDisks() {
+    for (DispatchFixture.Replica replica : fixture.getReplicas()) {
+      replica.environment().pause();
+      replica.disk().setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
+    }
+    fixture.runForMillis(4_000);
+    fixture.getReplicas().forEach(replica -> replica.environment().resume());
   }
 
   private void endOutage() {

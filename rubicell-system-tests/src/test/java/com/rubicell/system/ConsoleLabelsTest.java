@@ -96,10 +96,10 @@ final class ConsoleLabelsTest {
   @Test
   void waitsForTheLeaseOfABatteryThatMayHaveLeftAtThePeriodsStart() throws Exception {
     editAnswers(
-        "if (body.delivery) body.delivery = {applied: 2, superseded: 0, undelivered: 0, unconfirmed: 0, idle: 0, continued: 0, pending: 0}");
+        "if (body.delivery) body.delivery = {applied: 2, superseded: 0, undelivered: 0, unconfirmed: 0, idle: 0, continued: 0, pending: periodMillis < 0 ? 1 : 0}");
     browser.driver.executeScript(
         """
-        window.periodMillis = 1000;
+        window.periodMillis = -1000;
         window.pollCount = 0;
         const periodStartMillis = Math.floor(Date.now() / 1_800_000) * 1_800_000;
         const originalFetch = fetch;
@@ -113,6 +113,8 @@ final class ConsoleLabelsTest {
         """);
     browser.clickText("control-room", "Cease north");
     browser.submitCease();
+    browser.waitForText("dialog .warning", "2 of 3 setpoints");
+    browser.driver.executeScript("periodMillis = 1000");
     browser.waitForText("dialog .warning", "2 of 2 batteries.*left at the start of this period");
 
     assertCeaseIsNotGreenAfter("periodMillis = 16_000");

@@ -156,7 +156,7 @@ export class CeaseDialog {
         : "");
     this.#showResult("warning", `${prefix} Waiting for the batteries…`);
     let lastLevelMillis = performance.now();
-    /** @type {number | undefined} */
+    /** @type {number | undefined} of the period in which the counts first showed a success */
     let periodStartMillis;
     this.#deliveryPoller = new Poller(
       500,
@@ -167,7 +167,6 @@ export class CeaseDialog {
         const overview = await fetchJson("/overview", signal);
         const { status, journal_time_ms: journalMillis } = overview;
         const leaseMillis = 1000 * overview.hold_timeout_s + LEASE_MARGIN_MILLIS;
-        periodStartMillis ??= journalMillis - (journalMillis % (1000 * overview.period_s));
         const regions = selectRegions(status?.fleet, this.regionId);
         if (!status?.has_quorum || !regions?.every((region) => region.instructed_w === 0)) {
           lastLevelMillis = performance.now();
@@ -180,9 +179,13 @@ export class CeaseDialog {
           status?.fleet,
           haveLeasesEnded,
         );
+        if (severity === "success") {
+          periodStartMillis ??= journalMillis - (journalMillis % (1000 * overview.period_s));
+        }
+        const mayHaveDeparture = journalMillis < (periodStartMillis ?? 0) + leaseMillis;
         if (skippedRegions) {
           this.#showResult("error", `${prefix} ${text}`);
-        } else if (severity === "success" && journalMillis < periodStartMillis + leaseMillis) {
+        } else if (severity === "success" && mayHaveDeparture) {
           this.#showResult("warning", `${prefix} ${text} ${DEPARTURE_WARNING}`);
         } else {
           this.#showResult(severity, `${prefix} ${text}`);

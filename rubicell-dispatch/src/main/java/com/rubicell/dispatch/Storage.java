@@ -44,10 +44,6 @@ public record Storage(
     return direction == Direction.EXPORT ? storedJoules : freeJoules;
   }
 
-  public long getLimitWatts(Direction direction) {
-    return direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts;
-  }
-
   public Storage add(Storage other) {
     return new Storage(
         storedJoules + other.storedJoules,

@@ -10,7 +10,6 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -152,10 +151,6 @@ public final class Region {
   /** Returns the sum of {@link #getStorage} over all offsets, in constant time. */
   public Storage sumStorage() {
     return classes.sumStorage();
-  }
-
-  public List<Storage> listStorageByLevel() {
-    return classes.listStorageByLevel();
   }
 
   /** Returns the battery's rated energy, or 0 if it has no capacity. */

@@ -38,16 +38,13 @@ public final class EnergyProjection {
     private final Storage present;
     private Storage storage;
 
-    /** The parts of {@code present}. Empty once a transfer has changed the region's batteries. */
-    private List<Storage> presentByLevel;
-
     /**
      * Losses are deducted at the next export, so that they never make capacity free for an import.
      */
     private long pendingLossJoules;
 
     // The energy moved so far, after losses, which is assumed to go to the thresholds of the
-    // storage first, within the power limits of the batteries that have a threshold.
+    // storage first.
     private long importedJoules;
     private long exportedJoules;
 
@@ -56,26 +53,17 @@ public final class EnergyProjection {
     private long excessImportJoules;
     private long excessExportJoules;
 
-    Balance(Storage present, List<Storage> presentByLevel) {
+    Balance(Storage present) {
       this.present = present;
-      this.presentByLevel = presentByLevel;
       storage = present;
     }
 
     /** Follows a ramp in one direction, and returns the energy that does not fit. */
     long followRamp(long firstWatts, long lastWatts, long durationMillis) {
       int sign = Long.signum(firstWatts + lastWatts);
-      if (sign == 0) {
-        return 0;
-      }
-      Direction direction = sign > 0 ? Direction.EXPORT : Direction.IMPORT;
+      long limitWatts = sign > 0 ? storage.exportLimitWatts() : storage.importLimitWatts();
       long lowWatts = Math.min(sign * firstWatts, sign * lastWatts);
       long highWatts = Math.max(sign * firstWatts, sign * lastWatts);
-      long limitWatts =
-          computeLimitWatts(
-              direction,
-              Math.max(
-                  1, Proportions.scaleValue(durationMillis, lowWatts + highWatts, 2 * highWatts)));
       long excessJoules = 0;
       if (lowWatts >= limitWatts) {
         excessJoules =
@@ -86,45 +74,14 @@ public final class EnergyProjection {
         excessJoules = Proportions.scaleValue(highWatts - limitWatts, excessMillis, 2000);
       }
       long joules = Proportions.scaleValue(lowWatts + highWatts, durationMillis, 2000);
-      return moveEnergy(
-          sign * joules,
-          joules - excessJoules,
-          Proportions.scaleValue(
-              Math.min(highWatts, getThresholdLimitWatts(direction)), durationMillis, 1000));
-    }
-
-    /** Returns the power limits, each charge level's reduced to what its energy can sustain. */
-    private long computeLimitWatts(Direction direction, long durationMillis) {
-      if (presentByLevel.isEmpty()) {
-        return storage.getLimitWatts(direction);
-      }
-      Storage.ChargeShift shift = present.computeShiftTo(storage);
-      long totalWatts = 0;
-      for (Storage part : presentByLevel) {
-        long limitWatts = part.getLimitWatts(direction);
-        if (limitWatts > 0) {
-          long usableJoules = shift.applyTo(part).getUsableJoules(direction);
-          totalWatts += Math.min(limitWatts, Math.ceilDiv(1000 * usableJoules, durationMillis));
-        }
-      }
-      return totalWatts;
-    }
-
-    /** Returns the power limits of the batteries whose threshold {@code direction} reduces. */
-    private long getThresholdLimitWatts(Direction direction) {
-      if (presentByLevel.isEmpty()) {
-        return storage.getLimitWatts(direction);
-      }
-      return (direction == Direction.EXPORT ? presentByLevel.getLast() : presentByLevel.getFirst())
-          .getLimitWatts(direction);
+      return moveEnergy(sign * joules, joules - excessJoules);
     }
 
     /**
      * Moves as much of {@code joules} as fits, where export is positive, and returns the rest. The
-     * power limits allow a magnitude of {@code maxJoules}, and {@code maxThresholdJoules} for the
-     * batteries that have a threshold.
+     * power limits allow a magnitude of {@code maxJoules}.
      */
-    private long moveEnergy(long joules, long maxJoules, long maxThresholdJoules) {
+    private long moveEnergy(long joules, long maxJoules) {
       if (joules > 0) {
         deductLosses();
       }
@@ -133,13 +90,12 @@ public final class EnergyProjection {
       storage = storage.addStored(-movedJoules);
       long excessJoules = Math.max(0, Math.abs(movedJoules) - maxJoules);
       if (movedJoules > 0) {
-        exportedJoules += Math.min(movedJoules - excessJoules, maxThresholdJoules);
+        exportedJoules += movedJoules - excessJoules;
         excessExportJoules += excessJoules;
       } else {
         long lossJoules = -movedJoules * LOSS_PERCENT / 100;
         long storedExcessJoules = excessJoules - excessJoules * LOSS_PERCENT / 100;
-        importedJoules +=
-            Math.clamp(-movedJoules - lossJoules - storedExcessJoules, 0, maxThresholdJoules);
+        importedJoules += Math.max(0, -movedJoules - lossJoules - storedExcessJoules);
         excessImportJoules += storedExcessJoules;
         pendingLossJoules += lossJoules;
       }
@@ -159,11 +115,6 @@ public final class EnergyProjection {
                       + excessExportJoules));
     }
 
-    void removeDeparture(Storage departure) {
-      storage = storage.subtract(departure);
-      presentByLevel = List.of();
-    }
-
     /** Adds batteries, given by their present storage, that follow {@code source} until now. */
     void addArrival(Storage arrival, Balance source) {
       Storage projected = source.projectPart(arrival, 0);
@@ -174,7 +125,6 @@ public final class EnergyProjection {
       excessExportJoules +=
           projected.freeJoules()
               - source.projectPart(arrival, source.excessExportJoules).freeJoules();
-      presentByLevel = List.of();
       importedJoules += Math.min(source.importedJoules, arrival.exportThresholdJoules());
       exportedJoules += Math.min(source.exportedJoules, arrival.importThresholdJoules());
     }
@@ -270,14 +220,13 @@ public final class EnergyProjection {
         new Balance(
             present.raiseThresholds(
                 overrun.belowReserveWattHours() * JOULES_PER_WATT_HOUR,
-                overrun.aboveCapacityWattHours() * JOULES_PER_WATT_HOUR),
-            fleet.getRegion(regionIndex).listStorageByLevel());
+                overrun.aboveCapacityWattHours() * JOULES_PER_WATT_HOUR));
     long transferMillis = Math.max(timeMillis, transfers.getEffectiveMillis());
     followLevels(balance, levels, timeMillis, Math.min(untilMillis, transferMillis), missingJoules);
     if (transferMillis <= untilMillis) {
       Storage.ChargeShift shift = present.computeShiftTo(balance.storage);
       for (PlannedTransfers.Transfer departure : transfers.listDepartures(regionIndex)) {
-        balance.removeDeparture(shift.applyTo(departure.getStorage()));
+        balance.storage = balance.storage.subtract(shift.applyTo(departure.getStorage()));
       }
       // An arrival gets no setpoint of a span that started before its move.
       int position = Schedule.findPosition(levels, transferMillis);

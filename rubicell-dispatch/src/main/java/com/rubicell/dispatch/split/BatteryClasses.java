@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -48,9 +47,8 @@ public final class BatteryClasses {
   private final IntArrayList capacityWattHours = IntArrayList.of(0);
   private final IntArrayList linkClasses = IntArrayList.of(0);
 
-  /** The sums of {@link #getStorage} over the offsets at each charge level. */
-  private final Storage[] storageByLevel =
-      Collections.nCopies(LEVEL_COUNT, Storage.ZERO).toArray(Storage[]::new);
+  /** The sum of {@link #getStorage} over all offsets. */
+  private Storage totalStorage = Storage.ZERO;
 
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
   public void extendTo(int offsetCount) {
@@ -93,12 +91,9 @@ public final class BatteryClasses {
                 ((long) ratingIndex << Short.SIZE)
                     | (Byte.toUnsignedLong(limits) << Byte.SIZE)
                     | Byte.toUnsignedLong(state));
+    totalStorage = totalStorage.subtract(getStorage(offset));
     int previousClass = classByOffset.set(offset, classIndex);
-    int previousLevel = getClassLevel(previousClass);
-    int level = getClassLevel(classIndex);
-    storageByLevel[previousLevel] =
-        storageByLevel[previousLevel].subtract(getClassStorage(previousClass));
-    storageByLevel[level] = storageByLevel[level].add(getClassStorage(classIndex));
+    totalStorage = totalStorage.add(getStorage(offset));
     membersByLinkClass[linkClasses.getInt(previousClass)][offset / Long.SIZE] &= ~(1L << offset);
     membersByLinkClass[linkClasses.getInt(classIndex)][offset / Long.SIZE] |= 1L << offset;
     if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
@@ -191,7 +186,7 @@ public final class BatteryClasses {
   }
 
   private long getClassJoules(int classIndex, Direction direction) {
-    int level = getClassLevel(classIndex);
+    int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
     long usableLevels = countUsableLevels(level, direction, /* countsPresentLevel= */ false);
     return getClassLimitWatts(classIndex, direction) == 0
         ? 0
@@ -214,20 +209,11 @@ public final class BatteryClasses {
   }
 
   public Storage sumStorage() {
-    return Arrays.stream(storageByLevel).reduce(Storage.ZERO, Storage::add);
-  }
-
-  /** Returns the storage of the batteries at each charge level, from the lowest. */
-  public List<Storage> listStorageByLevel() {
-    return List.of(storageByLevel);
-  }
-
-  private int getClassLevel(int classIndex) {
-    return RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
+    return totalStorage;
   }
 
   private Storage getClassStorage(int classIndex) {
-    int level = getClassLevel(classIndex);
+    int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
     long storedJoules = getClassJoules(classIndex, Direction.EXPORT);
     long freeJoules = getClassJoules(classIndex, Direction.IMPORT);
     long levelJoules = capacityWattHours.getInt(classIndex) * 3600L / LEVEL_COUNT;

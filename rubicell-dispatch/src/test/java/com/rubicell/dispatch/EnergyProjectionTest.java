@@ -100,6 +100,19 @@ class EnergyProjectionTest {
         () -> assertEquals(expectedWattHours, (double) wattHours, 200.0));
   }
 
+  /** The first booking needs every rating, and leaves each of five small batteries 1,500 Wh. */
+  @Test
+  void offersNoPowerOfSmallBatteriesThatAnEarlierBookingDrains() {
+    cluster.importRegion("north", 5, new BatteryRating(1_000, 1_000, 160_000, ""));
+    connectBatteries("north", 0, 5, 150_000);
+    connectBatteries("north", 5, 10, 15_000);
+    fixture.bookNorth("export", HOUR, 7 * HOUR / 2, 30_000);
+    long watts = fetchNorthCapacity(7 * HOUR / 2).exportCapacityWatts();
+    KnownIssue.expectFailure(
+        "a later booking is offered the power of small batteries that an earlier one drains",
+        () -> assertTrue(watts <= 5 * 1_000 + 5 * 1_500, "watts=" + watts));
+  }
+
   /** The import lifts no empty battery out of its lowest charge level. */
   @Test
   void offersNoPowerOfBatteriesThatAShortImportLeavesEmpty() {

@@ -370,3 +370,12 @@ An independent checker ran 9 faults against `c39f2222`, with 5,077 accepted requ
 | 13 instructions reached no battery | The three that it printed were under CPU starvation and had their `unsent` events. That is a known issue. The others were not examined. |
 | An outcome in the feed later had `"unsent": true` | The checker predates that member, which changes as `state` and `delivery` do. |
 | Three batteries were journaled as `idle` for an entry that lasted 13 ms | Each received an earlier entry's 0 W about 25 ms after that entry's time, which fits a gateway that saw the entry only then. The checker allows no such delay. |
+
+## A run with format version 5
+
+A model that wrote none of the product brought the checker up to date. It confirmed the last two reports above as the checker's errors, and exempted an unsent instruction only
+during faults for which no delivery is promised, and only if the feed reports it or it is still in force. Its five runs found [a hung follower that stopped statements](bug-hung-follower-stops-statements.md)
+and [an unreported late start](bug-late-setpoints-not-reported.md).
+
+After the last fix it ran 15 fault scenarios against `e6c332d9`, with 9,149 accepted requests and 73,440 readings, and reported no violation. The load average was 17 to 46 on 32 cores.
+Under CPU starvation, an acknowledgement took up to 7 s. Clusters that each of the four earlier format versions had written were upgraded to that commit with their statements and readings whole.

@@ -47,3 +47,19 @@ The same method. No run had a violation, a refusal or an election, and every ack
 | Stolen cores | 0.10, 0.02, 0.01 | 0.45, 0.02, 0.01 |
 
 The median acknowledgement is about 2 ms slower, and the servers use about 0.7 cores more. Neither was traced to one fix.
+
+## Format version 5
+
+The same method. No run had a violation, a refusal or an election, and every acknowledged reading was counted.
+
+| Measure | `da58602` | `e6c332d` |
+|---|---|---|
+| Acknowledgement p50, ms | 7.4, 6.4, 6.9 | 10.3, 14.9, 9.2 |
+| Acknowledgement p99, ms | 34, 19, 24 | 72, 93, 43 |
+| Acknowledgement maximum, ms | 84, 58, 72 | 127, 144, 126 |
+| Delivery p99, ms | 299, 263, 378 | 428, 389, 301 |
+| Server cores | 7.7, 7.1, 7.1 | 9.0, 9.6, 8.3 |
+| Non-delivery charge, % | 4.8, 2.8, 8.6 | 3.9, 8.9, 4.9 |
+| Stolen cores | 0.02, 0.01, 0.01 | 0.11, 0.80, 0.02 |
+
+All fixes together cost about 3 ms at the median, more than double the 99th percentile, and use 1.2 to 2.5 cores more, mostly in the gateways. None of that was traced to one fix.

@@ -100,6 +100,9 @@ A fourth such model compared the changes from `af039b7f` to `aafe9706`. No Spin 
 That model also undid the fixes behind new cases of `StatementStoreTest`, `RestoreSpoolTest`, `RestoreGapSpansTest` and `NodeIdentityTest`, which had never been seen to fail.
 Each bug had a case that failed. `readsTheSpoolAfterEachSealOfABacklog` [passes without its fix](bug-restore-cannot-read-spool-with-backlog.md).
 
+A fifth such model read the changes from `aafe9706` to `3045ef4c`. No assertion was loosened. Two tests of `EnergyProjectionTest` became expected failures with the same values,
+when [their fix was undone](bug-projection-ignores-power.md).
+
 ## Promises that became narrower
 
 - Without Request Problem Information, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.
@@ -142,3 +145,5 @@ Each bug had a case that failed. `readsTheSpoolAfterEachSealOfABacklog` [passes 
 - A setpoint of 0 W may have `instruction_index` 0, and a gateway may send a PINGRESP that no PINGREQ has asked for.
 - Three contradictions were settled for the narrower statement: a final refusal binds the content rather than the id, an acceptance
   stops only what it displaced, and a reading may be journaled twice after every replica has lost an interval file.
+- A corrected retry can be refused `out_of_order` if its new `issued_at` equals that of a later request in its chain.
+- The cease dialog stays amber for one lease from a period's start.

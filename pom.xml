@@ -8,8 +8,7 @@
   <description>Battery dispatch and reproducible settlement</description>
 
   <modules>
-    <module>rubicell-protocol</module>
-    <module>rubicell-journal</module>
+    <module>rubicell-core</module>
     <module>rubicell-model</module>
     <module>rubicell-testkit</module>
     <module>rubicell-consensus</module>
@@ -66,12 +65,7 @@
       </dependency>
       <dependency>
         <groupId>com.rubicell</groupId>
-        <artifactId>rubicell-protocol</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>com.rubicell</groupId>
-        <artifactId>rubicell-journal</artifactId>
+        <artifactId>rubicell-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

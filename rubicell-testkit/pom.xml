@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-journal</artifactId>
+      <artifactId>rubicell-core</artifactId>
     </dependency>
   </dependencies>
 </project>

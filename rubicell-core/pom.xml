@@ -6,6 +6,6 @@
     <artifactId>rubicell</artifactId>
     <version>0.1.0-SNAPSHOT</version>
   </parent>
-  <artifactId>rubicell-protocol</artifactId>
-  <description>Node identifiers, the deterministic environment and the record codec</description>
+  <artifactId>rubicell-core</artifactId>
+  <description>The deterministic environment, the record codec, the entry format and the hash chain</description>
 </project>

@@ -16,7 +16,9 @@
     <module>rubicell-settlement</module>
     <module>rubicell-metering</module>
     <module>rubicell-dispatch</module>
+    <module>rubicell-security</module>
     <module>rubicell-transport</module>
+    <module>rubicell-mqtt</module>
     <module>rubicell-verifier</module>
     <module>rubicell-vectors</module>
     <module>rubicell-settler</module>
@@ -105,7 +107,17 @@
       </dependency>
       <dependency>
         <groupId>com.rubicell</groupId>
+        <artifactId>rubicell-security</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rubicell</groupId>
         <artifactId>rubicell-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rubicell</groupId>
+        <artifactId>rubicell-mqtt</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,15 +19,11 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-transport</artifactId>
+      <artifactId>rubicell-mqtt</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http2</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-mqtt</artifactId>
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>

@@ -27,7 +27,7 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-transport</artifactId>
+      <artifactId>rubicell-mqtt</artifactId>
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>

@@ -19,11 +19,7 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-transport</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-mqtt</artifactId>
+      <artifactId>rubicell-mqtt</artifactId>
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>

@@ -25,6 +25,7 @@
     <module>rubicell-client</module>
     <module>rubicell-audit</module>
     <module>rubicell-gateway</module>
+    <module>rubicell-dispatch-tests</module>
     <module>rubicell-api</module>
     <module>rubicell-loadtest</module>
     <module>rubicell-node</module>

@@ -1,6 +1,6 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.gateway.BatterySession;
+import com.rubicell.gateway.delivery.BatterySession;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

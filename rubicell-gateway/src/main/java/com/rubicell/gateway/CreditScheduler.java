@@ -1,6 +1,6 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.gateway.BatterySession;
+import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.metering.ReadingUploader;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.security.Identity;

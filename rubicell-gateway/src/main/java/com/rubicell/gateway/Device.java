@@ -1,7 +1,7 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;

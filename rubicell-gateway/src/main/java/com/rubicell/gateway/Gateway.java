@@ -1,8 +1,8 @@
 package com.rubicell.gateway;
 
 import com.rubicell.consensus.LeaderTracker;
-import com.rubicell.dispatch.delivery.gateway.GatewayDelivery;
 import com.rubicell.dispatch.request.RevocationFollower;
+import com.rubicell.gateway.delivery.GatewayDelivery;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.metering.ReadingUploader;
 import com.rubicell.mqtt.ByteStream;

@@ -2,8 +2,8 @@ package com.rubicell.gateway;
 
 import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
 
-import com.rubicell.dispatch.delivery.gateway.BatterySession;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.metering.ReadingColumns;
 import com.rubicell.metering.ReadingDeferral;
 import com.rubicell.metering.ReadingRefusal;

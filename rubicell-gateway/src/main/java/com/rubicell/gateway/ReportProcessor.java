@@ -2,7 +2,7 @@ package com.rubicell.gateway;
 
 import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
 
-import com.rubicell.dispatch.delivery.gateway.BatterySession;
+import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.PayloadDecoder;
 import com.rubicell.model.battery.ReportHandler;

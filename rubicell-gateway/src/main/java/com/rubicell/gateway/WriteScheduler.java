@@ -1,7 +1,7 @@
 package com.rubicell.gateway;
 
-import com.rubicell.dispatch.delivery.gateway.BatterySession;
-import com.rubicell.dispatch.delivery.gateway.BatterySink;
+import com.rubicell.gateway.delivery.BatterySession;
+import com.rubicell.gateway.delivery.BatterySink;
 import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;

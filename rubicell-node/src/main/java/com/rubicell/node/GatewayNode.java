@@ -1,12 +1,12 @@
 package com.rubicell.node;
 
-import com.rubicell.dispatch.delivery.gateway.DeliveryStatistics;
 import com.rubicell.gateway.BatteryClocks;
 import com.rubicell.gateway.ConnectionShedder;
 import com.rubicell.gateway.Gateway;
 import com.rubicell.gateway.GatewayCounter;
 import com.rubicell.gateway.GatewayOptions;
 import com.rubicell.gateway.MqttListener;
+import com.rubicell.gateway.delivery.DeliveryStatistics;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadStatistics;
 import com.rubicell.node.storage.FileDisk;

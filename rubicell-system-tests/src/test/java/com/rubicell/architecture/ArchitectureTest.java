@@ -51,7 +51,14 @@ class ArchitectureTest {
           "cli");
 
   private static final List<String> PURE_MODULES =
-      List.of("protocol", "consensus", "dispatch", "metering", "settlement", "attestation");
+      List.of(
+          "protocol",
+          "consensus",
+          "dispatch",
+          "metering",
+          "settlement",
+          "attestation",
+          "gateway.delivery");
 
   private static final Pattern NONDETERMINISTIC_CALL =
       Pattern.compile(

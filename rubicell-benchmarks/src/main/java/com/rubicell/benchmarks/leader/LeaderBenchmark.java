@@ -3,7 +3,7 @@ package com.rubicell.benchmarks.leader;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.consensus.LeaderTracker;
-import com.rubicell.dispatch.delivery.gateway.DeliveryStatistics;
+import com.rubicell.gateway.delivery.DeliveryStatistics;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;

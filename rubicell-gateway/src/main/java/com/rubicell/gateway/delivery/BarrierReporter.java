@@ -1,0 +1,190 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.delivery.message.BarrierReport;
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/** Tells the replicas which instructions this gateway allows them to acknowledge. */
+final class BarrierReporter {
+  private final Environment environment;
+  private final ClusterSettings settings;
+  private final GatewayClock clock;
+  private final LeaderTracker leaderTracker;
+  private final List<GatewayRegion> regions;
+  private BarrierReport report;
+  private long appliedIndex;
+  private long announcementTerm;
+  private long announcementIndex;
+  private long broadcastSequence;
+  private long heldUntilMillis;
+  private long timerMillis = Long.MAX_VALUE;
+  private boolean isCheckScheduled;
+
+  BarrierReporter(
+      Environment environment,
+      ClusterSettings settings,
+      GatewayClock clock,
+      LeaderTracker leaderTracker,
+      List<GatewayRegion> regions,
+      long incarnation) {
+    this.environment = environment;
+    this.settings = settings;
+    this.clock = clock;
+    this.leaderTracker = leaderTracker;
+    this.regions = regions;
+    this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of());
+  }
+
+  BarrierReport getReport() {
+    return report;
+  }
+
+  void setAppliedIndex(long index) {
+    appliedIndex = index;
+    removeAnnouncements(index);
+    sendIfChanged();
+  }
+
+  /**
+   * Records that an entry of {@code term} is applied. Entries of earlier terms that are not applied
+   * can then never commit, so their pauses end.
+   */
+  void setTerm(long term) {
+    if (term > announcementTerm) {
+      announcementTerm = term;
+      announcementIndex = 0;
+      removeAnnouncements(Long.MAX_VALUE);
+      sendIfChanged();
+    }
+  }
+
+  /**
+   * Pauses the regions of {@code announcement}, unless it is outdated or an earlier announcement is
+   * missing.
+   */
+  void handleAnnouncement(
+      InstructionAnnouncement announcement, IntFunction<GatewayRegion> regionByIndex) {
+    long knownIndex = Math.max(appliedIndex, announcementIndex);
+    if (announcement.term() == announcementTerm
+        && announcement.previousIndex() <= knownIndex
+        && announcement.index() > knownIndex) {
+      announcementIndex = announcement.index();
+      for (int regionIndex : announcement.regionIndexes()) {
+        regionByIndex
+            .apply(regionIndex)
+            .pause
+            .addAnnouncement(announcementIndex, clock.getNowMillis());
+      }
+      sendIfChanged();
+    }
+  }
+
+  /**
+   * Reports no further entry until every setpoint sent so far has expired. Reports are by region,
+   * so they cannot describe a setpoint in flight to a battery that has just moved to another
+   * region.
+   */
+  void holdUntilGrantExpires() {
+    if (clock.hasReceivedGrant()) {
+      heldUntilMillis = clock.getGrantDeadlineMillis();
+    }
+  }
+
+  /** Reports after the current input, so that a run of confirmations shares one check. */
+  void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      environment.execute(
+          () -> {
+            isCheckScheduled = false;
+            sendIfChanged();
+          });
+    }
+  }
+
+  /**
+   * Sends the report to the followers, which need it only to answer retries and after an election.
+   */
+  void broadcastReport() {
+    if (broadcastSequence < report.sequence()) {
+      broadcastSequence = report.sequence();
+      Optional<NodeId> leader = leaderTracker.findLeader(JournalIds.DISPATCH);
+      for (NodeId replica : settings.getDispatchReplicas()) {
+        if (!leader.equals(Optional.of(replica))) {
+          environment.send(replica, report);
+        }
+      }
+    }
+  }
+
+  private void removeAnnouncements(long entryIndex) {
+    long nowMillis = clock.getNowMillis();
+    for (GatewayRegion region : regions) {
+      region.pause.removeAnnouncements(entryIndex, nowMillis);
+    }
+  }
+
+  private void sendIfChanged() {
+    long nowMillis = clock.getNowMillis();
+    boolean isHeld = nowMillis < heldUntilMillis;
+    long nextCheckMillis = isHeld ? heldUntilMillis : Long.MAX_VALUE;
+    List<DeliveryKey> oldestInFlight = new ArrayList<>();
+    for (GatewayRegion region : regions) {
+      SetpointBatch batch = region.findOldestInFlight(nowMillis);
+      if (batch != null) {
+        oldestInFlight.add(batch.key);
+        nextCheckMillis = Math.min(nextCheckMillis, batch.findLatestDeadlineMillis(nowMillis));
+      } else if (region.pause.maySendSuperseded()) {
+        oldestInFlight.add(
+            new DeliveryKey(
+                region.regionIndex, Math.max(appliedIndex, region.pause.getPausedUntilIndex())));
+      }
+    }
+    long reportedIndex = isHeld ? report.appliedIndex() : appliedIndex;
+    // Applying an entry that an announcement has covered clears nothing, so it waits for a grant
+    // request.
+    boolean isUrgent =
+        announcementIndex != report.announcementIndex()
+            || reportedIndex > Math.max(report.appliedIndex(), announcementIndex)
+            || !oldestInFlight.equals(report.oldestInFlight());
+    if (isUrgent || reportedIndex != report.appliedIndex()) {
+      report =
+          new BarrierReport(
+              report.incarnation(),
+              report.sequence() + 1,
+              reportedIndex,
+              announcementTerm,
+              announcementIndex,
+              oldestInFlight);
+    }
+    if (isUrgent) {
+      leaderTracker
+          .findLeader(JournalIds.DISPATCH)
+          .ifPresent(leader -> environment.send(leader, report));
+    }
+    scheduleTimer(nextCheckMillis);
+  }
+
+  private void scheduleTimer(long timeMillis) {
+    if (timeMillis < timerMillis) {
+      timerMillis = timeMillis;
+      environment.schedule(
+          clock.computeNanosUntil(timeMillis),
+          () -> {
+            if (timerMillis == timeMillis) {
+              timerMillis = Long.MAX_VALUE;
+              sendIfChanged();
+            }
+          });
+    }
+  }
+}

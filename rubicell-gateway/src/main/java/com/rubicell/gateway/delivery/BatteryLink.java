@@ -1,0 +1,235 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.dispatch.delivery.message.DeliveryTiming;
+import com.rubicell.model.dispatch.RegionAvailability;
+
+/** What a gateway has measured of one battery's clock and round trip. */
+public final class BatteryLink {
+  /** What the battery answered. A command without an answer counts as an expired setpoint. */
+  public enum Answer {
+    APPLIED,
+    EXPIRED,
+    PROBE
+  }
+
+  /** From this input lag on, statuses arrive faster than the gateway reads its sockets. */
+  static final int BACKLOG_LAG_MILLIS = BatterySession.STATUS_INTERVAL_MILLIS;
+
+  /** A round trip must leave this much of the delivery window for the age of the grant. */
+  private static final int GRANT_AGE_ALLOWANCE_MILLIS = 50;
+
+  /** A link is slow after this many consecutive long round trips that span this time. */
+  private static final int SLOW_SAMPLE_COUNT = 3;
+
+  private static final int SLOW_DURATION_MILLIS = 3000;
+
+  /**
+   * The longest window of each link class above the marginal one, in thousandths of the delivery
+   * window: a geometric series from 20 to 245 ms by default.
+   */
+  private static final int[] CLASS_BOUNDS = {
+    980, 795, 645, 523, 425, 345, 280, 227, 184, 150, 121, 99, 80
+  };
+
+  private final RoundTripEstimate roundTrip = new RoundTripEstimate();
+  private long bootId;
+  private long referenceUptimeMillis;
+  private long referenceMillis = -1;
+  private int linkClass = RegionAvailability.MARGINAL_LINK_CLASS;
+  private int lastRoundTripMillis;
+
+  /** The least recent round trip, without an increase that input lag could explain. */
+  private int provenRoundTripMillis;
+
+  /** How much longer the latest status took to be read than the quickest one. */
+  private int statusDelayMillis;
+
+  private long nextProbeMillis;
+  private int failureCount;
+  private int slowSampleCount;
+  private long slowSinceMillis;
+  private boolean isSlow;
+
+  long getBootId() {
+    return bootId;
+  }
+
+  /**
+   * Records that the battery's uptime had reached {@code uptimeMillis} before now.
+   *
+   * @return whether this is the first message of the boot. An uptime that steps back, as when a
+   *     32-bit counter wraps, counts as one: the old reference would extend every deadline and
+   *     lease by the step.
+   */
+  boolean recordUptime(long reportedBootId, long uptimeMillis, long nowMillis) {
+    boolean isNewBoot =
+        referenceMillis < 0 || reportedBootId != bootId || uptimeMillis < referenceUptimeMillis;
+    // nowMillis is rounded down, so only the next millisecond is certain to be after the message.
+    long receiveMillis = nowMillis + 1;
+    if (isNewBoot || uptimeMillis > toUptimeMillis(receiveMillis)) {
+      bootId = reportedBootId;
+      referenceUptimeMillis = uptimeMillis;
+      referenceMillis = receiveMillis;
+    }
+    statusDelayMillis =
+        Math.clamp(toUptimeMillis(receiveMillis) - uptimeMillis, 0, Integer.MAX_VALUE);
+    return isNewBoot;
+  }
+
+  /**
+   * Returns a bound of the time for which this battery's input waits in the gateway. {@code
+   * gatewayLagMillis} covers one read of each socket, but a hub's backlog takes many reads.
+   */
+  long computeInputLagMillis(long gatewayLagMillis) {
+    return gatewayLagMillis < BACKLOG_LAG_MILLIS
+        ? gatewayLagMillis
+        : gatewayLagMillis + statusDelayMillis;
+  }
+
+  /**
+   * Returns an uptime that the battery has passed by the gateway's future time {@code timeMillis}.
+   */
+  long toUptimeMillis(long timeMillis) {
+    long elapsedMillis = timeMillis - referenceMillis;
+    return referenceUptimeMillis
+        + elapsedMillis
+        - Math.ceilDiv(Math.max(0, elapsedMillis), DeliveryTiming.DRIFT_DIVISOR)
+        - 1;
+  }
+
+  /**
+   * Records an answer. A round trip that {@code inputLagMillis} could explain makes no link slow.
+   */
+  public void recordAnswer(
+      Answer answer, long roundTripMillis, long inputLagMillis, long nowMillis, int windowMillis) {
+    int sampleMillis = (int) Math.min(roundTripMillis, windowMillis);
+    failureCount =
+        switch (answer) {
+          case APPLIED -> 0;
+          case EXPIRED -> failureCount + 1;
+          case PROBE -> failureCount;
+        };
+    // One expiry indicates a late packet, and only a second one a longer route.
+    int repeatedMillis = Math.min(sampleMillis, lastRoundTripMillis);
+    if (answer == Answer.EXPIRED
+        && failureCount > 1
+        && repeatedMillis + RoundTripEstimate.MARGIN_MILLIS > roundTrip.getWindowMillis()) {
+      roundTrip.restartFrom(repeatedMillis);
+    } else {
+      roundTrip.recordSample(sampleMillis);
+    }
+    lastRoundTripMillis = sampleMillis;
+    provenRoundTripMillis =
+        Math.clamp(
+            Math.max(provenRoundTripMillis, roundTripMillis - inputLagMillis),
+            0,
+            roundTrip.getMinMillis());
+    updateLinkClass(windowMillis);
+
+    int limitMillis = Math.max(windowMillis - GRANT_AGE_ALLOWANCE_MILLIS, windowMillis / 2);
+    if (answer == Answer.APPLIED || roundTripMillis <= limitMillis) {
+      slowSampleCount = 0;
+      isSlow = false;
+      // An idle battery is probed after 1, 2, 4, 8 and 16 s, and then every 32 s.
+      nextProbeMillis =
+          nowMillis + (1000L << Math.min(roundTrip.getSampleCount() - 1, 5)) - windowMillis;
+      return;
+    }
+    nextProbeMillis = nowMillis;
+    // Upstream jitter lengthens a probe's round trip, but expires no setpoint.
+    if (roundTripMillis - inputLagMillis > limitMillis
+        && (answer == Answer.EXPIRED
+            || roundTrip.getMinMillis() > computeMaxWindowMillis(windowMillis))) {
+      if (slowSampleCount == 0) {
+        slowSinceMillis = nowMillis;
+      }
+      slowSampleCount = Math.min(slowSampleCount + 1, SLOW_SAMPLE_COUNT);
+      isSlow =
+          slowSampleCount == SLOW_SAMPLE_COUNT
+              && nowMillis - slowSinceMillis >= SLOW_DURATION_MILLIS;
+    }
+  }
+
+  /**
+   * Returns how long a setpoint stays valid. The barrier waits at most this long for its answer.
+   */
+  public long computeWindowMillis(int windowMillis) {
+    int maxMillis = computeMaxWindowMillis(windowMillis);
+    return roundTrip.getSampleCount() == 0
+        ? maxMillis
+        : Math.min(maxMillis, roundTrip.getWindowMillis());
+  }
+
+  /** Returns the part of a grant that a setpoint needs, or 0 if the link is unmeasured. */
+  int getLeastWindowMillis(int windowMillis) {
+    return roundTrip.getSampleCount() == 0
+        ? 0
+        : Math.min(
+            computeMaxWindowMillis(windowMillis),
+            provenRoundTripMillis + RoundTripEstimate.MARGIN_MILLIS);
+  }
+
+  int getLinkClass() {
+    return linkClass;
+  }
+
+  int getMinRoundTripMillis() {
+    return roundTrip.getMinMillis();
+  }
+
+  /**
+   * Returns whether setpoints expire although they are answered within their window, as with a
+   * faulty clock, so that resending them at once would only repeat that.
+   */
+  boolean isRefusingSetpoints() {
+    return failureCount > SLOW_SAMPLE_COUNT && slowSampleCount == 0;
+  }
+
+  /** Returns whether the last answered setpoint expired. */
+  boolean hasFailed() {
+    return failureCount > 0;
+  }
+
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  /**
+   * Returns whether the link is slow, or its last setpoint expired on a round trip that no window
+   * covers.
+   */
+  boolean isMissingDeadlines() {
+    return isSlow || (failureCount > 0 && slowSampleCount > 0);
+  }
+
+  boolean needsProbe(long nowMillis) {
+    return nowMillis >= nextProbeMillis;
+  }
+
+  /** The rest of the delivery window is left for the commit. */
+  static int computeMaxWindowMillis(int windowMillis) {
+    return windowMillis - Math.min(windowMillis / 4, GRANT_AGE_ALLOWANCE_MILLIS * 3 / 4);
+  }
+
+  /**
+   * Each change is journaled, so the class changes only when the window is 1/8 beyond its bounds.
+   */
+  private void updateLinkClass(int windowMillis) {
+    int thousandths = roundTrip.getWindowMillis() * 1000 / windowMillis;
+    int tolerance = roundTrip.getSampleCount() <= SLOW_SAMPLE_COUNT ? 0 : thousandths / 8;
+    linkClass =
+        Math.clamp(
+            linkClass,
+            classifyWindow(thousandths + tolerance),
+            classifyWindow(thousandths - tolerance));
+  }
+
+  /** Returns the link class of a window, which is given in thousandths of the delivery window. */
+  static int classifyWindow(int thousandths) {
+    int index = 0;
+    while (index < CLASS_BOUNDS.length && thousandths <= CLASS_BOUNDS[index]) {
+      index++;
+    }
+    return RegionAvailability.MARGINAL_LINK_CLASS + index;
+  }
+}

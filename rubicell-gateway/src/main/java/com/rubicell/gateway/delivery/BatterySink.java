@@ -1,0 +1,55 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.model.battery.Continuation;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.SetpointView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The gateway's connections to batteries, as {@link GatewayDelivery} uses them. */
+public interface BatterySink {
+  /**
+   * Queues a setpoint for the next {@link #flush}.
+   *
+   * @param setpoint valid only during this call
+   * @return false if this setpoint filled the slice, so that the caller must flush and yield
+   */
+  boolean sendSetpoint(BatterySession session, SetpointView setpoint);
+
+  /**
+   * Queues a continuation for the next {@link #flush}. Only a battery whose status declares that
+   * feature gets one.
+   *
+   * @return false if it filled the slice
+   */
+  default boolean sendContinuation(BatterySession session, Continuation continuation) {
+    throw new UnsupportedOperationException("the batteries of this sink declare no continuations");
+  }
+
+  /**
+   * Queues a lease renewal.
+   *
+   * @param isUrgent true to send it on the next {@link #flush}; otherwise it may wait up to a
+   *     second for other traffic to the same connection
+   */
+  void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent);
+
+  /**
+   * Returns the sessions whose setpoints should share the write that {@code session} has just been
+   * given, even if it filled the slice. The list may contain nulls and {@code session} itself.
+   */
+  default List<@Nullable BatterySession> listHubSessions(BatterySession session) {
+    return List.of();
+  }
+
+  /** Returns an upper bound of the time for which batteries' messages currently wait to be read. */
+  default long getInputLagMillis() {
+    return 0;
+  }
+
+  /** Writes the queued setpoints and urgent renewals, and starts a new slice. */
+  void flush();
+
+  /** Disconnects a battery whose session is already detached. */
+  void closeSession(BatterySession session, String reason);
+}

@@ -1,0 +1,53 @@
+package com.rubicell.gateway.delivery;
+
+/** Counts unconfirmed setpoints by deadline, in constant time for each. */
+final class DeadlineCounter {
+  private final long[] deadlinesMillis;
+  private final int[] counts;
+  private long latestMillis;
+
+  /**
+   * No deadline may lie more than {@code windowMillis} ahead, so unexpired ones never share a slot.
+   */
+  DeadlineCounter(int windowMillis) {
+    int slotCount = 2 * Integer.highestOneBit(windowMillis);
+    deadlinesMillis = new long[slotCount];
+    counts = new int[slotCount];
+  }
+
+  void addDeadline(long deadlineMillis) {
+    int slot = getSlot(deadlineMillis);
+    if (deadlinesMillis[slot] != deadlineMillis) {
+      deadlinesMillis[slot] = deadlineMillis;
+      counts[slot] = 0;
+    }
+    counts[slot]++;
+    latestMillis = Math.max(latestMillis, deadlineMillis);
+  }
+
+  void removeDeadline(long deadlineMillis) {
+    int slot = getSlot(deadlineMillis);
+    if (deadlinesMillis[slot] == deadlineMillis) {
+      counts[slot]--;
+    }
+  }
+
+  /**
+   * Returns the latest remaining deadline; a result up to {@code nowMillis} means that none is
+   * ahead.
+   */
+  long findLatestMillis(long nowMillis) {
+    while (latestMillis > nowMillis) {
+      int slot = getSlot(latestMillis);
+      if (deadlinesMillis[slot] == latestMillis && counts[slot] > 0) {
+        break;
+      }
+      latestMillis--;
+    }
+    return latestMillis;
+  }
+
+  private int getSlot(long deadlineMillis) {
+    return (int) deadlineMillis & (counts.length - 1);
+  }
+}

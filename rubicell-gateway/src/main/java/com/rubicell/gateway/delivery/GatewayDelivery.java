@@ -1,0 +1,487 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.dispatch.delivery.message.BatteryLease;
+import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.GrantRequest;
+import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
+import com.rubicell.dispatch.delivery.message.RegionFeed;
+import com.rubicell.dispatch.delivery.message.RetiringLeases;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.EnrolmentView;
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's end of the protocol with the dispatch replicas. It decides what to send to each
+ * battery; a {@link BatterySink} owns the connections. Call every method on the node thread.
+ *
+ * <p>The gateway sends a setpoint only under a grant, and only if no entry up to the grant's index
+ * supersedes it. It never reads a wall clock. No value that a battery reports can make a method
+ * throw, and calls with a detached session are ignored.
+ */
+public final class GatewayDelivery implements EnrolmentView {
+  private static final int MAX_GRANT_INTERVAL_MILLIS = 20;
+
+  /** The sessions of a connection that the gateway has closed end within this time. */
+  private static final int CLOSE_DELAY_MILLIS = 1000;
+
+  private final Environment environment;
+  private final ClusterSettings settings;
+  private final BatterySink sink;
+  private final long incarnation;
+  private final GatewayClock clock;
+  private final List<GatewayRegion> regions = new ArrayList<>();
+  private final BarrierReporter barrierReporter;
+  private final GatewayReporter reporter;
+  private final SetpointSender sender;
+  private final BatteryLookupClient lookupClient;
+  private final Supplier<List<NodeId>> gatewaySource;
+  private final EndedSessionLeases endedLeases;
+
+  /** What other gateways have sent as {@link RetiringLeases}. */
+  private final EndedSessionLeases peerLeases;
+
+  private @Nullable BatterySession[] sessionsByBattery = new BatterySession[0];
+
+  private long appliedIndex;
+  private long feedId = -1;
+  private long updateSequence;
+  private boolean hasGap;
+  private long handoverEndMillis;
+
+  /** {@code gatewaySource} lists the cluster's gateways. */
+  public GatewayDelivery(
+      Environment environment,
+      ClusterSettings settings,
+      LeaderTracker leaderTracker,
+      BatterySink sink,
+      Supplier<List<NodeId>> gatewaySource) {
+    this.gatewaySource = gatewaySource;
+    this.environment = environment;
+    this.settings = settings;
+    this.sink = sink;
+    incarnation = environment.getRandom().nextLong();
+    clock = new GatewayClock(environment, settings);
+    barrierReporter =
+        new BarrierReporter(environment, settings, clock, leaderTracker, regions, incarnation);
+    reporter =
+        new GatewayReporter(
+            environment, settings, clock, regions, incarnation, this::getAppliedIndex);
+    sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
+    lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
+    endedLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
+    peerLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
+    environment.registerHandler(
+        RetiringLeases.class,
+        Set.of(NodeRole.GATEWAY),
+        (_, message) -> message.leases().forEach(this::addPeerLease));
+    environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
+    environment.registerHandler(
+        InstructionAnnouncement.class,
+        Set.of(NodeRole.DISPATCH),
+        (_, announcement) -> handleAnnouncement(announcement));
+    int grantIntervalMillis =
+        Math.clamp(settings.deliveryWindowMillis() / 8, 1, MAX_GRANT_INTERVAL_MILLIS);
+    environment.scheduleRepeating(
+        TimeUnit.MILLISECONDS.toNanos(grantIntervalMillis),
+        () -> {
+          leaderTracker.findLeader(JournalIds.DISPATCH).ifPresent(this::requestGrant);
+          leaderTracker.setServiceMillis(JournalIds.DISPATCH, computeServiceMillis());
+          lookupClient.sendRequest();
+          clock.setInputLagMillis(sink.getInputLagMillis());
+        });
+    environment.scheduleRepeating(
+        TimeUnit.MILLISECONDS.toNanos(GatewayReporter.TICK_MILLIS),
+        () -> {
+          reporter.handleTick();
+          endedLeases.removeExpiredLeases(clock.getNowMillis());
+          peerLeases.removeExpiredLeases(clock.getNowMillis());
+          barrierReporter.broadcastReport();
+        });
+    leaderTracker.track(JournalIds.DISPATCH, this::requestGrant);
+  }
+
+  /** Returns whether the gateway has registered and received its first grant. */
+  public boolean isReady() {
+    return clock.hasReceivedGrant();
+  }
+
+  /** Returns whether the gateway may send setpoints now. */
+  public boolean hasGrant() {
+    return clock.canSend(clock.getNowMillis());
+  }
+
+  /** Returns the time since the latest grant was requested, or the largest int without one. */
+  public int getGrantAgeMillis() {
+    return clock.getGrantAgeMillis();
+  }
+
+  /** Returns the current journal time. Valid once {@link #isReady}. */
+  @Override
+  public long getJournalTimeMillis() {
+    return clock.getJournalTimeMillis(clock.getNowMillis());
+  }
+
+  @Override
+  public int getShard(int batteryIndex) {
+    return getEnrolment(batteryIndex).shard();
+  }
+
+  @Override
+  public long getEnrolledSecond(int batteryIndex) {
+    return getEnrolment(batteryIndex).enrolmentSecond();
+  }
+
+  @Override
+  public long getRetirementSecond(int batteryIndex) {
+    return getEnrolment(batteryIndex).retirementSecond();
+  }
+
+  @Override
+  public int getRatedWatts(int batteryIndex, long second, boolean isImport) {
+    return getEnrolment(batteryIndex).getRatedWatts(second, isImport);
+  }
+
+  @Override
+  public long getConfirmedTimeMillis() {
+    return clock.getGrantJournalTimeMillis();
+  }
+
+  @Override
+  public boolean isJournalTimeAdvancing() {
+    return clock.isJournalTimeAdvancing();
+  }
+
+  /** Records that another device appears to have the identity of a battery, if it has a session. */
+  public void recordIdentityConflict(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      session.identity.recordConflict(clock.getNowMillis());
+    }
+  }
+
+  /** Records that a recent reading of a battery was refused because it exceeds the rating. */
+  public void recordExcessiveReading(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      session.excessiveReadingCount++;
+    }
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  public DeliveryStatistics getStatistics() {
+    return sender.getStatistics();
+  }
+
+  /**
+   * Calls {@code callback} later with the battery's enrolment, or with nothing if it is unknown.
+   * The lookup is retried until a leader answers, and only once {@link #isReady}.
+   *
+   * @return false, without a callback, if too many lookups are waiting
+   */
+  public boolean lookUpBattery(String batteryId, Consumer<Optional<BatteryEnrolment>> callback) {
+    return lookupClient.addLookup(batteryId, callback);
+  }
+
+  /**
+   * Starts a session and closes the battery's previous one. Call it inside the lookup's callback:
+   * later, the enrolment may have changed.
+   */
+  public BatterySession attach(BatteryEnrolment enrolment, int handle) {
+    int batteryIndex = enrolment.batteryIndex();
+    closeSession(batteryIndex, "the battery connected again");
+    if (batteryIndex >= sessionsByBattery.length) {
+      sessionsByBattery = Arrays.copyOf(sessionsByBattery, batteryIndex + batteryIndex / 2 + 1);
+    }
+    BatterySession session =
+        new BatterySession(enrolment, handle, getRegion(enrolment.regionIndex()));
+    sessionsByBattery[batteryIndex] = session;
+    // A retired battery's session only uploads readings.
+    session.isAttached = !enrolment.isRetired();
+    if (session.isAttached) {
+      session.region.addSession(session);
+    }
+    return session;
+  }
+
+  /** Records that the sessions that are about to end have been told to use another gateway. */
+  public void recordHandover() {
+    handoverEndMillis = clock.getNowMillis() + CLOSE_DELAY_MILLIS;
+  }
+
+  /** Ends a session. Its unanswered setpoints count for the barrier until their deadlines. */
+  public void detach(BatterySession session) {
+    if (session.isAttached) {
+      session.isAttached = false;
+      session.continuations.resolveAll(/* isHonoured= */ false);
+      session.abandonAttempts(Long.MAX_VALUE);
+      session.region.removeSession(session);
+      if (session.mayBeRunning()) {
+        endedLeases.addLease(session.describeLease(), clock.getNowMillis());
+      }
+      if (clock.getNowMillis() < handoverEndMillis) {
+        session.region.startHandover(session.offset, clock.getNowMillis());
+      }
+    }
+    int batteryIndex = session.getEnrolment().batteryIndex();
+    if (session.equals(findSession(batteryIndex))) {
+      sessionsByBattery[batteryIndex] = null;
+    }
+  }
+
+  /** Records a battery's status. {@code uptimeMillis} should be taken just before it was sent. */
+  public void recordStatus(
+      BatterySession session,
+      long bootId,
+      long uptimeMillis,
+      int stateOfChargeWattHours,
+      StatusExtension extension) {
+    if (session.statusMillis == BatterySession.NO_TIME) {
+      endLeaseOfFormerOffset(session);
+    }
+    if (!session.isAttached) {
+      return;
+    }
+    long nowMillis = clock.getNowMillis();
+    session.region.hasRosterChanged |= !session.isReporting(nowMillis - clock.getInputLagMillis());
+    session.identity.recordStatus(bootId, uptimeMillis, nowMillis);
+    session.recordStatus(stateOfChargeWattHours, extension, nowMillis);
+    if (session.link.recordUptime(bootId, uptimeMillis, nowMillis)) {
+      session.abandonAttempts(Long.MAX_VALUE);
+      session.continuations.resolveAll(/* isHonoured= */ false);
+      session.servedIndex = 0;
+      session.appliedIndex = 0;
+    }
+    sender.handleStatus(session, nowMillis);
+  }
+
+  /** Records a live reading, for the region's metered power and the detection of non-delivery. */
+  public void recordReading(
+      BatterySession session, long second, int joules, long instructionIndex) {
+    if (session.isAttached) {
+      session.recordReading(second, joules, instructionIndex, clock.getNowMillis());
+      if (session.servedIndex == 0) {
+        sender.queueIfUnserved(session, session.statusMillis);
+      }
+    }
+  }
+
+  /**
+   * Records a battery's answer. The other arguments echo the setpoint or renewal that it answers.
+   */
+  public void recordConfirmation(
+      BatterySession session,
+      long bootId,
+      long setpointIndex,
+      long deadlineUptimeMillis,
+      ConfirmationResult result) {
+    if (session.isAttached && bootId == session.link.getBootId()) {
+      sender.handleConfirmation(session, setpointIndex, deadlineUptimeMillis, result);
+    }
+  }
+
+  /** Half of a stale grant's age is left out, because it includes the waits between requests. */
+  private int computeServiceMillis() {
+    int windowMillis = settings.deliveryWindowMillis();
+    int ageMillis = clock.getGrantAgeMillis();
+    return clock.hasReceivedGrant() && ageMillis > windowMillis / 2
+        ? Math.min(ageMillis, windowMillis) / 2
+        : 0;
+  }
+
+  private void requestGrant(NodeId leader) {
+    environment.send(
+        leader,
+        new GrantRequest(
+            clock.getNowMillis(),
+            clock.getGrantAgeMillis(),
+            appliedIndex,
+            hasGap,
+            barrierReporter.getReport()));
+  }
+
+  private void handleAnnouncement(InstructionAnnouncement announcement) {
+    barrierReporter.handleAnnouncement(announcement, this::getRegion);
+    sender.recordInstructions(announcement.instructionCount());
+  }
+
+  private void handleUpdate(NodeId source, GatewayUpdate update) {
+    if (update.incarnation() != incarnation
+        || update.index() < appliedIndex
+        || update.feedId() < feedId
+        || (update.feedId() == feedId && update.sequence() <= updateSequence)) {
+      return;
+    }
+    if (update.previousIndex() > appliedIndex) {
+      if (!hasGap) {
+        hasGap = true;
+        requestGrant(source);
+      }
+      return;
+    }
+    update.enrolmentChanges().ifPresent(this::applyEnrolmentChanges);
+
+    boolean hasGrantExpired = clock.getGrantAgeMillis() > settings.deliveryWindowMillis();
+    for (RegionFeed feed : update.regions()) {
+      GatewayRegion region = getRegion(feed.key().regionIndex());
+      if (hasGrantExpired && feed.key().setpointIndex() > appliedIndex + 1) {
+        region.recordSkippedEntries(clock.getNowMillis() - clock.getInputLagMillis());
+      }
+      region.applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis());
+    }
+    hasGap = false;
+    updateSequence = update.sequence();
+    if (update.index() > appliedIndex) {
+      appliedIndex = update.index();
+      barrierReporter.setAppliedIndex(appliedIndex);
+    }
+    update.grant().ifPresent(clock::acceptGrant);
+    update.grant().ifPresent(grant -> barrierReporter.setTerm(grant.term()));
+    if (update.feedId() > feedId) {
+      feedId = update.feedId();
+      reporter.startFeed(source, feedId);
+    }
+    update.receipt().ifPresent(reporter::handleReceipt);
+    sender.resumeSending();
+  }
+
+  private void applyEnrolmentChanges(GatewayUpdate.EnrolmentChanges changes) {
+    if (changes.lastChangeIndex() <= appliedIndex) {
+      return;
+    }
+    lookupClient.setFleetChangeIndex(changes.lastChangeIndex());
+    barrierReporter.holdUntilGrantExpires();
+    shareRetiringLeases(changes.enrolments());
+    IntStream.of(changes.departedIndexes()).forEach(this::endLease);
+    var updatedIndexes = new BitSet();
+    for (BatteryEnrolment enrolment : changes.enrolments()) {
+      BatterySession session = findSession(enrolment.batteryIndex());
+      if (session != null && session.updateEnrolment(enrolment)) {
+        updatedIndexes.set(enrolment.batteryIndex());
+        sender.enforceRating(session);
+      } else {
+        // The hub that the battery has left gets no later command for it.
+        endLease(enrolment.batteryIndex());
+      }
+    }
+    changes
+        .batteryIndexes()
+        .map(IntStream::of)
+        .orElseGet(() -> IntStream.range(0, sessionsByBattery.length))
+        .filter(batteryIndex -> !updatedIndexes.get(batteryIndex))
+        .forEach(batteryIndex -> closeSession(batteryIndex, "the battery's enrolment changed"));
+  }
+
+  /**
+   * Stops the setpoint that the battery follows or is about to. Closing the session flushes this.
+   */
+  private void endLease(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      BatteryLease lease = session.describeLease();
+      LongStream.of(lease.setpointIndexes()).forEach(session.replacedIndexes::add);
+      revokeLease(lease, session);
+      // The session may not have sent the setpoint that the battery follows.
+      streamEarlierLeases(batteryIndex).forEach(earlier -> revokeLease(earlier, session));
+    }
+  }
+
+  /** Stops a battery that was moved or retired while this gateway could not reach it. */
+  private void endLeaseOfFormerOffset(BatterySession session) {
+    BatteryEnrolment enrolment = session.getEnrolment();
+    streamEarlierLeases(enrolment.batteryIndex())
+        .filter(lease -> enrolment.isRetired() || lease.regionIndex() != enrolment.regionIndex())
+        .forEach(lease -> revokeLease(lease, session));
+  }
+
+  private Stream<BatteryLease> streamEarlierLeases(int batteryIndex) {
+    return Stream.concat(
+        endedLeases.listLeases(batteryIndex).stream(),
+        peerLeases.listLeases(batteryIndex).stream());
+  }
+
+  /** Later leases end at the retirement by themselves; see {@link LeaseRenewer#extendLease}. */
+  private void shareRetiringLeases(List<BatteryEnrolment> enrolments) {
+    long leaseEndSecond = getJournalTimeMillis() / 1000 + settings.holdTimeoutSeconds();
+    List<BatteryLease> leases = new ArrayList<>();
+    for (BatteryEnrolment enrolment : enrolments) {
+      if (enrolment.retirementSecond() <= leaseEndSecond) {
+        leases.addAll(endedLeases.listLeases(enrolment.batteryIndex()));
+        BatterySession session = findSession(enrolment.batteryIndex());
+        if (session != null && session.mayBeRunning()) {
+          leases.add(session.describeLease());
+        }
+      }
+    }
+    if (!leases.isEmpty()) {
+      gatewaySource.get().stream()
+          .filter(peer -> !peer.equals(environment.getNodeId()))
+          .forEach(peer -> environment.send(peer, new RetiringLeases(leases)));
+    }
+  }
+
+  private void addPeerLease(BatteryLease lease) {
+    peerLeases.addLease(lease, clock.getNowMillis());
+    BatterySession session = findSession(lease.batteryIndex());
+    if (session != null && session.getEnrolment().isRetired()) {
+      revokeLease(lease, session);
+    }
+  }
+
+  private void revokeLease(BatteryLease lease, BatterySession recipient) {
+    for (long index : lease.setpointIndexes()) {
+      sink.sendRenewal(
+          recipient, new LeaseRenewal(lease.bootId(), settings.epoch(), index, 0), false);
+    }
+  }
+
+  private void closeSession(int batteryIndex, String reason) {
+    BatterySession session = findSession(batteryIndex);
+    if (session != null) {
+      detach(session);
+      sink.closeSession(session, reason);
+    }
+  }
+
+  private @Nullable BatterySession findSession(int batteryIndex) {
+    return batteryIndex < sessionsByBattery.length ? sessionsByBattery[batteryIndex] : null;
+  }
+
+  private BatteryEnrolment getEnrolment(int batteryIndex) {
+    BatterySession session = findSession(batteryIndex);
+    if (session == null) {
+      throw new IllegalArgumentException("batteryIndex " + batteryIndex + " has no session");
+    }
+    return session.getEnrolment();
+  }
+
+  private GatewayRegion getRegion(int regionIndex) {
+    while (regions.size() <= regionIndex) {
+      regions.add(new GatewayRegion(regions.size()));
+    }
+    return regions.get(regionIndex);
+  }
+}

@@ -1,0 +1,129 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.MutableSetpoint;
+import com.rubicell.protocol.ClusterSettings;
+
+/**
+ * Gives each setpoint its deadline, and counts it for the barrier until it is answered or has
+ * expired.
+ */
+final class InFlightSetpoints {
+  /**
+   * A battery gets one more setpoint in flight for each such part of its round trip. On a short
+   * link, waiting for the answer costs little and lets a burst collapse into its last setpoint.
+   */
+  private static final int PIPELINE_INTERVAL_MILLIS = 20;
+
+  private final ClusterSettings settings;
+  private final GatewayClock clock;
+  private final BatterySink sink;
+  private final LeaseRenewer leases;
+  private final BarrierReporter barrierReporter;
+  private final SendLimiter limiter;
+  private final MutableSetpoint setpoint = new MutableSetpoint();
+  private long sentCount;
+  private long appliedCount;
+  private long expiredCount;
+
+  InFlightSetpoints(
+      ClusterSettings settings,
+      GatewayClock clock,
+      BatterySink sink,
+      LeaseRenewer leases,
+      BarrierReporter barrierReporter,
+      SendLimiter limiter) {
+    this.settings = settings;
+    this.clock = clock;
+    this.sink = sink;
+    this.leases = leases;
+    this.barrierReporter = barrierReporter;
+    this.limiter = limiter;
+  }
+
+  DeliveryStatistics getStatistics() {
+    return new DeliveryStatistics(sentCount, appliedCount, expiredCount);
+  }
+
+  /** After an expiry, more setpoints would only lengthen the queue that may have caused it. */
+  boolean hasRoom(BatterySession session, long nowMillis) {
+    // The missing answers are probably in the gateway's own backlog.
+    if (clock.getInputLagMillis() >= BatteryLink.BACKLOG_LAG_MILLIS
+        && !session.hasAttemptSince(nowMillis - BatteryLink.BACKLOG_LAG_MILLIS)) {
+      return true;
+    }
+    BatteryLink link = session.link;
+    return session.getAttemptCount()
+        <= (link.hasFailed() ? 0 : link.getMinRoundTripMillis() / PIPELINE_INTERVAL_MILLIS);
+  }
+
+  /** Returns false if the setpoint filled the slice. */
+  boolean sendSetpoint(BatterySession session, SetpointBatch batch, int row, long nowMillis) {
+    BatteryLink link = session.link;
+    SetpointTimes times = batch.times;
+    long deadlineMillis =
+        Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link));
+    if (session.appliedIndex == 0
+        || clock.toGatewayMillis(session.sent.getTimes().getEndMillis()) < deadlineMillis) {
+      session.monitor.recordInterruption();
+    }
+    long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
+    long elapsedMillis = Math.max(0, nowMillis - clock.toGatewayMillis(times.startMillis()));
+    setpoint.setSource(settings.epoch(), times.setpointIndex(), times.instructionIndex());
+    setpoint.setTimes(
+        link.getBootId(),
+        link.toUptimeMillis(nowMillis) - elapsedMillis,
+        applyByUptimeMillis,
+        leases.extendLease(session));
+    batch.copyProfile(row, setpoint);
+
+    session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));
+    session.setIdle(false);
+    session.monitor.recordSetpoint(setpoint.interpolateWatts(elapsedMillis), nowMillis);
+    session.addAttempt(times.setpointIndex(), applyByUptimeMillis, deadlineMillis, nowMillis);
+    batch.recordSent(deadlineMillis);
+    limiter.recordSent(nowMillis);
+    sentCount++;
+    return sink.sendSetpoint(session, setpoint);
+  }
+
+  /**
+   * Input lag ages the uptime mapping, which shortens each window, and delays the expiries from
+   * which a link's estimate would learn that.
+   */
+  private long computeWindowMillis(BatteryLink link) {
+    int windowMillis = settings.deliveryWindowMillis();
+    return clock.getInputLagMillis() >= BatteryLink.BACKLOG_LAG_MILLIS
+        ? BatteryLink.computeMaxWindowMillis(windowMillis)
+        : link.computeWindowMillis(windowMillis);
+  }
+
+  void completeAttempt(
+      BatterySession session,
+      BatterySession.Attempt attempt,
+      ConfirmationResult result,
+      long nowMillis) {
+    SetpointBatch batch = session.region.getBatch(attempt.setpointIndex);
+    boolean isExpired = result == ConfirmationResult.EXPIRED;
+    long roundTripMillis = nowMillis - attempt.sentMillis;
+    batch.recordConfirmed(
+        session.offset, attempt.deadlineMillis, result == ConfirmationResult.APPLIED);
+    session.link.recordAnswer(
+        isExpired ? BatteryLink.Answer.EXPIRED : BatteryLink.Answer.APPLIED,
+        roundTripMillis,
+        session.link.computeInputLagMillis(clock.getInputLagMillis()),
+        nowMillis,
+        settings.deliveryWindowMillis());
+    limiter.recordAnswer(isExpired, nowMillis);
+    if (result == ConfirmationResult.APPLIED) {
+      appliedCount++;
+      session.recordApplied(attempt.setpointIndex);
+    } else if (isExpired) {
+      expiredCount++;
+    }
+    session.removeAttempt(attempt);
+    if (session.region.isSuperseded(batch)) {
+      barrierReporter.scheduleCheck();
+    }
+  }
+}

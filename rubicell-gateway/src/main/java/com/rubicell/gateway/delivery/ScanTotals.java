@@ -1,0 +1,124 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.LearnedLimit;
+import com.rubicell.dispatch.delivery.message.PackedBitmap;
+import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.model.dispatch.PowerLimits;
+import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** The sums over the reporting sessions of one region, collected during one scan. */
+final class ScanTotals {
+  /** A gateway stops counting a battery that has left after 5 s of silence and one scan. */
+  private static final int OVERLAP_MILLIS = 8000;
+
+  private static final int OVERDUE_MILLIS = 1500;
+
+  long meteredWatts;
+  int reportingBatteryCount;
+  long belowReserveWattHours;
+  long aboveCapacityWattHours;
+
+  private final IntArrayList limitedOffsets = new IntArrayList();
+  private final ByteArrayOutputStream limits = new ByteArrayOutputStream();
+  private final List<LearnedLimit> learnedLimits = new ArrayList<>();
+  private final BitSet steadyOffsets = new BitSet();
+  private final BitSet overdueRows = new BitSet();
+  private final IntArrayList recentOffsets = new IntArrayList();
+  private final IntArrayList recentMeteredWatts = new IntArrayList();
+  private final IntArrayList recentDeliveredWatts = new IntArrayList();
+  private long deliveredWatts;
+  private long commandedWatts;
+  private long lossWatts;
+  private long provisionalLossWatts;
+
+  /** Adds a session whose offset is above all earlier ones. */
+  void addSession(BatterySession session, long inputMillis, long journalTimeMillis) {
+    boolean hasReading = session.hasRecentReading(inputMillis);
+    if (hasReading) {
+      meteredWatts += session.meteredWatts;
+      reportingBatteryCount++;
+    }
+    if (RegionAvailability.isAvailable(session.region.stateByOffset[session.offset])) {
+      long usableWattHours = session.getUsableWattHours();
+      belowReserveWattHours += Math.max(0, -usableWattHours);
+      aboveCapacityWattHours +=
+          Math.max(0, usableWattHours - session.getEnrolment().capacityWattHours());
+    }
+    byte sessionLimits = session.getPowerLimits();
+    if (sessionLimits != PowerLimits.NONE) {
+      limitedOffsets.add(session.offset);
+      limits.write(sessionLimits);
+    }
+    for (int sign = -1; sign <= 1; sign += 2) {
+      int limitWatts = session.monitor.getLearnedLimitWatts(sign);
+      if (limitWatts > 0) {
+        learnedLimits.add(new LearnedLimit(session.offset, sign * limitWatts));
+      }
+    }
+    int setpointWatts =
+        session.appliedIndex == 0 ? 0 : session.sent.computeWatts(journalTimeMillis);
+    int outputWatts = 0;
+    if (!hasReading) {
+      outputWatts = session.hasAppliedLastSent() ? setpointWatts : 0;
+    } else if (session.readingInstructionIndex != 0) {
+      outputWatts = session.meteredWatts;
+    }
+    deliveredWatts += outputWatts;
+    boolean isOverdue = inputMillis - session.statusMillis > OVERDUE_MILLIS;
+    if (isOverdue || inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
+      overdueRows.set(recentOffsets.size(), isOverdue);
+      recentOffsets.add(session.offset);
+      recentMeteredWatts.add(hasReading ? session.meteredWatts : GatewayReport.Coverage.NO_READING);
+      recentDeliveredWatts.add(outputWatts);
+    } else {
+      steadyOffsets.set(session.offset);
+    }
+    commandedWatts += Math.abs((long) setpointWatts);
+    if (session.monitor.isProvisional()) {
+      provisionalLossWatts += session.monitor.estimateLossWatts(setpointWatts);
+    } else {
+      lossWatts += session.monitor.estimateLossWatts(setpointWatts);
+    }
+  }
+
+  RegionOutput getOutput() {
+    return new RegionOutput(deliveredWatts, commandedWatts, lossWatts, provisionalLossWatts);
+  }
+
+  GatewayReport.Limits getLimits() {
+    return new GatewayReport.Limits(limitedOffsets.toIntArray(), limits.toByteArray());
+  }
+
+  List<LearnedLimit> getLearnedLimits() {
+    return learnedLimits;
+  }
+
+  GatewayReport.Coverage createCoverage(int regionIndex) {
+    return new GatewayReport.Coverage(
+        regionIndex,
+        PackedBitmap.encode(steadyOffsets),
+        recentOffsets.toIntArray(),
+        recentMeteredWatts.toIntArray(),
+        recentDeliveredWatts.toIntArray(),
+        overdueRows.toByteArray());
+  }
+
+  boolean hasSameCoverage(ScanTotals other) {
+    return steadyOffsets.equals(other.steadyOffsets)
+        && recentOffsets.isEmpty()
+        && other.recentOffsets.isEmpty();
+  }
+
+  boolean hasSameLimits(ScanTotals other) {
+    return limitedOffsets.equals(other.limitedOffsets)
+        && learnedLimits.equals(other.learnedLimits)
+        && Arrays.equals(limits.toByteArray(), other.limits.toByteArray());
+  }
+}

@@ -1,0 +1,202 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.PackedBitmap;
+import com.rubicell.dispatch.delivery.message.PackedOffsets;
+import com.rubicell.dispatch.delivery.message.RegionFeed;
+import com.rubicell.model.battery.MutableSetpoint;
+import com.rubicell.model.column.IntColumn;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** One entry's setpoints for a gateway's batteries in one region, and what became of them. */
+final class SetpointBatch {
+  final DeliveryKey key;
+  final SetpointTimes times;
+
+  /** Whether the entry stops the whole region, as a cease does. */
+  final boolean isStop;
+
+  /** The first report that holds the latest results; 0 if there are none. */
+  long reportSequence;
+
+  /** The offsets in {@link UnverifiedContinuations}. */
+  final BitSet unverified = new BitSet();
+
+  private final DeadlineCounter deadlines;
+  private final BitSet applied = new BitSet();
+  private final BitSet unconfirmed = new BitSet();
+  private final BitSet idle = new BitSet();
+  private final BitSet continued = new BitSet();
+  private int[] offsets = {};
+  private int[][] wattsByPoint = {};
+  private int[][] columns = {};
+  private int batteryCount;
+  private int attemptCount;
+  private boolean hasNewResults;
+
+  SetpointBatch(RegionFeed feed, int windowMillis) {
+    key = feed.key();
+    times =
+        new SetpointTimes(
+            key.setpointIndex(),
+            feed.instructionIndex(),
+            feed.startMillis(),
+            feed.pointOffsetsMillis());
+    isStop = feed.isStop();
+    deadlines = new DeadlineCounter(windowMillis);
+  }
+
+  /** Replaces the batteries that the batch covers, unless {@code feed} covers none. */
+  void setColumns(RegionFeed feed) {
+    if (feed.columns().isEmpty()) {
+      return;
+    }
+    columns = feed.columns().stream().map(IntColumn::decode).toArray(int[][]::new);
+    offsets = PackedOffsets.decode(feed.offsets());
+
+    batteryCount = columns[0].length;
+    wattsByPoint = new int[times.getPointCount()][];
+    Arrays.setAll(wattsByPoint, point -> columns[feed.columnIndexByPoint()[point]]);
+  }
+
+  /** Frees the setpoints of a batch that will not be sent again. */
+  void releaseColumns() {
+    offsets = new int[0];
+    columns = new int[0][];
+    wattsByPoint = columns;
+    batteryCount = 0;
+  }
+
+  int getBatteryCount() {
+    return batteryCount;
+  }
+
+  int getOffset(int row) {
+    return offsets[row];
+  }
+
+  /** Returns the row of {@code session}, or a negative number if it has none. */
+  int findRow(BatterySession session) {
+    int row = session.lastRow;
+    if (row < 0 || row >= batteryCount || offsets[row] != session.offset) {
+      row = Arrays.binarySearch(offsets, 0, batteryCount, session.offset);
+      session.lastRow = row;
+    }
+    return row;
+  }
+
+  int getWatts(int row, int point) {
+    return wattsByPoint[point][row];
+  }
+
+  boolean isConstant(int row) {
+    for (int column = 1; column < columns.length; column++) {
+      if (columns[column][row] != columns[0][row]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean hasPower(int row) {
+    return columns[0][row] != 0 || !isConstant(row);
+  }
+
+  int computeWatts(int row, long journalTimeMillis) {
+    var setpoint = new MutableSetpoint();
+    copyProfile(row, setpoint);
+    return setpoint.interpolateWatts(Math.max(0, journalTimeMillis - times.startMillis()));
+  }
+
+  void copyProfile(int row, MutableSetpoint setpoint) {
+    for (int point = 0; point < times.getPointCount(); point++) {
+      setpoint.setPoint(point, times.pointOffsetsMillis()[point], getWatts(row, point));
+    }
+  }
+
+  /**
+   * Records those of {@code idleOffsets} that stay at 0 W, and returns the rows of all other
+   * batteries. Adds the batteries that have power to {@code assignedOffsets}.
+   */
+  BitSet skipIdleRows(BitSet idleOffsets, BitSet assignedOffsets) {
+    var rows = new BitSet(batteryCount);
+    for (int row = 0; row < batteryCount; row++) {
+      if (hasPower(row)) {
+        assignedOffsets.set(offsets[row]);
+        rows.set(row);
+      } else if (!idleOffsets.get(offsets[row])) {
+        rows.set(row);
+      } else {
+        recordIdle(offsets[row]);
+      }
+    }
+    return rows;
+  }
+
+  void recordIdle(int offset) {
+    hasNewResults |= !idle.get(offset);
+    idle.set(offset);
+  }
+
+  void recordContinued(int offset) {
+    continued.set(offset);
+    hasNewResults = true;
+  }
+
+  void resolveContinuation(int offset, boolean isHonoured) {
+    if (unverified.get(offset)) {
+      unverified.clear(offset);
+      (isHonoured ? continued : unconfirmed).set(offset);
+      hasNewResults = true;
+    }
+  }
+
+  void recordSent(long deadlineMillis) {
+    attemptCount++;
+    deadlines.addDeadline(deadlineMillis);
+  }
+
+  void recordConfirmed(int offset, long deadlineMillis, boolean isApplied) {
+    attemptCount--;
+    deadlines.removeDeadline(deadlineMillis);
+    if (isApplied) {
+      applied.set(offset);
+      hasNewResults = true;
+    }
+  }
+
+  /** Stops waiting for an answer. The deadline stays, because the setpoint may still arrive. */
+  void recordAbandoned(int offset) {
+    attemptCount--;
+    unconfirmed.set(offset);
+    hasNewResults = true;
+  }
+
+  /** Returns the time after which no setpoint that was sent so far can start. */
+  long findLatestDeadlineMillis(long nowMillis) {
+    return deadlines.findLatestMillis(nowMillis);
+  }
+
+  boolean isAwaitingAnswers() {
+    return attemptCount > 0;
+  }
+
+  /** Assigns results that have changed since the last call to the report {@code sequence}. */
+  void publishResults(long sequence) {
+    if (hasNewResults) {
+      hasNewResults = false;
+      reportSequence = sequence;
+    }
+  }
+
+  GatewayReport.Result createResult() {
+    return new GatewayReport.Result(
+        key,
+        PackedBitmap.encode(applied),
+        PackedBitmap.encode(unconfirmed),
+        PackedBitmap.encode(idle),
+        PackedBitmap.encode(continued));
+  }
+}

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,6 +28,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class GoldenFormatTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/golden-formats");
+
+  /** Names the golden files of messages that no link carries any more. Their ids are not reused. */
+  private static final Path RETIRED_NAMES_FILE =
+      Path.of("src/test/resources/retired-golden-formats.txt");
 
   /** Writes the missing files of the latest version. It changes no existing file. */
   private static final boolean ADDS_FILES = Boolean.getBoolean("golden.add");
@@ -57,8 +62,13 @@ class GoldenFormatTest {
         addFile(entry.getKey(), entry.getValue(), FormatVersion.LATEST);
       }
     }
+    List<String> retiredNames = Files.readAllLines(RETIRED_NAMES_FILE);
     try (Stream<Path> paths = Files.walk(DIRECTORY)) {
-      return paths.filter(Files::isRegularFile).sorted().toList();
+      return paths
+          .filter(Files::isRegularFile)
+          .filter(file -> !retiredNames.contains(file.getFileName().toString()))
+          .sorted()
+          .toList();
     }
   }
 
@@ -75,6 +85,15 @@ class GoldenFormatTest {
           formatLine(type, RecordCodec.of(type, version).decode(bytes), version),
           file.toString());
     }
+  }
+
+  @Test
+  void retiresOnlyTheFilesOfDeletedTypes() throws Exception {
+    assertEquals(
+        List.of(),
+        Files.readAllLines(RETIRED_NAMES_FILE).stream()
+            .filter(TYPES_BY_FILE_NAME::containsKey)
+            .toList());
   }
 
   private static <T> String formatLine(Class<T> type, Object value, int version) throws Exception {

@@ -20,7 +20,6 @@
     <module>rubicell-transport</module>
     <module>rubicell-mqtt</module>
     <module>rubicell-verifier</module>
-    <module>rubicell-vectors</module>
     <module>rubicell-settler</module>
     <module>rubicell-client</module>
     <module>rubicell-audit</module>
@@ -128,8 +127,9 @@
       </dependency>
       <dependency>
         <groupId>com.rubicell</groupId>
-        <artifactId>rubicell-vectors</artifactId>
+        <artifactId>rubicell-verifier</artifactId>
         <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>com.rubicell</groupId>

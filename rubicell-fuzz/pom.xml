@@ -31,7 +31,8 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-vectors</artifactId>
+      <artifactId>rubicell-verifier</artifactId>
+      <type>test-jar</type>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

@@ -95,7 +95,7 @@ class GoldenBundlesTest(unittest.TestCase):
         self.addCleanup(temporary_directory.cleanup)
         self.directory = Path(temporary_directory.name)
         for name in ("bundles.zip", "bundles-2.zip", "bundles-3.zip"):
-            with zipfile.ZipFile(ROOT / "rubicell-vectors/golden" / name) as archive:
+            with zipfile.ZipFile(ROOT / "rubicell-verifier/golden" / name) as archive:
                 archive.extractall(self.directory)
         self.bundle = self.directory / "pay-as-instructed/bundles/911698-r1"
         self.trust_file = self.directory / "pay-as-instructed/trusted-keys.pem"

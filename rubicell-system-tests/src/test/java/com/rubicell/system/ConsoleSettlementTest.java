@@ -152,7 +152,7 @@ final class ConsoleSettlementTest {
   void listsAmountsThatAddUpToTheRegionsNet(String archiveName) throws Exception {
     browser.logIn(fixture.cluster, "viewer");
     int regionCount = 0;
-    try (var zip = new ZipFile("../rubicell-vectors/golden/" + archiveName)) {
+    try (var zip = new ZipFile("../rubicell-verifier/golden/" + archiveName)) {
       for (var entry :
           zip.stream().filter(file -> file.getName().endsWith(Statement.FILE_NAME)).toList()) {
         byte[] json = zip.getInputStream(entry).readAllBytes();
